@@ -1,0 +1,45 @@
+cmake_minimum_required(VERSION 3.25)
+project(Canopy VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CANOPY_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+# GCC 12 reports false positives inside std::string at -O2 (GCC bug 105329).
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+if(CANOPY_SANITIZERS)
+  add_compile_options(-fsanitize=${CANOPY_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${CANOPY_SANITIZERS})
+endif()
+include_directories(include src)
+
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+# Defines the library canopy_<name> from every source file below the current directory.
+# The remaining arguments are its dependencies.
+function(add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  if(sources)
+    add_library(canopy_${name} STATIC ${sources})
+    target_link_libraries(canopy_${name} PUBLIC ${ARGN})
+  else()
+    add_library(canopy_${name} INTERFACE)
+    target_link_libraries(canopy_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+# A layer depends only on layers that precede it.
+foreach(layer base runtime model storage replication channel transaction namespace migration
+              balancer shard io controller server client bench cli)
+  add_subdirectory(src/${layer})
+endforeach()
+
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,145 @@
+// Requests and responses of the Canopy namespace.
+#pragma once
+
+#include <cerrno>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace canopy {
+
+inline constexpr size_t kMaxNameSize = 255;
+// Like PATH_MAX, this counts a terminating NUL: the longest path or symlink target has 4,095 bytes.
+inline constexpr size_t kMaxPathSize = 4096;
+// Limit on one xattr value (E2BIG), and on all names and values of one inode together (ENOSPC).
+inline constexpr size_t kMaxXattrSize = 65536;
+inline constexpr size_t kMaxGroupCount = 1024;
+inline constexpr uint32_t kMaxPageEntryCount = 1024;
+inline constexpr uint64_t kRootInodeNumber = 1;
+// The client gave up. A mutation with this error may or may not take effect.
+inline constexpr int kOutcomeUnknown = ETIMEDOUT;
+
+// Opaque reference to an inode, valid on every client. The empty handle is the root directory.
+// A handle follows its inode through migrations and renames, and yields ESTALE once the last link
+// is removed. The handle of a non-directory also expires two minutes after a rename of that file,
+// unless it was replaced by the handle in a later response or returned by kRetainHandle.
+using Handle = std::string;
+
+// `path` relative to the directory `base`, as in openat(2). An absolute `path` ignores `base`.
+// An empty `path` names the inode of a non-empty `base` itself (AT_EMPTY_PATH).
+struct Location {
+  Handle base;
+  std::string path;
+};
+
+struct Credentials {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  std::vector<uint32_t> groups;  // Supplementary groups.
+};
+
+// Each comment lists the fields of Request that the operation reads besides `location`.
+enum class Operation : uint8_t {
+  kStat,         // kFollowSymlink, kSkipDirectoryTimes.
+  kAccess,       // mode (R_OK | W_OK | X_OK), kFollowSymlink.
+  kReadlink,     // Returns the target in `value`.
+  kReaddir,      // cookie, limit, kWithAttributes. Follows a final symlink.
+  kGetXattr,     // name, kFollowSymlink. Returns `value`.
+  kListXattr,    // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
+  kMkdir,        // mode.
+  kCreate,       // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
+  kMknod,        // mode (with the file type), device.
+  kSymlink,      // value (the target).
+  kLink,         // destination (the new name), kFollowSymlink.
+  kUnlink,       //
+  kRmdir,        //
+  kRename,       // destination, kNoReplace, kExchange.
+  kSetattr,      // The fields that the kSet* flags select, kFollowSymlink, kOpenForWriting.
+  kSetXattr,     // name, value, kExclusive (XATTR_CREATE), kMustExist, kFollowSymlink.
+  kRemoveXattr,  // name, kFollowSymlink.
+  kRetainHandle  // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
+};
+
+constexpr bool is_mutation(Operation operation) { return operation >= Operation::kMkdir; }
+
+enum RequestFlag : uint32_t {
+  kFollowSymlink = 1U << 0,  // Follow a symlink in the last component.
+  kExclusive = 1U << 1,
+  kMustExist = 1U << 2,  // XATTR_REPLACE.
+  kNoReplace = 1U << 3,
+  kExchange = 1U << 4,
+  kWithAttributes = 1U << 5,
+  // A directory's mtime and ctime may omit changes to its entries. Saves a query of every shard
+  // that holds a part of the directory.
+  kSkipDirectoryTimes = 1U << 6,
+  kSetMode = 1U << 7,
+  kSetUid = 1U << 8,
+  kSetGid = 1U << 9,
+  kSetSize = 1U << 10,
+  kSetAtime = 1U << 11,
+  kSetMtime = 1U << 12,
+  kSetAtimeNow = 1U << 13,
+  kSetMtimeNow = 1U << 14,
+  // The caller opened the file for writing, so kSetSize and kSetMtimeNow need no permission.
+  kOpenForWriting = 1U << 15,
+};
+
+struct Request {
+  Operation operation = Operation::kStat;
+  Location location;
+  Location destination;
+  uint32_t flags = 0;  // RequestFlag bits.
+  uint32_t mode = 0;   // No umask is applied.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;
+  uint64_t device = 0;
+  int64_t atime_ns = 0;
+  int64_t mtime_ns = 0;
+  std::string name;
+  std::string value;
+  uint64_t cookie = 0;  // 0, or the `next_cookie` of the previous page.
+  uint32_t limit = 0;   // Entries per page; 0 means kMaxPageEntryCount.
+  Credentials credentials;
+};
+
+struct Attributes {
+  uint64_t inode_number = 0;
+  uint32_t mode = 0;        // File type and permissions, as in st_mode.
+  uint32_t link_count = 0;  // Always 1 for a directory.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;  // 0 for a directory; the target's length for a symlink.
+  uint64_t device = 0;
+  int64_t atime_ns = 0;  // Reads do not update it (noatime).
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+
+  bool operator==(const Attributes&) const = default;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t inode_number = 0;
+  uint32_t file_type = 0;                // The S_IFMT bits.
+  Handle handle;                         // Only with kWithAttributes.
+  std::optional<Attributes> attributes;  // Only with kWithAttributes.
+};
+
+struct Response {
+  int error = 0;  // 0 or an errno value.
+  // Set by kStat, kMkdir, kCreate, kMknod, kSymlink, kLink, kSetattr and kRetainHandle. Only kStat
+  // includes changes to a directory's entries in its times.
+  Attributes attributes;
+  Handle handle;
+  bool created = false;  // kCreate: the file did not exist.
+  std::string value;
+  // kReaddir: one page in name hash order, without "." and "..". A page may be empty although
+  // more follow; the listing is complete when `next_cookie` is 0.
+  std::vector<DirectoryEntry> entries;
+  uint64_t next_cookie = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,1 @@
+add_layer(balancer canopy_migration)

@@ -1,0 +1,1 @@
+add_layer(bench canopy_client)

@@ -1,0 +1,55 @@
+// What the components of a shard's primary share.
+#pragma once
+
+#include <string_view>
+
+#include "base/ids.h"
+#include "model/admin_messages.h"
+#include "model/client_messages.h"
+#include "runtime/environment.h"
+#include "storage/logged_store.h"
+
+namespace canopy {
+
+// Implements output commit: holds each message until the mutations of its turn and of all earlier
+// turns are durable on a majority, and a majority has confirmed the epoch after that turn. Messages
+// are released in order, or dropped if the primary is deposed or the destination is unreachable.
+class ShardOutput {
+ public:
+  virtual ~ShardOutput() = default;
+  // Delivers `payload` to Shard::handle_shard_messages on the primary of `shard`, in a later turn.
+  // `shard` may be the sender, or another shard of the same process.
+  virtual void send_to_shard(ShardId shard, std::string_view payload) = 0;
+  // `message` is complete, MessageType included.
+  virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
+};
+
+// The simulator randomizes these; any positive values are safe.
+struct ShardSettings {
+  uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
+  uint32_t root_gid = 0;
+  uint32_t handoff_record_count = 512;      // Records per handoff.
+  uint32_t handoff_window_bytes = 1 << 20;  // Unacknowledged bytes per importer.
+  uint32_t grant_cache_capacity = 200'000;
+  uint32_t optimistic_read_count = 3;  // Failed validations before a read takes locks.
+  Nanoseconds retransmit_interval_ns = 40 * kMillisecond;
+  Nanoseconds revocation_timeout_ns = 100 * kMillisecond;
+  Nanoseconds retry_retention_ns = 660 * kSecond;
+  Nanoseconds forwarding_retention_ns = 120 * kSecond;
+};
+
+struct ShardContext {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  uint32_t shard_count = 0;
+  uint64_t random_seed = 0;
+  ShardSettings settings;
+  const Clock& clock;
+  LoggedStore& store;
+  ShardOutput& output;
+  ShardCounters counters;
+
+  const StateStore& get_state() const { return store.get_state(); }
+};
+
+}  // namespace canopy

@@ -1,0 +1,1 @@
+add_layer(client canopy_io)

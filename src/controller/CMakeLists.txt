@@ -1,0 +1,1 @@
+add_layer(controller canopy_replication)

@@ -1,0 +1,1 @@
+add_layer(io canopy_model Threads::Threads)

@@ -1,0 +1,1 @@
+add_layer(migration canopy_transaction)

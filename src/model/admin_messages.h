@@ -1,0 +1,116 @@
+// Requests that need an administrator key. All are idempotent.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "model/range_map.h"
+#include "model/table.h"
+
+namespace canopy {
+
+enum class MoveReason : uint8_t { kOperator, kHeat, kSize, kMerge };
+
+// A range that the balancer of the shard holding this record does not export.
+struct Pin {
+  KeyRange range;
+  std::string path;  // As given by the operator.
+};
+CANOPY_FIELDS(Pin, range, path)
+
+// One migration: everything that the exporter owns in [cursor, range.end) goes to `importer`.
+struct Export {
+  KeyRange range;
+  std::string cursor;
+  ShardId importer = 0;
+  MoveReason reason = MoveReason::kOperator;
+  uint64_t record_count = 0;    // Entries and inodes handed off so far.
+  Nanoseconds started_ns = 0;   // Wall time.
+  Nanoseconds finished_ns = 0;  // Wall time; 0 while in progress.
+};
+CANOPY_FIELDS(Export, range, cursor, importer, reason, record_count, started_ns, finished_ns)
+
+// Counted since this primary's epoch began.
+struct ShardCounters {
+  uint64_t operation_count = 0;    // Operations decided here.
+  uint64_t mutation_count = 0;     // Of those, the ones that wrote records.
+  uint64_t cross_shard_count = 0;  // Of those, the ones that had visited another shard.
+  uint64_t forward_count = 0;
+  uint64_t restart_count = 0;  // Transactions that released their locks to start again.
+  uint64_t grant_fetch_count = 0;
+  uint64_t revocation_count = 0;
+  uint64_t export_count = 0;  // Finished migrations.
+  uint64_t exported_record_count = 0;
+  uint64_t imported_record_count = 0;
+};
+CANOPY_FIELDS(ShardCounters, operation_count, mutation_count, cross_shard_count, forward_count,
+              restart_count, grant_fetch_count, revocation_count, export_count,
+              exported_record_count, imported_record_count)
+
+struct GetShardStatus {};  // Returns ShardStatus.
+
+// Durably starts to export what the shard owns in `range`, replacing its other exports of that
+// range. On `importer` itself, this only cancels those exports. Returns ShardStatus.
+struct MoveRange {
+  KeyRange range;
+  ShardId importer = 0;
+};
+CANOPY_FIELDS(MoveRange, range, importer)
+
+// Adds or removes a pin on the addressed shard. Returns ShardStatus.
+struct SetPin {
+  Pin pin;
+  bool is_pinned = false;
+};
+CANOPY_FIELDS(SetPin, pin, is_pinned)
+
+// Reads a bounded number of records of an ordered table. Returns RecordPage.
+struct DumpRecords {
+  Table table = Table::kEntry;
+  KeyRange range;
+  // Return only references to directories (kEntry) or separate directory inodes (kInode).
+  bool only_renamed_directories = false;
+};
+CANOPY_FIELDS(DumpRecords, table, range, only_renamed_directories)
+
+using AdminRequest = std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords>;
+
+struct AdminError {
+  bool is_retryable = false;  // The addressed server is not the serving primary.
+  std::string message;
+};
+CANOPY_FIELDS(AdminError, is_retryable, message)
+
+struct ShardStatus {
+  Epoch epoch = 0;
+  std::vector<RangeRow> owned_rows;
+  std::vector<Export> exports;           // In progress.
+  std::vector<Export> finished_exports;  // The most recent ones of this epoch.
+  std::vector<Pin> pins;
+  std::vector<uint64_t> record_counts;  // Indexed by Table.
+  uint64_t waiting_count = 0;           // Requests, transactions and messages that wait.
+  uint64_t cached_grant_count = 0;
+  ShardCounters counters;
+};
+CANOPY_FIELDS(ShardStatus, epoch, owned_rows, exports, finished_exports, pins, record_counts,
+              waiting_count, cached_grant_count, counters)
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+
+  bool operator==(const KeyValue&) const = default;
+};
+CANOPY_FIELDS(KeyValue, key, value)
+
+struct RecordPage {
+  std::vector<KeyValue> records;
+  std::string next_key;  // Where the next page begins; empty after the last page.
+};
+CANOPY_FIELDS(RecordPage, records, next_key)
+
+using AdminReply = std::variant<AdminError, ShardStatus, RecordPage>;
+
+}  // namespace canopy

@@ -1,0 +1,106 @@
+// Message types, and the messages between clients and servers.
+// A message is encode(MessageType, fields...), with the fields that its type's comment lists.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "canopy/types.h"
+#include "model/range_map.h"
+
+namespace canopy {
+
+enum class MessageType : uint8_t {
+  kClientRequest,  // ShardId, generation of the anchor in the client's cache, ClientRequest.
+  kClientReply,    // ReplyHeader, and a Response if the status is kExecuted.
+  kRelayedReply,   // NodeId of the client, then a whole kClientReply message. Between servers.
+  kShardMessages,  // ShardId, then bytes for Shard::handle_shard_messages. Between servers.
+  kAdminRequest,   // ShardId, call id, AdminRequest.
+  kAdminReply,     // Call id, AdminReply.
+  // No fields. A server or controller answers with kClusterMap, and sends each later version too.
+  kSubscribeClusterMap,
+  kClusterMap,           // ClusterMap.
+  kServerStatusRequest,  // Call id, ServerStatusRequest.
+  kServerStatus,         // Call id, ServerStatus.
+  kReplication,          // Between the replicas of a shard; see src/replication.
+  kControl,              // Between servers and controllers.
+};
+
+CANOPY_FIELDS(Location, base, path)
+CANOPY_FIELDS(Credentials, uid, gid, groups)
+CANOPY_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size, device,
+              atime_ns, mtime_ns, name, value, cookie, limit, credentials)
+CANOPY_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device, atime_ns,
+              mtime_ns, ctime_ns)
+CANOPY_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
+CANOPY_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
+
+// A lane has one request outstanding at a time, with rising sequence numbers, and a shard keeps one
+// retry record per lane: the next request acknowledges the previous result. A client must never
+// reuse a lane on which it retransmitted or abandoned a mutation, because a copy of that request
+// may still arrive and must find its record.
+struct RequestId {
+  uint64_t client = 0;  // Random.
+  uint32_t lane = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const RequestId&) const = default;
+};
+CANOPY_FIELDS(RequestId, client, lane, sequence)
+
+// The first fields of a request, which its reply repeats.
+struct AttemptId {
+  RequestId request;
+  uint32_t attempt = 0;  // 0 on the first transmission. Replies to superseded attempts are ignored.
+};
+CANOPY_FIELDS(AttemptId, request, attempt)
+
+struct ClientRequest {
+  AttemptId id;
+  // The slot on whose owner the request starts. Any slot gives the right answer; the predicted one
+  // avoids a distributed transaction. Fixed across the attempts of a mutation.
+  std::string anchor;
+  // A recent ReplyHeader::logical_time_ms. Fixed across the attempts of a mutation.
+  uint64_t logical_time_ms = 0;
+  Nanoseconds hybrid_time_ns = 0;  // The highest value in any reply to this process.
+  Request request;
+};
+CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, request)
+
+enum class ReplyStatus : uint8_t {
+  kExecuted,
+  kNotPrimary,  // This attempt was not executed: the shard is failing over.
+  kExpired,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
+};
+
+// The directory named by the first `path_size` bytes of the path that the anchor was predicted
+// from (`destination` for kLink, otherwise `location`) has this placement.
+struct PlacementHint {
+  uint32_t path_size = 0;
+  std::string placement;
+};
+CANOPY_FIELDS(PlacementHint, path_size, placement)
+
+struct ReplyHeader {
+  AttemptId id;
+  ReplyStatus status = ReplyStatus::kExecuted;
+  uint32_t forward_count = 0;
+  ShardId shard = 0;             // The shard that replied.
+  uint64_t logical_time_ms = 0;  // Cluster uptime, independent of wall clocks. 0 with kNotPrimary.
+  Nanoseconds hybrid_time_ns = 0;
+  std::vector<RangeRowView> range_hints;  // Rows around the anchor, if the client's was stale.
+  std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
+};
+CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hybrid_time_ns,
+              range_hints, placement_hint)
+
+// How a reply reaches a client: directly if it is connected, otherwise through `entry_server`.
+struct ClientRoute {
+  NodeId client;
+  ServerId entry_server = 0;
+};
+CANOPY_FIELDS(ClientRoute, client, entry_server)
+
+}  // namespace canopy

@@ -1,0 +1,121 @@
+// The key space. Keys are byte strings in lexicographic order; integers in them are big-endian.
+//
+//   placement  = step*                          (the root's is empty)
+//   step       = hash32 0x01                    (predictable from the name)
+//              | hash32 0x02 inode_number       (unique)
+//   slot       = placement hash32 0x00          (the unit of ownership)
+//   record key = slot low32 0x00 name           (entry)
+//              | slot low32 0x01 inode_number   (separate inode or forwarding record)
+//
+// hash32 and low32 are the halves of a name's 64-bit hash. A subtree sorts directly after the slot
+// of its entry, so one range holds a hash interval of a directory's entries and their subtrees.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "base/codec.h"
+
+namespace canopy {
+
+inline constexpr size_t kStepSize = 5;
+inline constexpr size_t kUniqueStepSize = 13;
+inline constexpr size_t kMaxPlacementSize = 32 * kStepSize + kUniqueStepSize;
+inline constexpr uint64_t kSlotCount = uint64_t{1} << 32;  // Per directory.
+inline constexpr std::string_view kKeySpaceEnd = "\xff\xff\xff\xff\xff";
+
+// The half-open interval [begin, end).
+struct KeyRange {
+  std::string begin;
+  std::string end;
+
+  bool contains(std::string_view key) const { return begin <= key && key < end; }
+  bool overlaps(const KeyRange& other) const { return begin < other.end && other.begin < end; }
+  bool operator==(const KeyRange&) const = default;
+};
+CANOPY_FIELDS(KeyRange, begin, end)
+
+enum class KeyKind : uint8_t { kEntry, kInode };
+
+// Views into a record key.
+struct KeyParts {
+  std::string_view placement;
+  uint64_t hash = 0;
+  KeyKind kind = KeyKind::kEntry;
+  std::string_view suffix;  // The name, or the big-endian inode number.
+};
+
+uint64_t hash_name(std::string_view name);
+constexpr uint32_t get_hash32(uint64_t hash) { return static_cast<uint32_t>(hash >> 32); }
+
+void append_big_endian32(std::string& output, uint32_t value);
+void append_big_endian64(std::string& output, uint64_t value);
+inline uint32_t load_big_endian32(const char* bytes) {
+  uint32_t value = 0;
+  std::memcpy(&value, bytes, sizeof(value));
+  return __builtin_bswap32(value);
+}
+inline uint64_t load_big_endian64(const char* bytes) {
+  return uint64_t{load_big_endian32(bytes)} << 32 | load_big_endian32(bytes + 4);
+}
+
+std::string make_slot(std::string_view placement, uint32_t hash32);
+std::string make_record_key(const KeyParts& parts);
+std::string make_entry_key(std::string_view placement, std::string_view name);
+// The key, beside `record_key`, of the separate inode or forwarding record of `inode_number`.
+std::string make_inode_key(std::string_view record_key, uint64_t inode_number);
+const std::string& get_root_inode_key();
+
+// Extends `placement` to the placement that a client predicts for its child directory `name`.
+void append_predicted_step(std::string& placement, std::string_view name);
+// Whether a child of `placement` can have a predictable placement within kMaxPlacementSize.
+bool has_predictable_children(std::string_view placement);
+// A placement that no other directory has, for the directory whose entry is `entry_key`.
+std::string make_unique_placement(std::string_view entry_key, uint64_t inode_number);
+
+// Size of the step at `offset` in `key`, or 0 if no complete step starts there.
+inline size_t get_step_size(std::string_view key, size_t offset) {
+  if (offset + kStepSize > key.size()) return 0;
+  const char tag = key[offset + kStepSize - 1];
+  if (tag == 1) return kStepSize;
+  return tag == 2 && offset + kUniqueStepSize <= key.size() ? kUniqueStepSize : 0;
+}
+
+// The longest placement that is a prefix of `key`, which may be any byte string.
+inline std::string_view get_placement(std::string_view key) {
+  size_t size = 0;
+  while (const size_t step_size = get_step_size(key, size)) size += step_size;
+  return key.substr(0, size);
+}
+
+// Every placement that is a prefix of `key`, shortest first, the root's included.
+absl::InlinedVector<std::string_view, 16> list_enclosing_placements(std::string_view key);
+
+// Requires is_record_key(record_key).
+inline KeyParts split_record_key(std::string_view record_key) {
+  const std::string_view placement = get_placement(record_key);
+  const char* tail = record_key.data() + placement.size();
+  return {placement, uint64_t{load_big_endian32(tail)} << 32 | load_big_endian32(tail + kStepSize),
+          static_cast<KeyKind>(tail[9]), record_key.substr(placement.size() + 10)};
+}
+
+bool is_slot(std::string_view key);
+bool is_record_key(std::string_view key);
+
+// The greatest valid range boundary that is not above `key`. A boundary never divides a slot.
+std::string_view round_down_to_boundary(std::string_view key);
+// Whether `range` is not empty, lies in the key space and has valid boundaries.
+bool is_valid_range(const KeyRange& range);
+// All keys that start with `prefix`: a subtree for a placement, a slot's records for a slot.
+KeyRange get_prefix_range(std::string_view prefix);
+// The first hash32 whose slot in directory `placement` is not below `boundary`, or kSlotCount.
+uint64_t find_first_slot(std::string_view placement, std::string_view boundary);
+
+// Hexadecimal, for logs and reports.
+std::string format_key(std::string_view key);
+
+}  // namespace canopy

@@ -1,0 +1,77 @@
+// The map from key ranges to shards: a server's routing table and a client's location cache.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "model/key.h"
+
+namespace canopy {
+
+// A key has one owner per generation, and each handoff raises its generation.
+struct Ownership {
+  ShardId shard = 0;
+  uint64_t generation = 0;  // 0: the owner is unknown.
+
+  bool operator==(const Ownership&) const = default;
+};
+CANOPY_FIELDS(Ownership, shard, generation)
+
+struct RangeRow {
+  KeyRange range;
+  Ownership ownership;
+
+  bool operator==(const RangeRow&) const = default;
+};
+CANOPY_FIELDS(RangeRow, range, ownership)
+
+// Valid until the map changes.
+struct RangeRowView {
+  std::string_view begin;
+  std::string_view end;
+  Ownership ownership;
+
+  RangeRow copy_row() const { return {{std::string(begin), std::string(end)}, ownership}; }
+};
+CANOPY_FIELDS(RangeRowView, begin, end, ownership)  // Same encoding as RangeRow.
+
+// Partitions the whole key space into rows. Adjacent rows with equal ownership are merged.
+class RangeMap {
+ public:
+  explicit RangeMap(Ownership initial = {}) { rows_.emplace("", initial); }
+
+  Ownership find_owner(std::string_view key) const { return find_iterator(key)->second; }
+  RangeRowView find_row(std::string_view key) const { return make_view(find_iterator(key)); }
+  size_t get_row_count() const { return rows_.size(); }
+
+  // Visits the rows that overlap [begin, end), unclipped and in order, until `visit` returns false.
+  void visit_rows(std::string_view begin, std::string_view end,
+                  absl::FunctionRef<bool(const RangeRowView&)> visit) const;
+  // The row of `key` and up to `radius` rows on each side, in order.
+  std::vector<RangeRowView> list_rows_around(std::string_view key, size_t radius) const;
+
+  // Overwrites `row.range` unconditionally.
+  void assign_row(const RangeRow& row);
+  // The parts of `hint` whose generation is higher than the one in this map, except for those in
+  // rows of `excluded_shard`.
+  std::vector<RangeRow> find_newer_parts(const RangeRowView& hint,
+                                         std::optional<ShardId> excluded_shard = {}) const;
+
+ private:
+  using Rows = absl::btree_map<std::string, Ownership, std::less<>>;  // Keyed by `begin`.
+
+  Rows::const_iterator find_iterator(std::string_view key) const {
+    return std::prev(rows_.upper_bound(key));
+  }
+  RangeRowView make_view(Rows::const_iterator row) const;
+
+  Rows rows_;
+};
+
+}  // namespace canopy

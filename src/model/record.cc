@@ -1,0 +1,102 @@
+#include "model/record.h"
+
+#include "model/key.h"
+
+namespace canopy {
+namespace {
+
+// The first byte of a record is one of these tags, or a set of InodeField bits.
+constexpr uint8_t kReferenceTag = 0x40;
+constexpr uint8_t kForwardingTag = 0x41;
+
+// Fields that are omitted while they have the value of a new file.
+enum InodeField : uint8_t { kHasTimes = 1, kHasDevice = 2, kHasXattrs = 4, kAllInodeFields = 7 };
+
+Inode decode_inode(uint8_t fields, Decoder& decoder) {
+  Inode inode;
+  Attributes& attributes = inode.attributes;
+  const auto read_all = [&](auto&... values) { (decoder.read_into(values), ...); };
+  read_all(attributes.inode_number, attributes.mode, attributes.link_count, attributes.uid,
+           attributes.gid, attributes.size, attributes.ctime_ns);
+  attributes.atime_ns = attributes.mtime_ns = attributes.ctime_ns;
+  if ((fields & kHasTimes) != 0) read_all(attributes.atime_ns, attributes.mtime_ns);
+  if ((fields & kHasDevice) != 0) read_all(attributes.device);
+  if ((fields & kHasXattrs) != 0) read_all(inode.xattrs);
+  if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
+  if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
+  return inode;
+}
+
+struct HandleFields {
+  uint64_t inode_number = 0;
+  std::string_view key;
+  std::string_view placement;
+};
+CANOPY_FIELDS(HandleFields, inode_number, key, placement)
+
+std::optional<HandleFields> parse_handle(std::string_view handle) {
+  if (handle.empty()) return HandleFields{kRootInodeNumber, get_root_inode_key(), {}};
+  try {
+    const auto fields = decode<HandleFields>(handle);
+    if (!is_record_key(fields.key) || fields.placement.size() > kMaxPlacementSize ||
+        get_placement(fields.placement) != fields.placement) {
+      return std::nullopt;
+    }
+    return fields;
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::string encode_record(const Inode& inode) {
+  const Attributes& attributes = inode.attributes;
+  const bool has_times =
+      attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
+  const int fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
+                     (inode.xattrs.empty() ? 0 : kHasXattrs);
+  std::string value =
+      encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
+             attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
+  if (has_times) append_encoded(value, attributes.atime_ns, attributes.mtime_ns);
+  if (attributes.device != 0) append_encoded(value, attributes.device);
+  if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
+  if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
+  if (inode.is_directory())
+    append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);
+  return value;
+}
+
+std::string encode_record(const Reference& reference) { return encode(kReferenceTag, reference); }
+
+std::string encode_record(const Forwarding& forwarding) {
+  return encode(kForwardingTag, forwarding);
+}
+
+Record decode_record(std::string_view value) {
+  Decoder decoder(value);
+  const auto tag = decoder.read<uint8_t>();
+  if (tag <= kAllInodeFields) return decode_inode(tag, decoder);
+  if (tag == kReferenceTag) return decoder.read<Reference>();
+  if (tag == kForwardingTag) return decoder.read<Forwarding>();
+  throw DecodeError("unknown record tag " + std::to_string(tag));
+}
+
+Handle encode_handle(const InodeAddress& address) { return encode_directory_handle(address, {}); }
+
+Handle encode_directory_handle(const InodeAddress& address, std::string_view placement) {
+  return encode(HandleFields{address.inode_number, address.key, placement});
+}
+
+std::optional<InodeAddress> decode_handle(std::string_view handle) {
+  const auto fields = parse_handle(handle);
+  if (!fields) return std::nullopt;
+  return InodeAddress{fields->inode_number, std::string(fields->key)};
+}
+
+std::string_view get_handle_placement(std::string_view handle) {
+  return parse_handle(handle).value_or(HandleFields{}).placement;
+}
+
+}  // namespace canopy

@@ -1,0 +1,77 @@
+// The values of Table::kEntry and Table::kInode.
+//
+// An inode starts inline, in its entry. A rename carries an inline non-directory to the new entry
+// and leaves a forwarding record at its old inode key. A hard link, kRetainHandle or the rename of
+// a directory makes the inode separate: it moves to its inode key for good, and entries refer to
+// it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "canopy/types.h"
+
+namespace canopy {
+
+// Where an inode was last seen. The content of a Handle.
+struct InodeAddress {
+  uint64_t inode_number = 0;
+  std::string key;  // An entry key if the inode was inline, otherwise its inode key.
+};
+CANOPY_FIELDS(InodeAddress, inode_number, key)
+
+struct Xattr {
+  std::string name;
+  std::string value;
+};
+CANOPY_FIELDS(Xattr, name, value)
+
+struct Inode {
+  Attributes attributes;  // Every change of the inode raises ctime_ns.
+  std::string symlink_target;
+  std::vector<Xattr> xattrs;  // Sorted by name.
+  // Directories only.
+  std::string placement;
+  InodeAddress parent;           // The root is its own parent.
+  Nanoseconds mtime_set_ns = 0;  // When mtime_ns was assigned; supersedes older directory times.
+
+  bool is_directory() const { return S_ISDIR(attributes.mode); }
+};
+
+// An entry whose inode is separate.
+struct Reference {
+  InodeAddress address;
+  uint32_t file_type = 0;      // The S_IFMT bits.
+  Nanoseconds created_ns = 0;  // Distinguishes this entry from an earlier one of the same inode.
+};
+CANOPY_FIELDS(Reference, address, file_type, created_ns)
+
+struct Forwarding {
+  std::string entry_key;     // Where the rename put the inode.
+  uint64_t logical_time_ms;  // When; the record expires relative to it.
+};
+CANOPY_FIELDS(Forwarding, entry_key, logical_time_ms)
+
+using Record = std::variant<Inode, Reference, Forwarding>;
+
+std::string encode_record(const Inode& inode);
+std::string encode_record(const Reference& reference);
+std::string encode_record(const Forwarding& forwarding);
+// Throws DecodeError.
+Record decode_record(std::string_view value);
+
+Handle encode_handle(const InodeAddress& address);
+// Returns std::nullopt for bytes that are not a handle.
+std::optional<InodeAddress> decode_handle(std::string_view handle);
+// A directory's handle also holds its placement, from which clients predict the keys below it.
+Handle encode_directory_handle(const InodeAddress& address, std::string_view placement);
+// Returns the empty placement if `handle` is not the handle of a directory.
+std::string_view get_handle_placement(std::string_view handle);
+
+}  // namespace canopy

@@ -1,0 +1,38 @@
+// What one server process reports about itself and its replicas. Needs an administrator key.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+struct ServerStatusRequest {};
+
+enum class ReplicaState : uint8_t { kCatchingUp, kBackup, kRecovering, kServing };
+
+struct ReplicaStatus {
+  ShardId shard = 0;
+  ReplicaState state = ReplicaState::kCatchingUp;
+  Epoch epoch = 0;
+  uint64_t applied_index = 0;
+  uint64_t committed_index = 0;
+  uint64_t namespace_digest = 0;  // StateStore::get_namespace_digest at `applied_index`.
+  uint64_t entry_count = 0;
+  std::string problem;  // Why the replica cannot make progress and what to do, or empty.
+};
+CANOPY_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index, namespace_digest,
+              entry_count, problem)
+
+struct ServerStatus {
+  std::vector<ReplicaStatus> replicas;
+  Nanoseconds busy_ns = 0;  // Clock::get_busy_ns.
+  Nanoseconds cpu_ns = 0;   // User and system time of all threads.
+  uint64_t resident_bytes = 0;
+  uint64_t log_bytes = 0;  // On disk.
+  uint64_t sync_count = 0;
+};
+CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count)
+
+}  // namespace canopy

@@ -1,0 +1,37 @@
+// The tables of a shard's replicated state. Their numbers are part of the disk format.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "model/key.h"
+
+namespace canopy {
+
+enum class Table : uint8_t {
+  // Keyed by record key. These migrate with their range.
+  kEntry,    // Record: an inline inode or a reference.
+  kInode,    // Record: a separate inode or a forwarding record.
+  kLock,     // The transaction that has locked the record.
+  kSharers,  // The shards that hold a grant for the record.
+  // Keyed by placement: this shard's part of the directory's mtime, 8 bytes, never all zero.
+  kDirectoryTime,
+  // Keyed by client and lane (12 bytes): the last mutation's result. Migrates with its anchor.
+  kRetry,
+  // Local to the shard.
+  kRange,     // The range map, keyed by each row's first key.
+  kOutbox,    // Unacknowledged channel batches.
+  kChannel,   // Sent and received sequence numbers of each channel.
+  kParked,    // Transactions and channel messages that wait.
+  kExport,    // Migrations in progress.
+  kPin,       // Pin, keyed by the first key of its range.
+  kCounters,  // Clocks, the inode number allocator and the retry watermark.
+};
+inline constexpr size_t kTableCount = static_cast<size_t>(Table::kCounters) + 1;
+
+inline Table get_record_table(std::string_view record_key) {
+  return split_record_key(record_key).kind == KeyKind::kEntry ? Table::kEntry : Table::kInode;
+}
+
+}  // namespace canopy

@@ -1,0 +1,1 @@
+add_layer(namespace canopy_transaction)

@@ -1,0 +1,71 @@
+// The interfaces through which protocol code reaches the outside world. src/io implements them
+// with system calls, tests/simulation deterministically. One thread makes all calls of a process.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  virtual Nanoseconds get_monotonic_ns() const = 0;
+  // Time since 1970. May jump in either direction.
+  virtual Nanoseconds get_wall_ns() const = 0;
+  // Total time that the event loop has spent working, as opposed to waiting for events.
+  virtual Nanoseconds get_busy_ns() const = 0;
+};
+
+// The role in the certificate that a peer authenticated with. Controllers use kServer.
+enum class Role : uint8_t { kServer, kAdministrator, kClient };
+
+struct Peer {
+  NodeId node;  // Only Role::kServer can present a kind other than NodeKind::kClient.
+  Role role = Role::kClient;
+};
+
+// Each class has its own connection between two servers; a turn reads them in this order.
+// All traffic from or to a client process is kClient.
+enum class TrafficClass : uint8_t { kControl, kReplication, kShard, kBulk, kClient };
+
+inline constexpr size_t kMaxClientMessageSize = 256 << 10;  // From a client process.
+inline constexpr size_t kMaxServerMessageSize = 64 << 20;   // From a server or a controller.
+
+// Message transport. Messages of one sender, destination and class arrive in order and at most
+// once. Any of them can be lost when a connection fails.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Sets the "host:port" of a server or a controller.
+  virtual void set_address(NodeId node, const std::string& address) = 0;
+  // Copies `message` to a send buffer that is flushed at the end of the turn. Connects to a server
+  // or a controller on demand; drops a message to a client that is not connected.
+  virtual void send(NodeId destination, TrafficClass traffic_class, std::string_view message) = 0;
+  // Whether an authenticated connection is established.
+  virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
+  // Bytes passed to `send` that the transport has not yet written.
+  virtual size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const = 0;
+  // While paused, messages from clients stay in their sockets (TCP backpressure).
+  virtual void set_clients_paused(bool is_paused) = 0;
+};
+
+// A server, controller or client. Its event loop runs in turns: it delivers a bounded amount of
+// input (messages, disk and etcd completions), calls `finish_turn`, and flushes the send buffers.
+class Process {
+ public:
+  virtual ~Process() = default;
+  // `message` is valid during the call. If this throws DecodeError, the transport reports the
+  // cause to the peer and closes the connection.
+  virtual void handle_message(const Peer& sender, std::string_view message) = 0;
+  // A connection with `node` was closed, reset or refused; messages may have been lost.
+  virtual void handle_disconnect(NodeId node, std::string_view cause) = 0;
+  // Runs timers and emits batched output. Returns the monotonic time by which the next turn must
+  // start even without input; a time in the past requests one at once.
+  virtual Nanoseconds finish_turn() = 0;
+};
+
+}  // namespace canopy

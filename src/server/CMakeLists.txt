@@ -1,0 +1,1 @@
+add_layer(server canopy_shard canopy_replication)

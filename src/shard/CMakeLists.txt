@@ -1,0 +1,1 @@
+add_layer(shard canopy_balancer canopy_namespace)

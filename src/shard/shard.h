@@ -1,0 +1,43 @@
+// The state machine of a shard's primary.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "balancer/balancer.h"
+#include "channel/shard_context.h"
+
+namespace canopy {
+
+// Exists for one epoch: the server constructs it once the replica may serve, and destroys it before
+// it reverts or replaces the store. The constructor rebuilds all volatile state from the store, and
+// initializes an empty one. Performs no I/O. Not thread-safe.
+class Shard {
+ public:
+  Shard(const ShardContext& context, const BalancerSettings& balancer_settings);
+  ~Shard();
+
+  // `payload` is a kClientRequest message after its ShardId. Throws DecodeError, with no effect.
+  void handle_client_request(const ClientRoute& route, Role role, std::string_view payload);
+  // `payload` is a kAdminRequest message after its ShardId. The caller has checked the role.
+  // Throws DecodeError, with no effect.
+  void handle_admin_request(const ClientRoute& route, std::string_view payload);
+  // `payload` was passed to ShardOutput::send_to_shard.
+  void handle_shard_messages(std::string_view payload);
+  // The cluster map shows a new epoch for `shard`, which may be a shard that was just added.
+  void handle_epoch_change(ShardId shard);
+
+  // Runs timers and a slice of each migration, and emits batched messages. The caller then appends
+  // LoggedStore::take_changes to the log as one entry; it must take changes at no other time.
+  // Returns the monotonic time by which it must be called again.
+  Nanoseconds finish_turn();
+
+  // Requests held in memory. The server pauses its clients while this is too high.
+  size_t get_waiting_count() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,44 @@
+// A primary's write access to its StateStore.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "storage/mutation_batch.h"
+#include "storage/state_store.h"
+
+namespace canopy {
+
+// The mutations of one turn.
+struct Changes {
+  std::string redo;  // For StateStore::apply_batch.
+  std::string undo;  // For apply_undo.
+};
+
+// Applies each mutation at once and records its redo and undo.
+class LoggedStore {
+ public:
+  explicit LoggedStore(StateStore& state) : state_(state) {}
+
+  const StateStore& get_state() const { return state_; }
+
+  // The arguments must not point into the store.
+  void put_record(Table table, std::string_view key, std::string_view value);
+  void erase_record(Table table, std::string_view key);  // Logs nothing if `key` is absent.
+  void erase_range(Table table, std::string_view begin, std::string_view end);
+  void apply_batch(std::string_view batch);
+
+  size_t get_redo_size() const { return redo_.get_size(); }
+  // Returns the mutations since the previous call. They must become one atomic log entry.
+  Changes take_changes();
+
+ private:
+  StateStore& state_;
+  MutationBatch redo_;
+  std::string undo_;
+};
+
+// Reverts one Changes. Later Changes must have been reverted first.
+void apply_undo(StateStore& state, std::string_view undo);
+
+}  // namespace canopy

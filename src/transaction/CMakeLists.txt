@@ -1,0 +1,1 @@
+add_layer(transaction canopy_channel)

@@ -1,0 +1,11 @@
+# Each subdirectory tests the layer of the same name and becomes the program <layer>_test.
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cc)
+foreach(source ${sources})
+  cmake_path(GET source PARENT_PATH layer)
+  if(NOT TARGET ${layer}_test)
+    add_executable(${layer}_test)
+    target_link_libraries(${layer}_test canopy_${layer} GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST)
+  endif()
+  target_sources(${layer}_test PRIVATE ${source})
+endforeach()

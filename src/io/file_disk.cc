@@ -1,0 +1,249 @@
+#include "io/file_disk.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <cstring>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+
+namespace canopy {
+namespace {
+
+// An open file or directory. Every method throws DiskError.
+class OpenFile {
+ public:
+  OpenFile(std::filesystem::path path, int flags)
+      : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+    check_result(descriptor_, "open");
+  }
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() { close(descriptor_); }
+
+  // A hint: on a file system without direct I/O, writes go through the page cache.
+  void request_direct_io() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+
+  // Returns false if another process holds the lock.
+  bool try_lock() const {
+    const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
+    if (result < 0 && errno == EWOULDBLOCK) return false;
+    check_result(result, "lock");
+    return true;
+  }
+
+  std::string read_bytes(uint64_t offset, size_t size) const {
+    std::string bytes(size, '\0');
+    size_t read_size = 0;
+    while (read_size < size) {
+      const ssize_t count = pread(descriptor_, bytes.data() + read_size, size - read_size,
+                                  static_cast<off_t>(offset + read_size));
+      check_result(count, "read");
+      if (count == 0) break;
+      read_size += static_cast<size_t>(count);
+    }
+    bytes.resize(read_size);
+    return bytes;
+  }
+
+  void write_bytes(uint64_t offset, std::string_view bytes) const {
+    struct alignas(kDiskBlockSize) AlignedBuffer : std::array<char, 1 << 20> {};
+    thread_local const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
+    while (!bytes.empty()) {
+      const size_t size = bytes.copy(buffer->data(), buffer->size());
+      const ssize_t count = pwrite(descriptor_, buffer->data(), size, static_cast<off_t>(offset));
+      check_result(count, "write");
+      bytes.remove_prefix(static_cast<size_t>(count));
+      offset += static_cast<uint64_t>(count);
+    }
+  }
+
+  void sync_data() const { check_result(fdatasync(descriptor_), "sync"); }
+  void sync_data_and_metadata() const { check_result(fsync(descriptor_), "sync"); }
+
+ private:
+  void check_result(ssize_t result, std::string_view action) const {
+    if (result >= 0) return;
+    const std::string cause = std::generic_category().message(errno);
+    throw DiskError(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
+  }
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+// Creates the absolute `path` and its missing ancestors so that they survive a power loss.
+void create_durable_directory(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) return;
+  create_durable_directory(path.parent_path());
+  std::filesystem::create_directory(path);
+  OpenFile(path.parent_path(), O_RDONLY | O_DIRECTORY).sync_data_and_metadata();
+}
+
+}  // namespace
+
+// The locked directory and the files that are open for writing. Thread-safe.
+class FileDisk::Directory {
+ public:
+  explicit Directory(const std::filesystem::path& path)
+      : path_(path), file_(path, O_RDONLY | O_DIRECTORY) {
+    if (!file_.try_lock()) {
+      throw DiskError(fmt::format("data directory {} is in use by another process", path.string()));
+    }
+  }
+
+  const std::filesystem::path& get_path() const { return path_; }
+  void sync_entries() const { file_.sync_data_and_metadata(); }
+
+  // No system call runs under the mutex: one queue must not wait for the other's.
+  std::shared_ptr<OpenFile> open_for_writing(const std::string& name) {
+    if (const std::lock_guard lock(mutex_); open_files_.contains(name)) return open_files_[name];
+    auto file = std::make_shared<OpenFile>(path_ / name, O_WRONLY | O_CREAT);
+    file->request_direct_io();
+    const std::lock_guard lock(mutex_);
+    return open_files_[name] = std::move(file);
+  }
+
+  void close_file(const std::string& name) {
+    std::unique_lock lock(mutex_);
+    const auto node = open_files_.extract(name);
+    lock.unlock();
+  }
+
+ private:
+  std::filesystem::path path_;
+  OpenFile file_;
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<OpenFile>> open_files_;
+};
+
+// A thread that executes operations in order, until one fails.
+class FileDisk::Worker {
+ public:
+  Worker(const char* thread_name, const PostFunction& post)
+      : thread_([this, post](const std::stop_token& stop) { execute_operations(stop, post); }) {
+    pthread_setname_np(thread_.native_handle(), thread_name);
+  }
+
+  void add_operation(std::function<void()> operation) {
+    {
+      const std::lock_guard lock(mutex_);
+      operations_.push_back(std::move(operation));
+    }
+    condition_.notify_one();
+  }
+
+ private:
+  // Returns an empty function once a stop is requested.
+  std::function<void()> wait_for_operation(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, stop, [this] { return !operations_.empty(); });
+    if (stop.stop_requested()) return {};
+    std::function<void()> operation = std::move(operations_.front());
+    operations_.pop_front();
+    return operation;
+  }
+
+  void execute_operations(const std::stop_token& stop, const PostFunction& post) {
+    try {
+      while (const std::function<void()> operation = wait_for_operation(stop)) operation();
+    } catch (const std::exception& error) {
+      post([message = std::string(error.what())] { throw DiskError(message); });
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::deque<std::function<void()>> operations_;
+  std::jthread thread_;
+};
+
+FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& post) : post_(post) {
+  try {
+    create_durable_directory(std::filesystem::absolute(directory));
+    directory_ = std::make_unique<Directory>(directory);
+    // A killed process leaves writes that are readable but not yet durable.
+    for (const auto& [name, size] : list_files()) OpenFile(directory / name, O_RDONLY).sync_data();
+    directory_->sync_entries();
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw DiskError(fmt::format("cannot use data directory {}: {}", directory.string(),
+                                error.code().message()));
+  }
+  workers_ = {std::make_unique<Worker>("disk-log", post),
+              std::make_unique<Worker>("disk-background", post)};
+}
+
+FileDisk::~FileDisk() = default;
+
+std::string FileDisk::get_path() const { return directory_->get_path(); }
+
+std::map<std::string, uint64_t> FileDisk::list_files() const {
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_->get_path())) {
+    if (entry.is_regular_file()) sizes[entry.path().filename()] = entry.file_size();
+  }
+  return sizes;
+}
+
+std::string FileDisk::read_file(const std::string& name, uint64_t offset, size_t size) const {
+  return OpenFile(directory_->get_path() / name, O_RDONLY).read_bytes(offset, size);
+}
+
+void FileDisk::run_load_tasks(const std::vector<std::function<void()>>& tasks) const {
+  std::vector<std::future<void>> results;
+  results.reserve(tasks.size());
+  for (const auto& task : tasks) results.push_back(std::async(std::launch::async, task));
+  for (auto& result : results) result.get();
+}
+
+void FileDisk::write_file(DiskQueue queue, const std::string& name, uint64_t offset,
+                          std::string bytes) {
+  CHECK_INVARIANT(offset % kDiskBlockSize == 0 && bytes.size() % kDiskBlockSize == 0,
+                  "unaligned write to {}: offset={} size={}", name, offset, bytes.size());
+  submit_operation(queue, [this, name, offset, bytes = std::move(bytes)] {
+    directory_->open_for_writing(name)->write_bytes(offset, bytes);
+  });
+}
+
+void FileDisk::sync_file(DiskQueue queue, const std::string& name) {
+  submit_operation(queue, [this, name] { directory_->open_for_writing(name)->sync_data(); });
+}
+
+void FileDisk::rename_file(DiskQueue queue, const std::string& old_name,
+                           const std::string& new_name) {
+  submit_operation(queue, [this, old_name, new_name] {
+    directory_->close_file(old_name);
+    directory_->close_file(new_name);
+    std::filesystem::rename(directory_->get_path() / old_name, directory_->get_path() / new_name);
+  });
+}
+
+void FileDisk::remove_file(DiskQueue queue, const std::string& name) {
+  submit_operation(queue, [this, name] {
+    directory_->close_file(name);
+    std::filesystem::remove(directory_->get_path() / name);
+  });
+}
+
+void FileDisk::sync_directory(DiskQueue queue) {
+  submit_operation(queue, [this] { directory_->sync_entries(); });
+}
+
+void FileDisk::add_completion(DiskQueue queue, std::function<void()> completion) {
+  submit_operation(queue, [this, completion = std::move(completion)]() mutable {
+    post_(std::move(completion));
+  });
+}
+
+void FileDisk::submit_operation(DiskQueue queue, std::function<void()> operation) {
+  workers_[static_cast<size_t>(queue)]->add_operation(std::move(operation));
+}
+
+}  // namespace canopy

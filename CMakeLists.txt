@@ -22,6 +22,12 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 
+# The malloc implementation of programs. Sanitizers supply their own.
+add_library(canopy_allocator INTERFACE)
+if(NOT CANOPY_SANITIZERS)
+  target_link_libraries(canopy_allocator INTERFACE jemalloc)
+endif()
+
 # Defines the library canopy_<name> from every source file below the current directory.
 # The remaining arguments are its dependencies.
 function(add_layer name)

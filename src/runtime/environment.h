@@ -45,6 +45,8 @@ class Network {
   // Copies `message` to a send buffer that is flushed at the end of the turn. Connects to a server
   // or a controller on demand; drops a message to a client that is not connected.
   virtual void send(NodeId destination, TrafficClass traffic_class, std::string_view message) = 0;
+  // A hint to connect to a server or a controller ahead of the first `send`.
+  virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
   // Bytes passed to `send` that the transport has not yet written.
@@ -63,6 +65,11 @@ class Process {
   virtual void handle_message(const Peer& sender, std::string_view message) = 0;
   // A connection with `node` was closed, reset or refused; messages may have been lost.
   virtual void handle_disconnect(NodeId node, std::string_view cause) = 0;
+  // Called instead of handle_disconnect when a new connection would fail alike: a wrong key,
+  // another cluster or protocol version, a malformed or oversized message.
+  virtual void handle_rejection(NodeId node, std::string_view cause) {
+    handle_disconnect(node, cause);
+  }
   // Runs timers and emits batched output. Returns the monotonic time by which the next turn must
   // start even without input; a time in the past requests one at once.
   virtual Nanoseconds finish_turn() = 0;

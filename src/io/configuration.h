@@ -1,0 +1,69 @@
+// The TOML configuration files of clients, servers and controllers. See docs/configuration.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+inline constexpr uint32_t kMinServerCount = 3;
+inline constexpr uint32_t kMaxServerCount = 4096;
+
+// A configuration or key file is unreadable or invalid. The message names the file.
+class ConfigurationError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// PEM files.
+struct TlsFiles {
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+// Every address is "host:port" or "[IPv6 address]:port".
+struct ClientConfiguration {
+  TlsFiles tls;
+  std::vector<std::string> controllers;  // Indexed by controller index. Not empty.
+  std::vector<std::string> servers;      // Indexed by ServerId. May be empty or a prefix.
+};
+
+struct ServerConfiguration {
+  ServerId id = 0;
+  std::string address;         // Advertised to peers and clients.
+  std::string listen_address;  // Defaults to `address`.
+  std::string failure_domain;  // Defaults to the host of `address`.
+  std::filesystem::path data_directory;
+  std::vector<std::string> controllers;
+  bool is_balancer_enabled = true;
+  uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
+  uint32_t root_gid = 0;
+  TlsFiles tls;
+};
+
+struct EtcdConfiguration {
+  std::vector<std::string> endpoints;  // Not empty.
+  TlsFiles tls;
+};
+
+struct ControllerConfiguration {
+  uint32_t id = 0;  // Index into `controllers`.
+  std::vector<std::string> controllers;
+  std::string listen_address;  // Defaults to controllers[id].
+  uint32_t server_count = 0;   // Of a new cluster.
+  TlsFiles tls;
+  EtcdConfiguration etcd;
+};
+
+// These throw ConfigurationError. Paths in the result are absolute.
+ClientConfiguration load_client_configuration(const std::filesystem::path& file);
+ServerConfiguration load_server_configuration(const std::filesystem::path& file);
+ControllerConfiguration load_controller_configuration(const std::filesystem::path& file);
+
+}  // namespace canopy

@@ -1,0 +1,91 @@
+#include "io/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+namespace canopy {
+namespace {
+
+constexpr size_t kInitialEventCapacity = 256;
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      events_(kInitialEventCapacity) {
+  // Each write triggers an edge, so the counter is never read.
+  watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
+}
+
+void EventLoop::run(Process& process) {
+  Nanoseconds deadline_ns = 0;
+  do {
+    const auto events = wait_for_events(deadline_ns);
+    run_posted_tasks();
+    if (source_ != nullptr) source_->deliver_input(events, process);
+    deadline_ns = process.finish_turn();
+    if (source_ != nullptr) deadline_ns = std::min(deadline_ns, source_->flush_output());
+  } while (!is_stop_requested_.exchange(false));
+}
+
+void EventLoop::stop() {
+  is_stop_requested_ = true;
+  post([] {});
+}
+
+void EventLoop::post(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  const bool needs_wakeup = std::exchange(needs_wakeup_, false);
+  lock.unlock();
+  if (needs_wakeup) check_system_call(eventfd_write(wakeup_.get(), 1), "eventfd_write");
+}
+
+void EventLoop::watch_descriptor(int descriptor, uint32_t events, void* tag) {
+  epoll_event event{.events = events, .data = {.ptr = tag}};
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+void EventLoop::unwatch_descriptor(int descriptor) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+std::span<const epoll_event> EventLoop::wait_for_events(Nanoseconds deadline_ns) {
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  Nanoseconds timeout_ns = 0;
+  if (deadline_ns > start_ns) {
+    const std::lock_guard lock(mutex_);
+    needs_wakeup_ = posted_tasks_.empty();
+    if (needs_wakeup_) timeout_ns = deadline_ns - start_ns;
+  }
+  timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
+  // Collects every pending event, so that a server's event never queues behind those of clients.
+  size_t event_count = 0;
+  while (true) {
+    const int result =
+        epoll_pwait2(epoll_.get(), &events_[event_count],
+                     static_cast<int>(events_.size() - event_count), &timeout, nullptr);
+    if (result < 0 && errno == EINTR) break;
+    event_count += check_system_call(result, "epoll_pwait2 (requires Linux 5.11)");
+    if (event_count < events_.size()) break;
+    events_.resize(2 * events_.size());
+    timeout = {};
+  }
+  if (timeout_ns > 0) clock_.add_idle_time(clock_.get_monotonic_ns() - start_ns);
+  const auto is_wakeup = [](const epoll_event& event) { return event.data.ptr == nullptr; };
+  return {events_.data(), std::remove_if(events_.data(), events_.data() + event_count, is_wakeup)};
+}
+
+void EventLoop::run_posted_tasks() {
+  running_tasks_.clear();
+  {
+    const std::lock_guard lock(mutex_);
+    needs_wakeup_ = false;
+    running_tasks_.swap(posted_tasks_);
+  }
+  for (auto& task : running_tasks_) std::exchange(task, nullptr)();
+}
+
+}  // namespace canopy

@@ -1,0 +1,72 @@
+// Runs a Process on the calling thread:
+//
+//   EventLoop loop;
+//   TlsNetwork network(loop, TlsContext(configuration.tls), make_client_node());
+//   ClientCore core(settings, loop.get_clock(), network);
+//   loop.run(core);
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "io/file_descriptor.h"
+#include "io/system_clock.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+// The network's part of a turn.
+class EventSource {
+ public:
+  virtual ~EventSource() = default;
+  // Delivers a bounded amount of input. `events` are those of the descriptors that it watches.
+  virtual void deliver_input(std::span<const epoll_event> events, Process& process) = 0;
+  // Returns the monotonic time by which the next turn must start.
+  virtual Nanoseconds flush_output() = 0;
+};
+
+// Only `post` and `stop` are thread-safe. Must outlive the objects that refer to it.
+class EventLoop {
+ public:
+  EventLoop();
+
+  const Clock& get_clock() const { return clock_; }
+
+  // Runs turns, the first one at once, until `stop`. May be called again afterwards.
+  // Exceptions of `process` and of posted tasks propagate.
+  void run(Process& process);
+  // Makes the current call of `run`, or else the next one, return after a complete turn.
+  void stop();
+  // Runs `task` on the loop's thread in a later turn, before Process::finish_turn. Tasks run in
+  // the order of their posting. Makes a system call only if the loop is waiting for events.
+  void post(std::function<void()> task);
+
+  // For TlsNetwork. A loop has at most one source; nullptr removes it.
+  void set_source(EventSource* source) { source_ = source; }
+  // Reports `events` with the non-null `tag` in data.ptr, until `unwatch_descriptor`.
+  void watch_descriptor(int descriptor, uint32_t events, void* tag);
+  void unwatch_descriptor(int descriptor);
+
+ private:
+  std::span<const epoll_event> wait_for_events(Nanoseconds deadline_ns);
+  void run_posted_tasks();
+
+  SystemClock clock_;
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_;
+  EventSource* source_ = nullptr;
+  std::vector<epoll_event> events_;
+  std::vector<std::function<void()>> running_tasks_;
+  std::atomic<bool> is_stop_requested_ = false;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<std::function<void()>> posted_tasks_;
+  bool needs_wakeup_ = false;
+};
+
+}  // namespace canopy

@@ -1,6 +1,7 @@
 // The cluster map that controllers keep in etcd.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,24 +10,51 @@
 namespace canopy {
 
 struct ServerEntry {
-  std::string address;  // "host:port"; empty until the server has registered.
+  std::string address;  // "host:port".
   std::string failure_domain;
-  bool is_up = false;  // The failure detector's opinion.
+  bool is_up = false;            // The failure detector's opinion.
+  uint64_t incarnation = 0;      // Random; chosen by the process when it starts.
+  uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
+
+  bool operator==(const ServerEntry&) const = default;
 };
-CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up)
+CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version)
+
+// The replacement of one member of a shard.
+struct MemberChange {
+  ServerId leaving = 0;
+  ServerId joining = 0;
+  // False while `joining` catches up without a vote. True in the epoch that commits its marker with
+  // `joining` in place of `leaving`; that epoch serves once `members` has been changed.
+  bool is_voting = false;
+
+  bool operator==(const MemberChange&) const = default;
+};
+CANOPY_FIELDS(MemberChange, leaving, joining, is_voting)
 
 struct ShardEntry {
   Epoch epoch = 0;  // 0: no primary has been assigned yet.
   ServerId primary = 0;
-  std::vector<ServerId> members;  // The replicas that a new primary must seal.
-};
-CANOPY_FIELDS(ShardEntry, epoch, primary, members)
+  // The replicas that a new primary must seal. Empty until the shard first serves.
+  std::vector<ServerId> members;
+  uint64_t primary_incarnation = 0;  // The only process that may be primary in `epoch`.
+  // The members while all servers are up; the first is the preferred primary.
+  std::vector<ServerId> preferred_members;
+  std::optional<MemberChange> change;
+  uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
 
+  bool operator==(const ShardEntry&) const = default;
+};
+CANOPY_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation, preferred_members, change,
+              changed_version)
+
+// The first version has all initial servers and their shards.
 struct ClusterMap {
   uint64_t version = 0;              // Rises with each change.
   std::vector<ServerEntry> servers;  // Indexed by ServerId.
   std::vector<ShardEntry> shards;    // Indexed by ShardId.
+  uint32_t active_controller = 0;    // The index of the controller that wrote this version.
 };
-CANOPY_FIELDS(ClusterMap, version, servers, shards)
+CANOPY_FIELDS(ClusterMap, version, servers, shards, active_controller)
 
 }  // namespace canopy

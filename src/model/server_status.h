@@ -10,7 +10,12 @@ namespace canopy {
 
 struct ServerStatusRequest {};
 
-enum class ReplicaState : uint8_t { kCatchingUp, kBackup, kRecovering, kServing };
+enum class ReplicaState : uint8_t {
+  kCatchingUp,  // A backup that has not caught up since its process started.
+  kBackup,      // A backup that can take over.
+  kRecovering,  // A primary that does not serve yet, or has lost its majority.
+  kServing,
+};
 
 struct ReplicaStatus {
   ShardId shard = 0;
@@ -32,7 +37,9 @@ struct ServerStatus {
   uint64_t resident_bytes = 0;
   uint64_t log_bytes = 0;  // On disk.
   uint64_t sync_count = 0;
+  std::string problem;  // Why the server cannot join the cluster and what to do, or empty.
 };
-CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count)
+CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count,
+              problem)
 
 }  // namespace canopy

@@ -1,0 +1,61 @@
+// The core of a controller process.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "model/cluster_map.h"
+#include "replication/settings.h"
+#include "runtime/consensus_store.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+// Any positive durations are safe.
+struct ControllerSettings {
+  uint32_t index = 0;
+  uint32_t controller_count = 3;
+  // The shards of a new cluster are created once servers [0, initial_server_count) have reported.
+  uint32_t initial_server_count = 0;
+  uint64_t cluster_id = 0;
+
+  // A standby controller takes over when a necessary change has been pending for this long, times
+  // its distance from the active controller's index.
+  Nanoseconds takeover_delay_ns = 40 * kMillisecond;
+  // A server without a report for this long is down. Must exceed twice its `report_interval_ns`.
+  Nanoseconds report_timeout_ns = 2 * kSecond;
+  // The replicas of a server that has been down for this long are rebuilt on other servers.
+  Nanoseconds replacement_delay_ns = 30 * kSecond;
+  Nanoseconds retry_interval_ns = 100 * kMillisecond;  // After an etcd error.
+
+  EventLogger log_event = [](std::string_view) {};
+};
+
+// The etcd key whose value is the encoded ClusterMap.
+std::string make_cluster_map_key(uint64_t cluster_id);
+
+// Derives changes of the cluster map from the servers' reports, and writes them by
+// compare-and-swap, so any number of controllers may act at once. Controllers do not talk to each
+// other, and learn the servers' addresses from the reports. Performs no I/O. Not thread-safe.
+class Controller : public Process {
+ public:
+  // No callback of `store` may run after the destructor.
+  Controller(const ControllerSettings& settings, const Clock& clock, Network& network,
+             ConsensusStore& store);
+  ~Controller() override;
+
+  void handle_message(const Peer& sender, std::string_view message) override;
+  void handle_disconnect(NodeId node, std::string_view cause) override;
+  Nanoseconds finish_turn() override;
+
+  // The latest map that this controller has read or written; version 0 before that.
+  const ClusterMap& get_cluster_map() const;
+  // Whether this controller wrote that map.
+  bool is_active() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,34 @@
+// Timeouts and limits of replication.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+// Receives one line for the operator's log per rare event, such as a change of role.
+using EventLogger = std::function<void(std::string_view)>;
+
+// Any positive values are safe. For progress, `failure_timeout_ns` must exceed twice
+// `heartbeat_interval_ns` plus a round trip.
+struct ReplicationSettings {
+  Nanoseconds heartbeat_interval_ns = 100 * kMillisecond;
+  // Silence after which a peer is suspected. Time in which this process was paused does not count.
+  Nanoseconds failure_timeout_ns = 400 * kMillisecond;
+  // Time that one backup has to confirm the epoch for a read before all backups are asked.
+  Nanoseconds confirmation_timeout_ns = 2 * kMillisecond;
+  // Time for which a backup must keep up before a planned change makes it primary or a member.
+  Nanoseconds handover_delay_ns = 500 * kMillisecond;
+  // Bytes of entries, or of a snapshot, that one backup has not acknowledged.
+  uint64_t window_bytes = 8 << 20;
+  // Bytes of committed entries that a replica keeps in memory for a peer that is behind. A peer
+  // that is further behind receives a snapshot.
+  uint64_t retained_log_bytes = 64 << 20;
+  // Bytes of background work in one turn: a snapshot chunk, or a backlog of entries to apply.
+  uint64_t slice_bytes = 64 << 10;
+};
+
+}  // namespace canopy

@@ -1,0 +1,74 @@
+// The core of a metadata server process.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "balancer/balancer.h"
+#include "channel/shard_context.h"
+#include "model/cluster_map.h"
+#include "model/server_status.h"
+#include "replication/settings.h"
+#include "runtime/disk.h"
+#include "runtime/environment.h"
+#include "storage/log_store.h"
+
+namespace canopy {
+
+struct ServerSettings {
+  ServerId server = 0;
+  std::string address;         // "host:port" at which other processes reach this server.
+  std::string failure_domain;  // Empty: shared with no other server.
+  uint64_t cluster_id = 0;
+  // The caller has set the Network addresses of the controllers. Those of the servers come from
+  // the cluster map.
+  uint32_t controller_count = 3;
+  // Also identifies this incarnation of the process, so safety requires a new value at each start.
+  uint64_t random_seed = 0;
+
+  ShardSettings shard;
+  BalancerSettings balancer;
+  ReplicationSettings replication;
+  LogStoreSettings log;
+
+  // Between reports to the controllers while nothing changes.
+  Nanoseconds report_interval_ns = 500 * kMillisecond;
+  // Time for which input waits for a replica that is becoming primary.
+  Nanoseconds hold_timeout_ns = 500 * kMillisecond;
+  // Clients are paused while a shard's uncommitted entries and output, or the unsynced log, exceed
+  // `max_pending_bytes`, or its waiting requests exceed `max_waiting_count`.
+  uint64_t max_pending_bytes = 64 << 20;
+  uint64_t max_waiting_count = 200'000;
+
+  EventLogger log_event = [](std::string_view) {};
+  // Sets ServerStatus::cpu_ns and ServerStatus::resident_bytes.
+  std::function<void(ServerStatus&)> add_process_usage = [](ServerStatus&) {};
+};
+
+// Hosts the replicas that the cluster map assigns to it, and routes all messages. Performs no I/O.
+// Not thread-safe.
+class Server : public Process {
+ public:
+  // Blocks while it recovers the replicas from `disk`. Throws DiskError. No completion of `disk`
+  // may run after the destructor.
+  Server(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk);
+  ~Server() override;
+
+  void handle_message(const Peer& sender, std::string_view message) override;
+  void handle_disconnect(NodeId node, std::string_view cause) override;
+  Nanoseconds finish_turn() override;
+
+  ServerStatus get_status() const;
+  // Has version 0 until the first map arrives.
+  const ClusterMap& get_cluster_map() const;
+  // Null without a replica of `shard`. A primary's state includes its uncommitted entries. Valid
+  // until the next turn.
+  const StateStore* find_replica_state(ShardId shard) const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,122 @@
+// The durable state of all replicas of one process: a shared log and a checkpoint per replica.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "runtime/disk.h"
+#include "runtime/environment.h"
+#include "storage/state_store.h"
+
+namespace canopy {
+
+// Identifies a log entry. Indexes are dense from 1; {0, 0} precedes the first entry. Of two logs,
+// the one whose last position is greater is the more recent.
+struct LogPosition {
+  Epoch epoch = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+CANOPY_FIELDS(LogPosition, epoch, index)
+
+struct LogStoreSettings {
+  // A checkpoint is due when the log exceeds both this and the total size of the checkpoints.
+  uint64_t checkpoint_log_bytes = 256 << 20;
+  uint64_t checkpoint_slice_bytes = 64 << 10;  // Copied by one call of advance_checkpoint.
+  uint64_t segment_bytes = 16 << 20;
+};
+
+struct RecoveredEntry {
+  Epoch epoch = 0;
+  std::string redo;
+};
+
+struct RecoveredReplica {
+  ShardId shard = 0;
+  // mark_intact was called, and recovery detected no loss of synced data since then.
+  bool is_intact = false;
+  StateStore state;                     // Exactly the effects of the entries through `committed`.
+  LogPosition committed;                // The highest `committed_index` that was recorded.
+  std::vector<RecoveredEntry> entries;  // The entries after `committed`, not applied.
+};
+
+// Counts the records of one LogStore object, from 1.
+using LogSequence = uint64_t;
+
+// Each call under "Records" adds one atomic record to a single sequence and returns its number.
+// After a crash, recovery yields the effects of a prefix of that sequence that includes every
+// durable record. A replica without records has an empty state and log. Not thread-safe.
+class LogStore {
+ public:
+  LogStore(const LogStoreSettings& settings, const Clock& clock, Disk& disk);
+  ~LogStore();
+
+  // Call once, first. Blocks. Initializes an empty directory. Returns the replicas in shard order;
+  // all that is returned is durable. Damage never yields a state or a log that the replica did not
+  // have at some time: a damaged replica is omitted or has `is_intact` false, on later starts too,
+  // and the damaged files are kept under other names. Throws DiskError, with nothing changed, if
+  // the directory belongs to another cluster, another server or a newer format.
+  std::vector<RecoveredReplica> recover_replicas(uint64_t cluster_id, ServerId server);
+
+  // Records.
+
+  // Discards the replica's entries from `position.index` on, which are not committed, and appends
+  // this one without a gap. `redo` is a MutationBatch, possibly empty, possibly larger than a
+  // segment. The entries through `committed_index` < `position.index` are committed.
+  LogSequence append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
+                           std::string_view redo);
+  // The replica has caught up for the first time; see RecoveredReplica::is_intact.
+  LogSequence mark_intact(ShardId shard);
+  // Deletes the replica's entries, checkpoints (a running one too) and intact mark.
+  LogSequence remove_replica(ShardId shard);
+  // Makes the finished checkpoint the start of recovery. The entries through `committed_index` are
+  // committed, and include every entry whose effects the checkpoint may contain.
+  LogSequence commit_checkpoint(ShardId shard, uint64_t committed_index);
+  // Replaces the replica's state and whole log by the finished checkpoint, whose source was exactly
+  // the state at its `start` and did not change. The next entry follows `start`. Keeps the intact
+  // mark as it is.
+  LogSequence install_checkpoint(ShardId shard);
+
+  // Every record through this one is durable. Changes only in a Disk completion.
+  LogSequence get_durable_sequence() const;
+
+  // Checkpoints. Each replica has at most one running; it has no effect until its record is added.
+
+  // Whether a checkpoint that starts at `committed_index` is needed now to bound the log. False
+  // while any checkpoint is running. Called in every turn.
+  bool is_checkpoint_due(ShardId shard, uint64_t committed_index) const;
+  // `start` is committed, and the source state contains the effects of all entries through it.
+  // Recovery replays the entries after `start`.
+  void begin_checkpoint(ShardId shard, LogPosition start);
+  enum class CheckpointProgress : uint8_t {
+    kCopying,   // Call again in the next turn, at once.
+    kWaiting,   // Call again after a Disk completion.
+    kFinished,  // The file is complete and durable. Further calls return this again.
+  };
+  // Copies one slice of `state`, which may change between the calls (a fuzzy checkpoint).
+  CheckpointProgress advance_checkpoint(ShardId shard, const StateStore& state);
+  void abort_checkpoint(ShardId shard);
+
+  // Frees `state` in slices during later turns, so that a large one does not stall the event loop.
+  void dispose_state(StateStore state);
+
+  // Group commit: starts one write and sync for all new records, unless one is in progress. Called
+  // in every turn. Returns the monotonic time by which it must be called again (INT64_MAX: none).
+  Nanoseconds finish_turn();
+
+  uint64_t get_unsynced_bytes() const;  // Of the records that are not durable yet.
+  uint64_t get_log_bytes() const;       // On disk.
+  uint64_t get_sync_count() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy

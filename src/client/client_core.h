@@ -44,11 +44,16 @@ class ClientCore : public Process {
   void submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
                       std::function<void(Response)> callback);
   // Retries through failovers; yields an AdminError after the timeout.
-  void submit_admin_request(ShardId shard, AdminRequest request,
+  void submit_admin_request(ShardId shard, const AdminRequest& request,
                             std::function<void(AdminReply)> callback);
   // Yields std::nullopt if `server` does not answer within `timeout_ns`.
   void fetch_server_status(ServerId server, Nanoseconds timeout_ns,
                            std::function<void(std::optional<ServerStatus>)> callback);
+  // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.
+  void abandon_requests();
+  // Starts to connect to the primary of every shard in the cluster map. Without this call,
+  // connections are opened as the load requires.
+  void connect_to_all_primaries();
 
   // Has version 0 until the first map arrives.
   const ClusterMap& get_cluster_map() const;

@@ -1,0 +1,39 @@
+// A violation of the namespace's invariants.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace canopy {
+
+enum class ProblemKind : uint8_t {
+  kUnownedRange,
+  kMultipleOwners,
+  kMisplacedRecord,  // Outside its shard's rows, or not under its name's hash.
+  kInvalidRecord,
+  kMissingRoot,
+  kOrphan,
+  kDanglingReference,
+  kDuplicateInode,
+  kWrongLinkCount,
+  kWrongParent,
+  kWrongPlacement,
+  kCycle,
+  kLeftoverLock,
+  kLeftoverTransaction,
+  kReplicaMismatch,
+  kLaggingReplica,
+};
+
+struct FsckProblem {
+  ProblemKind kind = ProblemKind::kInvalidRecord;
+  std::string subject;      // Bytes that identify the affected object across scans.
+  uint64_t version = 0;     // Differs between two scans if the affected records were modified.
+  std::string description;  // May contain file names, unescaped.
+};
+
+// A stable identifier for reports, such as "wrong_link_count".
+std::string_view get_problem_name(ProblemKind kind);
+
+}  // namespace canopy

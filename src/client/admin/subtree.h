@@ -1,0 +1,36 @@
+// An operator's commands on subtrees. Each throws AdminFailure, or std::system_error if `path` does
+// not name a directory. A subtree includes the directories that were renamed into it, and excludes
+// those renamed out of it as well as its own entry and inode.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+struct SubtreeOwners {
+  std::vector<ShardId> shards;    // Sorted.
+  std::vector<ServerId> servers;  // Their current primaries, sorted and distinct.
+};
+SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& path);
+
+struct SubtreeMove {
+  size_t range_count = 0;
+  std::vector<std::string> skipped_pins;  // Pinned subtrees below the path, which were not moved.
+};
+// Returns when `importer` owns the subtree. The servers finish the move if the caller stops. A pin
+// of `path` or of an ancestor does not prevent the move, and then applies at the importer.
+SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer);
+// Returns when `importer` has owned each of `ranges`, with no export of it remaining.
+void move_ranges(BlockingClient& client, std::vector<KeyRange> ranges, ShardId importer);
+
+// Stops the balancer from moving any part of the subtree, and moves it to `importer` if given.
+SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
+                        std::optional<ShardId> importer);
+// `path` is the directory's current path, or the one that it was pinned under.
+void unpin_subtree(BlockingClient& client, const std::string& path);
+
+}  // namespace canopy

@@ -1,0 +1,101 @@
+#include "client/blocking_client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace canopy {
+namespace {
+
+constexpr size_t kMaxOutstandingCallCount = 1024;
+
+// Shared with the callbacks, which outlive a call that ends with an exception.
+template <typename Value>
+struct PendingResults {
+  std::vector<Value> values;
+  size_t outstanding_count = 0;
+  std::optional<std::string> failure;
+};
+
+}  // namespace
+
+void BlockingClient::wait_until(const std::function<bool()>& is_done) {
+  if (!is_done()) run_until_(is_done, std::numeric_limits<Nanoseconds>::max());
+}
+
+void BlockingClient::wait_poll_interval(Nanoseconds start_ns) {
+  const Nanoseconds now_ns = get_monotonic_ns();
+  run_until_([] { return false; },
+             now_ns + std::clamp((now_ns - start_ns) / 16, kMillisecond, 50 * kMillisecond));
+}
+
+const ClusterMap& BlockingClient::wait_for_cluster_map() {
+  const auto has_map = [&] { return !core_.get_cluster_map().shards.empty(); };
+  if (!has_map()) run_until_(has_map, get_monotonic_ns() + kProgressTimeout);
+  if (!has_map()) {
+    throw AdminFailure(fmt::format("no server or controller sent the cluster map within {} s",
+                                   kProgressTimeout / kSecond));
+  }
+  return core_.get_cluster_map();
+}
+
+Response BlockingClient::execute_request(Request request) {
+  const auto results = std::make_shared<std::vector<Response>>();
+  core_.submit_request(cache_, std::move(request),
+                       [results](Response response) { results->push_back(std::move(response)); });
+  wait_until([&] { return !results->empty(); });
+  return std::move(results->front());
+}
+
+std::vector<AdminReply> BlockingClient::call_shards(const std::vector<ShardCall>& calls) {
+  const auto results = std::make_shared<PendingResults<AdminReply>>();
+  results->values.resize(calls.size());
+  const auto wait_for_replies = [&](size_t outstanding_limit) {
+    wait_until([&] { return results->failure || results->outstanding_count <= outstanding_limit; });
+    if (const auto& failure = results->failure) throw AdminFailure(*failure);
+  };
+  for (size_t index = 0; index < calls.size(); ++index) {
+    wait_for_replies(kMaxOutstandingCallCount);
+    ++results->outstanding_count;
+    core_.submit_admin_request(calls[index].shard, calls[index].request,
+                               [results, index](AdminReply reply) {
+                                 if (const auto* error = std::get_if<AdminError>(&reply))
+                                   results->failure = error->message;
+                                 results->values[index] = std::move(reply);
+                                 --results->outstanding_count;
+                               });
+  }
+  wait_for_replies(0);
+  return std::move(results->values);
+}
+
+std::vector<ShardStatus> BlockingClient::call_all_shards(const AdminRequest& request) {
+  std::vector<ShardCall> calls(wait_for_cluster_map().shards.size());
+  for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
+  std::vector<ShardStatus> statuses;
+  for (AdminReply& reply : call_shards(calls)) {
+    statuses.push_back(std::get<ShardStatus>(std::move(reply)));
+  }
+  return statuses;
+}
+
+std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
+    Nanoseconds timeout_ns) {
+  const std::vector<ServerEntry>& servers = wait_for_cluster_map().servers;
+  const auto results = std::make_shared<PendingResults<std::optional<ServerStatus>>>();
+  results->values.resize(servers.size());
+  for (ServerId server = 0; server < servers.size(); ++server) {
+    if (servers[server].address.empty()) continue;
+    ++results->outstanding_count;
+    core_.fetch_server_status(server, timeout_ns,
+                              [results, server](std::optional<ServerStatus> status) {
+                                results->values[server] = std::move(status);
+                                --results->outstanding_count;
+                              });
+  }
+  wait_until([&] { return results->outstanding_count == 0; });
+  return std::move(results->values);
+}
+
+}  // namespace canopy

@@ -1,0 +1,74 @@
+// Sequential calls on a ClientCore, for the command line, administration and the simulator.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "client/client_core.h"
+
+namespace canopy {
+
+// Runs turns of the core's event loop, at least one, until `is_done` returns true or the core's
+// monotonic clock reaches `deadline_ns`, which may be the maximum value. May throw.
+using RunUntil = std::function<void(const std::function<bool()>& is_done, Nanoseconds deadline_ns)>;
+
+// An administration task could not be completed. The message names the cause.
+class AdminFailure : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct ShardCall {
+  ShardId shard = 0;
+  AdminRequest request;
+};
+
+// Performs no I/O except through `run_until`. Must not be called from a callback of the core.
+class BlockingClient {
+ public:
+  // How long a task waits for a condition while the cluster makes no progress toward it.
+  static constexpr Nanoseconds kProgressTimeout = 120 * kSecond;
+
+  BlockingClient(ClientCore& core, const Clock& clock, RunUntil run_until)
+      : core_(core), clock_(clock), run_until_(std::move(run_until)) {}
+
+  Response execute_request(Request request);
+  // Runs `calls` concurrently and returns their replies in order. Throws AdminFailure on the first
+  // AdminError.
+  std::vector<AdminReply> call_shards(const std::vector<ShardCall>& calls);
+  // Sends `request`, which must return ShardStatus, to every shard. The result is indexed by shard.
+  std::vector<ShardStatus> call_all_shards(const AdminRequest& request);
+  // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
+  std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
+  // Throws AdminFailure if no map arrives. Any later wait may update the returned map.
+  const ClusterMap& wait_for_cluster_map();
+
+  void wait_until(const std::function<bool()>& is_done);
+  // Waits between two polls of a task that began at `start_ns`; longer as the task gets older.
+  void wait_poll_interval(Nanoseconds start_ns);
+
+  // `observer` receives a line that describes the current step of a task, at any rate.
+  void set_progress_observer(std::function<void(std::string_view)> observer) {
+    progress_observer_ = std::move(observer);
+  }
+  void report_progress(std::string_view description) const {
+    if (progress_observer_) progress_observer_(description);
+  }
+
+  ClientCore& get_core() { return core_; }
+  const std::shared_ptr<LocationCache>& get_cache() const { return cache_; }
+  Nanoseconds get_monotonic_ns() const { return clock_.get_monotonic_ns(); }
+
+ private:
+  ClientCore& core_;
+  const Clock& clock_;
+  RunUntil run_until_;
+  std::shared_ptr<LocationCache> cache_ = make_location_cache();
+  std::function<void(std::string_view)> progress_observer_;
+};
+
+}  // namespace canopy

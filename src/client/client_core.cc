@@ -1,0 +1,102 @@
+#include "client/client_core.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/admin_call_tracker.h"
+#include "client/request_tracker.h"
+
+namespace canopy {
+
+std::shared_ptr<LocationCache> make_location_cache() { return std::make_shared<LocationCache>(); }
+
+struct ClientCore::State {
+  State(const ClientSettings& settings, const Clock& process_clock, Network& network)
+      : clock(process_clock),
+        subscriber(settings, network),
+        requests(settings, clock, network, subscriber, retry_policy),
+        admin_calls(settings, clock, network, subscriber, retry_policy) {}
+
+  void handle_map(NodeId source, ClusterMap map) {
+    const bool is_first_map = subscriber.get_map().version == 0;
+    const std::vector<ShardId> changed_shards = subscriber.handle_map(source, std::move(map));
+    if (changed_shards.empty()) return;
+    if (!is_first_map) retry_policy.record_failover(clock.get_monotonic_ns());
+    requests.handle_epoch_changes(changed_shards);
+    admin_calls.handle_epoch_changes(changed_shards);
+  }
+
+  const Clock& clock;
+  RetryPolicy retry_policy;
+  ClusterMapSubscriber subscriber;
+  RequestTracker requests;
+  AdminCallTracker admin_calls;
+};
+
+ClientCore::ClientCore(const ClientSettings& settings, const Clock& clock, Network& network)
+    : state_(std::make_unique<State>(settings, clock, network)) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
+                                std::function<void(Response)> callback) {
+  state_->requests.submit_request(cache, std::move(request), std::move(callback));
+}
+
+void ClientCore::submit_admin_request(ShardId shard, const AdminRequest& request,
+                                      std::function<void(AdminReply)> callback) {
+  state_->admin_calls.submit_admin_request(shard, request, std::move(callback));
+}
+
+void ClientCore::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
+                                     std::function<void(std::optional<ServerStatus>)> callback) {
+  state_->admin_calls.fetch_server_status(server, timeout_ns, std::move(callback));
+}
+
+void ClientCore::abandon_requests() { state_->requests.abandon_requests(); }
+
+void ClientCore::connect_to_all_primaries() {
+  for (ShardId shard = 0; shard < get_cluster_map().shards.size(); ++shard) {
+    state_->requests.get_router().connect_to_primary(shard);
+  }
+}
+
+const ClusterMap& ClientCore::get_cluster_map() const { return state_->subscriber.get_map(); }
+
+const ClientCounters& ClientCore::get_counters() const { return state_->requests.get_counters(); }
+
+void ClientCore::handle_message(const Peer& sender, std::string_view message) {
+  Decoder decoder(message);
+  switch (const auto type = decoder.read<MessageType>()) {
+    case MessageType::kClientReply:
+      return state_->requests.handle_reply(decoder);
+    case MessageType::kAdminReply:
+      return state_->admin_calls.handle_admin_reply(decoder);
+    case MessageType::kServerStatus:
+      return state_->admin_calls.handle_server_status(decoder);
+    case MessageType::kClusterMap:
+      return state_->handle_map(sender.node, decoder.read<ClusterMap>());
+    default:
+      throw DecodeError(
+          fmt::format("a client does not accept message type {}", static_cast<int>(type)));
+  }
+}
+
+void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
+  state_->subscriber.handle_disconnect(node, state_->clock.get_monotonic_ns());
+  if (node.kind != NodeKind::kServer) return;
+  state_->requests.handle_disconnect(static_cast<ServerId>(node.index));
+  state_->admin_calls.handle_disconnect(static_cast<ServerId>(node.index), cause);
+}
+
+Nanoseconds ClientCore::finish_turn() {
+  const Nanoseconds now_ns = state_->clock.get_monotonic_ns();
+  // A callback of either tracker may submit to the other, and both report stalls to the subscriber.
+  state_->admin_calls.run_timers(now_ns);
+  const Nanoseconds request_timer_ns = state_->requests.run_timers(now_ns);
+  return std::min({request_timer_ns, state_->admin_calls.get_next_timer_ns(),
+                   state_->subscriber.run_timers(now_ns)});
+}
+
+}  // namespace canopy

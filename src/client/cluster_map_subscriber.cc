@@ -1,0 +1,106 @@
+#include "client/cluster_map_subscriber.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kAnswerTimeout = 100 * kMillisecond;
+// After this long, the sources are suspected to be partitioned from the controllers.
+constexpr Nanoseconds kRotationInterval = kSecond;
+constexpr size_t kServersBeforeControllers = 3;
+
+void validate_map(const ClusterMap& map) {
+  for (const ShardEntry& shard : map.shards) {
+    if (shard.epoch != 0 && shard.primary >= map.servers.size()) {
+      throw DecodeError("the cluster map names an unknown server as a primary");
+    }
+  }
+}
+
+}  // namespace
+
+ClusterMapSubscriber::ClusterMapSubscriber(const ClientSettings& settings, Network& network)
+    : network_(network) {
+  const uint64_t offset = static_cast<uint32_t>(settings.random_seed);
+  for (uint32_t index = 0; index < settings.server_count; ++index) {
+    candidates_.push_back({NodeKind::kServer, (offset + index) % settings.server_count});
+  }
+  const auto position =
+      static_cast<ptrdiff_t>(std::min(candidates_.size(), kServersBeforeControllers));
+  for (uint32_t index = 0; index < settings.controller_count; ++index) {
+    candidates_.insert(candidates_.begin() + position,
+                       {NodeKind::kController, (offset + index) % settings.controller_count});
+  }
+  CHECK_INVARIANT(!candidates_.empty(), "server_count and controller_count are both 0");
+}
+
+bool ClusterMapSubscriber::is_reported_down(NodeId node) const {
+  return node.kind == NodeKind::kServer && node.index < map_.servers.size() &&
+         !map_.servers[node.index].is_up;
+}
+
+std::vector<ShardId> ClusterMapSubscriber::handle_map(NodeId source, ClusterMap map) {
+  validate_map(map);
+  std::vector<ShardId> changed_shards;
+  if (map.version > map_.version) {
+    for (ServerId server = 0; server < map.servers.size(); ++server) {
+      const std::string& address = map.servers[server].address;
+      const bool is_known = server < map_.servers.size() && map_.servers[server].address == address;
+      if (!address.empty() && !is_known) network_.set_address(make_server_node(server), address);
+    }
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+      const Epoch previous_epoch = shard < map_.shards.size() ? map_.shards[shard].epoch : 0;
+      if (map.shards[shard].epoch > previous_epoch) changed_shards.push_back(shard);
+    }
+    map_ = std::move(map);
+  }
+  sources_.insert(source);
+  std::erase_if(sources_, [&](NodeId node) { return is_reported_down(node); });
+  if (source == pending_source_ && sources_.contains(source)) {
+    pending_source_.reset();
+    unanswered_count_ = 0;
+    next_subscription_ns_ = last_subscription_ns_;
+  }
+  return changed_shards;
+}
+
+void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
+  sources_.erase(node);
+  // Once every candidate has failed, the answer timeout paces further attempts.
+  if (node == pending_source_ && unanswered_count_ < candidates_.size()) {
+    next_subscription_ns_ = now_ns;
+  }
+}
+
+void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now_ns) {
+  if (duration_ns < kStallThreshold || map_.version == 0) return;
+  required_source_count_ = std::min<size_t>(2, candidates_.size());
+  if (std::min(duration_ns, now_ns - last_subscription_ns_) >= kRotationInterval) {
+    subscribe_to_next_candidate(now_ns);
+  }
+}
+
+Nanoseconds ClusterMapSubscriber::run_timers(Nanoseconds now_ns) {
+  if (sources_.size() >= required_source_count_) return kNoClientDeadline;
+  if (now_ns >= next_subscription_ns_) {
+    while (sources_.contains(candidates_[next_candidate_index_ % candidates_.size()])) {
+      ++next_candidate_index_;
+    }
+    subscribe_to_next_candidate(now_ns);
+  }
+  return next_subscription_ns_;
+}
+
+void ClusterMapSubscriber::subscribe_to_next_candidate(Nanoseconds now_ns) {
+  const NodeId candidate = candidates_[next_candidate_index_++ % candidates_.size()];
+  pending_source_ = candidate;
+  ++unanswered_count_;
+  last_subscription_ns_ = now_ns;
+  next_subscription_ns_ = now_ns + kAnswerTimeout;
+  network_.send(candidate, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
+}
+
+}  // namespace canopy

@@ -1,0 +1,51 @@
+// Keeps a client's copy of the cluster map current.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client/client_core.h"
+
+namespace canopy {
+
+inline constexpr Nanoseconds kNoClientDeadline = std::numeric_limits<Nanoseconds>::max();
+
+// Subscribes to one source, normally a server, so that a short-lived process needs one connection
+// and no controller. Adds a second source once a request stalls, because a silent source cannot
+// report its own failover.
+class ClusterMapSubscriber {
+ public:
+  // A request without a reply for this long is stalled.
+  static constexpr Nanoseconds kStallThreshold = 100 * kMillisecond;
+
+  ClusterMapSubscriber(const ClientSettings& settings, Network& network);
+
+  const ClusterMap& get_map() const { return map_; }
+
+  // Returns the shards whose epoch is higher in `map` than in the previous version.
+  std::vector<ShardId> handle_map(NodeId source, ClusterMap map);
+  void handle_disconnect(NodeId node, Nanoseconds now_ns);
+  // The oldest outstanding request has waited for `duration_ns`.
+  void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);
+  // Returns the time of the next call.
+  Nanoseconds run_timers(Nanoseconds now_ns);
+
+ private:
+  void subscribe_to_next_candidate(Nanoseconds now_ns);
+  bool is_reported_down(NodeId node) const;
+
+  Network& network_;
+  ClusterMap map_;
+  std::vector<NodeId> candidates_;
+  size_t next_candidate_index_ = 0;
+  std::set<NodeId> sources_;  // Have answered, and are not known to have failed since.
+  size_t required_source_count_ = 1;
+  std::optional<NodeId> pending_source_;
+  size_t unanswered_count_ = 0;  // Consecutive subscriptions.
+  Nanoseconds last_subscription_ns_ = 0;
+  Nanoseconds next_subscription_ns_ = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,50 @@
+// Prediction of the slot that a request starts on, and of that slot's owner.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/client_messages.h"
+#include "model/range_map.h"
+
+namespace canopy {
+
+// Holds only hints: a wrong prediction costs time, never a wrong answer. Not thread-safe.
+class LocationCache {
+ public:
+  static constexpr size_t kMaxRowCount = 16384;
+  static constexpr size_t kMaxPlacementCount = 4096;
+
+  // Overwrites `anchor`, reusing its capacity.
+  void predict_anchor(const Request& request, std::string& anchor) const;
+  // Has generation 0 if the owner is unknown.
+  Ownership find_owner(std::string_view anchor) const { return ranges_.find_owner(anchor); }
+
+  void apply_range_hints(const std::vector<RangeRowView>& hints);
+  // `hint` came with a reply to `request`. It supersedes earlier hints for paths below its own.
+  void apply_placement_hint(const Request& request, const PlacementHint& hint);
+  // Records the placement of the directory that `path` names relative to `base`.
+  void record_placement(const Handle& base, std::string_view path, std::string_view placement);
+
+  size_t get_placement_count() const { return placements_.size(); }
+
+ private:
+  struct CachedPlacement {
+    std::string placement;
+    uint64_t sequence = 0;  // Order of insertion.
+  };
+
+  // Overwrites `placement` with that of the directory `path`. Returns its key in `placements_`.
+  uint64_t predict_placement(const Handle& base, std::string_view path,
+                             std::string& placement) const;
+
+  RangeMap ranges_;
+  // Keyed by a hash of the base directory's placement and the path's components.
+  absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,66 @@
+#include "client/request_router.h"
+
+namespace canopy {
+namespace {
+
+// A handshake costs as much as hundreds of forwards, which a short-lived process never recovers.
+constexpr uint32_t kIndirectRequestsPerConnect = 16;
+// The cached owner may be stale and down, or unreachable from this client only.
+constexpr uint32_t kAttemptsPerRandomTarget = 4;
+
+}  // namespace
+
+Request make_probe_request() {
+  return {.operation = Operation::kStat, .location = {{}, "/"}, .flags = kSkipDirectoryTimes};
+}
+
+bool RequestRouter::is_primary_connected(ShardId shard) const {
+  return network_.is_connected(make_server_node(map_.shards[shard].primary), TrafficClass::kClient);
+}
+
+std::optional<RequestTarget> RequestRouter::choose_target(Ownership owner, uint32_t attempt) {
+  if ((attempt + 1) % kAttemptsPerRandomTarget == 0) return choose_random_target(false);
+  if (owner.generation == 0 || owner.shard >= map_.shards.size() ||
+      map_.shards[owner.shard].epoch == 0) {
+    return choose_random_target(true);
+  }
+  const RequestTarget direct{map_.shards[owner.shard].primary, owner};
+  // A retransmission avoids intermediaries, whose cluster map may be older than this client's.
+  if (attempt > 0 || is_primary_connected(owner.shard)) return direct;
+  const auto indirect = choose_random_target(true);
+  if (!indirect || !is_primary_connected(indirect->ownership.shard)) return direct;
+  indirect_counts_.resize(map_.shards.size());
+  if (++indirect_counts_[owner.shard] % kIndirectRequestsPerConnect == 0) {
+    connect_to_primary(owner.shard);
+  }
+  return indirect;
+}
+
+std::optional<RequestTarget> RequestRouter::choose_random_target(bool prefers_connected) {
+  constexpr int kBestScore = 3;
+  std::optional<RequestTarget> target;
+  int target_score = -1;
+  const uint64_t offset = static_cast<uint32_t>(random_());
+  for (size_t step = 0; step < map_.shards.size() && target_score < kBestScore; ++step) {
+    const auto shard = static_cast<ShardId>((offset + step) % map_.shards.size());
+    const ShardEntry& entry = map_.shards[shard];
+    if (entry.epoch == 0) continue;
+    const int score = (map_.servers[entry.primary].is_up ? 2 : 0) +
+                      (!prefers_connected || is_primary_connected(shard) ? 1 : 0);
+    if (score <= target_score) continue;
+    target = RequestTarget{entry.primary, {shard, 0}};
+    target_score = score;
+  }
+  return target;
+}
+
+void RequestRouter::connect_to_primary(ShardId shard) {
+  if (map_.shards[shard].epoch == 0 || is_primary_connected(shard)) return;
+  // The transport connects on demand. No lane has sequence 0, so the reply is ignored.
+  const ClientRequest probe{.anchor = std::string(round_down_to_boundary(get_root_inode_key())),
+                            .request = make_probe_request()};
+  network_.send(make_server_node(map_.shards[shard].primary), TrafficClass::kClient,
+                encode(MessageType::kClientRequest, Ownership{shard, 0}, probe));
+}
+
+}  // namespace canopy

@@ -1,0 +1,44 @@
+// Chooses the server that receives an attempt.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "model/client_messages.h"
+#include "model/cluster_map.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+struct RequestTarget {
+  ServerId server = 0;
+  Ownership ownership;  // Generation 0 unless the shard is the anchor's cached owner.
+};
+
+// The cheapest request: any shard that holds a grant of the root directory can answer it.
+Request make_probe_request();
+
+// Any primary forwards a request to its owner, so an open connection is preferred to a handshake.
+class RequestRouter {
+ public:
+  RequestRouter(const ClusterMap& map, Network& network, std::mt19937_64& random)
+      : map_(map), network_(network), random_(random) {}
+
+  // `owner` is the anchor's entry in the location cache. Returns std::nullopt if no shard has a
+  // primary. Starts to connect to an owner that several requests could not reach directly.
+  std::optional<RequestTarget> choose_target(Ownership owner, uint32_t attempt);
+  // Opens a connection to the primary of `shard` in the background, unless one is established.
+  void connect_to_primary(ShardId shard);
+  bool is_primary_connected(ShardId shard) const;
+
+ private:
+  std::optional<RequestTarget> choose_random_target(bool prefers_connected);
+
+  const ClusterMap& map_;
+  Network& network_;
+  std::mt19937_64& random_;
+  std::vector<uint32_t> indirect_counts_;  // By owner: requests sent through another shard.
+};
+
+}  // namespace canopy

@@ -1,0 +1,248 @@
+#include "client/request_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/request_limits.h"
+#include "model/record.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kLogicalTimeLifetime = 30 * kSecond;
+// Lanes are scanned instead of kept in a timer queue, which would cost every request.
+constexpr Nanoseconds kMinScanInterval = 2 * kMillisecond;
+constexpr Nanoseconds kMaxScanInterval = ClusterMapSubscriber::kStallThreshold;
+
+}  // namespace
+
+RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
+                               ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy)
+    : timeout_ns_(settings.timeout_ns),
+      clock_(clock),
+      network_(network),
+      subscriber_(subscriber),
+      retry_policy_(retry_policy),
+      random_(settings.random_seed),
+      router_(subscriber.get_map(), network, random_) {}
+
+void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                                    Callback&& callback) {
+  ++counters_.request_count;
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  if (const int error = check_request_limits(request)) {
+    refusals_.push_back({error, std::move(callback)});
+  } else if (get_busy_lane_count() >= kMaxLaneCount || !queued_requests_.empty()) {
+    queued_requests_.push_back({cache, std::move(request), std::move(callback), now_ns});
+  } else {
+    transmit_request(acquire_lane(cache, std::move(request), std::move(callback), now_ns), now_ns);
+  }
+}
+
+RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<LocationCache>& cache,
+                                                   Request&& request, Callback&& callback,
+                                                   Nanoseconds start_ns) {
+  if (idle_lanes_.empty()) {
+    auto added = std::make_unique<Lane>();
+    added->message.id.request = {random_(), static_cast<uint32_t>(lanes_.size()), 0};
+    idle_lanes_.push_back(added.get());
+    lanes_.push_back(std::move(added));
+  }
+  Lane& lane = *idle_lanes_.back();
+  idle_lanes_.pop_back();
+  lane.state = LaneState::kUnsent;
+  lane.start_ns = start_ns;
+  lane.cache = cache;
+  lane.callback = std::move(callback);
+  ++lane.message.id.request.sequence;
+  lane.message.id.attempt = 0;
+  lane.message.request = std::move(request);
+  cache->predict_anchor(lane.message.request, lane.message.anchor);
+  next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanInterval);
+  return lane;
+}
+
+// Sends the next attempt, unless it is a first attempt that has to wait for a recent logical time.
+void RequestTracker::transmit_request(Lane& lane, Nanoseconds now_ns) {
+  if (lane.state == LaneState::kUnsent && now_ns >= logical_time_expiry_ns_ &&
+      is_mutation(lane.message.request.operation)) {
+    schedule_transmission(lane, now_ns + kMaxScanInterval);
+    refresh_logical_time(lane, now_ns);
+  } else {
+    send_attempt(lane, now_ns);
+  }
+}
+
+void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
+  ClientRequest& message = lane.message;
+  schedule_transmission(lane, retry_policy_.get_reply_deadline(lane.start_ns, now_ns));
+  const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
+  const auto target = router_.choose_target(lane.cache->find_owner(message.anchor), attempt);
+  if (!target) return;
+  if (attempt == 0) {
+    message.logical_time_ms = logical_time_ms_;
+  } else {
+    mark_trace_point("client.retransmit");
+    ++counters_.retransmission_count;
+  }
+  message.id.attempt = attempt;
+  message.hybrid_time_ns = hybrid_time_ns_;
+  lane.state = LaneState::kSent;
+  lane.target = *target;
+  send_buffer_.clear();
+  append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
+  network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
+}
+
+void RequestTracker::schedule_transmission(Lane& lane, Nanoseconds transmit_ns) {
+  lane.transmit_ns = std::min(transmit_ns, lane.start_ns + timeout_ns_);
+  next_scan_ns_ = std::min(next_scan_ns_, lane.transmit_ns);
+}
+
+void RequestTracker::refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns) {
+  if (std::exchange(is_refreshing_logical_time_, true)) return;
+  const auto resume_requests = [this](const Response& response) {
+    is_refreshing_logical_time_ = false;
+    if (response.error != kOutcomeUnknown) schedule_unsent_requests();
+  };
+  Lane& probe = acquire_lane(waiting_lane.cache, make_probe_request(), resume_requests, now_ns);
+  // With the mutation's anchor, the reply also names the owner of that anchor.
+  probe.message.anchor = waiting_lane.message.anchor;
+  send_attempt(probe, now_ns);
+}
+
+void RequestTracker::schedule_unsent_requests() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const auto& lane : lanes_) {
+    if (lane->state == LaneState::kUnsent) schedule_transmission(*lane, now_ns);
+  }
+}
+
+void RequestTracker::handle_reply(Decoder& decoder) {
+  ReplyHeader& header = reply_header_;
+  decoder.read_into(header);
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  if (header.status != ReplyStatus::kNotPrimary) {
+    hybrid_time_ns_ = std::max(hybrid_time_ns_, header.hybrid_time_ns);
+    logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
+    logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetime;
+  }
+  if (header.id.request.lane >= lanes_.size()) return;
+  Lane& lane = *lanes_[header.id.request.lane];
+  if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
+  const Request& request = lane.message.request;
+  lane.cache->apply_range_hints(header.range_hints);
+  if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);
+
+  // Every attempt of a read executes between the call and its return, so any result is valid.
+  const bool is_executed = header.status == ReplyStatus::kExecuted;
+  const bool is_read_result = is_executed && !is_mutation(request.operation);
+  if (header.id.attempt != lane.message.id.attempt && !is_read_result) return;
+  if (is_executed) {
+    auto response = decoder.read<Response>();
+    counters_.forward_count += header.forward_count;
+    counters_.max_forward_count = std::max(counters_.max_forward_count, header.forward_count);
+    if (request.operation == Operation::kMkdir && response.error == 0) {
+      lane.cache->record_placement(request.location.base, request.location.path,
+                                   get_handle_placement(response.handle));
+    }
+    complete_request(lane, std::move(response));
+  } else if (header.status == ReplyStatus::kExpired) {
+    handle_expiry(lane, header, now_ns);
+  } else {
+    schedule_transmission(lane, retry_policy_.get_backoff_deadline(lane.start_ns, now_ns));
+  }
+}
+
+void RequestTracker::handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns) {
+  logical_time_ms_ = header.logical_time_ms;  // The refused value may have been too high.
+  if (lane.message.id.attempt > 0) {
+    mark_trace_point("client.expire_retransmission");
+    complete_request(lane, {.error = kOutcomeUnknown});
+    return;
+  }
+  mark_trace_point("client.reissue");
+  lane.state = LaneState::kUnsent;
+  ++lane.message.id.request.sequence;
+  schedule_transmission(lane, now_ns);
+}
+
+void RequestTracker::complete_request(Lane& lane, Response&& response) {
+  AttemptId& id = lane.message.id;
+  const bool may_have_copies = id.attempt > 0 || response.error == kOutcomeUnknown;
+  if (may_have_copies && is_mutation(lane.message.request.operation)) id.request.client = random_();
+  const Callback callback = std::exchange(lane.callback, nullptr);
+  lane.state = LaneState::kIdle;
+  lane.cache.reset();
+  idle_lanes_.push_back(&lane);
+  callback(std::move(response));
+}
+
+void RequestTracker::handle_disconnect(ServerId server) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const auto& lane : lanes_) {
+    if (lane->state != LaneState::kSent || lane->target.server != server) continue;
+    const Nanoseconds backoff_ns = retry_policy_.get_backoff_deadline(lane->start_ns, now_ns);
+    schedule_transmission(*lane, std::min(lane->transmit_ns, backoff_ns));
+  }
+}
+
+void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const auto& lane : lanes_) {
+    if (lane->state != LaneState::kSent) continue;
+    // A request to another shard is lost only if it was forwarded to a replaced primary.
+    const bool is_target_replaced =
+        std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard);
+    const Nanoseconds delay_ns = is_target_replaced ? 0 : RetryPolicy::kFailoverTimeout;
+    schedule_transmission(*lane, std::min(lane->transmit_ns, now_ns + delay_ns));
+  }
+  schedule_unsent_requests();
+}
+
+void RequestTracker::abandon_requests() {
+  for (QueuedRequest& queued : std::exchange(queued_requests_, {})) {
+    refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
+  }
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const auto& lane : lanes_) lane->start_ns = now_ns - timeout_ns_;
+  next_scan_ns_ = now_ns;
+}
+
+void RequestTracker::scan_lanes(Nanoseconds now_ns) {
+  next_scan_ns_ = kNoClientDeadline;
+  Nanoseconds oldest_start_ns = now_ns;
+  // Lanes that callbacks append during the loop schedule their own scan.
+  for (size_t index = 0, count = lanes_.size(); index < count; ++index) {
+    Lane& lane = *lanes_[index];
+    if (lane.state == LaneState::kIdle) continue;
+    if (now_ns - lane.start_ns >= timeout_ns_) {
+      complete_request(lane, {.error = kOutcomeUnknown});
+      continue;
+    }
+    if (now_ns >= lane.transmit_ns) transmit_request(lane, now_ns);
+    oldest_start_ns = std::min(oldest_start_ns, lane.start_ns);
+    const Nanoseconds delay_ns =
+        std::clamp(lane.transmit_ns - now_ns, kMinScanInterval, kMaxScanInterval);
+    next_scan_ns_ = std::min(next_scan_ns_, now_ns + delay_ns);
+  }
+  subscriber_.report_stall(now_ns - oldest_start_ns, now_ns);
+}
+
+Nanoseconds RequestTracker::run_timers(Nanoseconds now_ns) {
+  for (const Refusal& refusal : std::exchange(refusals_, {})) {
+    refusal.callback({.error = refusal.error});
+  }
+  if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
+  while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
+    QueuedRequest& queued = queued_requests_.front();
+    transmit_request(acquire_lane(queued.cache, std::move(queued.request),
+                                  std::move(queued.callback), queued.start_ns),
+                     now_ns);
+    queued_requests_.pop_front();
+  }
+  return refusals_.empty() ? next_scan_ns_ : now_ns;
+}
+
+}  // namespace canopy

@@ -1,0 +1,105 @@
+// Outstanding namespace requests: lanes, logical time and retransmission.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "client/cluster_map_subscriber.h"
+#include "client/location_cache.h"
+#include "client/request_router.h"
+#include "client/retry_policy.h"
+
+namespace canopy {
+
+class RequestTracker {
+ public:
+  using Callback = std::function<void(Response)>;
+
+  // Further requests wait in the client. Bounds the retry records that one process causes.
+  static constexpr size_t kMaxLaneCount = 32768;
+
+  RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
+                 ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy);
+
+  void submit_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                      Callback&& callback);
+  // `decoder` is positioned after the MessageType of a kClientReply.
+  void handle_reply(Decoder& decoder);
+  void handle_disconnect(ServerId server);
+  // `shards` is sorted.
+  void handle_epoch_changes(const std::vector<ShardId>& shards);
+  // Makes every outstanding request time out in the next `run_timers`.
+  void abandon_requests();
+  // Returns the time of the next call.
+  Nanoseconds run_timers(Nanoseconds now_ns);
+
+  RequestRouter& get_router() { return router_; }
+  const ClientCounters& get_counters() const { return counters_; }
+
+ private:
+  enum class LaneState : uint8_t { kIdle, kUnsent, kSent };
+
+  // Its index is RequestId::lane. A lane is retired by giving it a new RequestId::client.
+  struct Lane {
+    LaneState state = LaneState::kIdle;
+    Nanoseconds start_ns = 0;
+    Nanoseconds transmit_ns = 0;  // When the next attempt is due.
+    RequestTarget target;         // Of the last attempt.
+    std::shared_ptr<LocationCache> cache;
+    Callback callback;
+    ClientRequest message;
+  };
+
+  struct QueuedRequest {
+    std::shared_ptr<LocationCache> cache;
+    Request request;
+    Callback callback;
+    Nanoseconds start_ns = 0;
+  };
+
+  struct Refusal {
+    int error = 0;
+    Callback callback;
+  };
+
+  size_t get_busy_lane_count() const { return lanes_.size() - idle_lanes_.size(); }
+  Lane& acquire_lane(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                     Callback&& callback, Nanoseconds start_ns);
+  void transmit_request(Lane& lane, Nanoseconds now_ns);
+  void send_attempt(Lane& lane, Nanoseconds now_ns);
+  void schedule_transmission(Lane& lane, Nanoseconds transmit_ns);
+  void complete_request(Lane& lane, Response&& response);
+  void handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns);
+  void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
+  void schedule_unsent_requests();
+  void scan_lanes(Nanoseconds now_ns);
+
+  const Nanoseconds timeout_ns_;
+  const Clock& clock_;
+  Network& network_;
+  ClusterMapSubscriber& subscriber_;
+  const RetryPolicy& retry_policy_;
+  std::mt19937_64 random_;
+  RequestRouter router_;
+  ClientCounters counters_;
+
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  std::vector<Lane*> idle_lanes_;  // A stack, so that few lanes have retry records.
+  std::deque<QueuedRequest> queued_requests_;
+  std::vector<Refusal> refusals_;
+  Nanoseconds next_scan_ns_ = kNoClientDeadline;
+
+  uint64_t logical_time_ms_ = 0;
+  Nanoseconds logical_time_expiry_ns_ = std::numeric_limits<Nanoseconds>::min();
+  bool is_refreshing_logical_time_ = false;
+  Nanoseconds hybrid_time_ns_ = 0;
+
+  std::string send_buffer_;
+  ReplyHeader reply_header_;
+};
+
+}  // namespace canopy

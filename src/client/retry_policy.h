@@ -1,0 +1,37 @@
+// When a client transmits a request again.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+// Timeouts are long, so that overload causes no retransmissions. After a failover they restart
+// short and grow with the time since it, because a server on the forwarding path may learn of the
+// new primary later than the client does. `start_ns` is when the request was submitted.
+class RetryPolicy {
+ public:
+  static constexpr Nanoseconds kFailoverTimeout = 25 * kMillisecond;
+
+  void record_failover(Nanoseconds now_ns) { failover_ns_ = now_ns; }
+
+  // When to repeat an attempt that is sent at `now_ns` and gets no reply.
+  Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
+    const Nanoseconds timeout_ns = std::clamp(now_ns - start_ns, kSecond, 4 * kSecond);
+    if (!failover_ns_) return now_ns + timeout_ns;
+    return now_ns + std::clamp(now_ns - *failover_ns_, kFailoverTimeout, timeout_ns);
+  }
+
+  // When to repeat an attempt that was refused, or whose connection failed, at `now_ns`.
+  Nanoseconds get_backoff_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
+    const Nanoseconds elapsed_ns = now_ns - std::max(start_ns, failover_ns_.value_or(start_ns));
+    return now_ns + std::clamp(elapsed_ns / 3, 4 * kMillisecond, 250 * kMillisecond);
+  }
+
+ private:
+  std::optional<Nanoseconds> failover_ns_;
+};
+
+}  // namespace canopy

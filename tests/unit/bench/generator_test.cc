@@ -1,0 +1,186 @@
+#include "bench/workload/generator.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "bench/trace_format.h"
+#include "unit/bench/temporary_directory.h"
+
+namespace canopy {
+namespace {
+
+using Tree = std::set<std::pair<char, std::string>>;
+
+int open_and_close(const std::string& path, int flags) {
+  const int descriptor = open(path.c_str(), flags, 0644);
+  return descriptor < 0 ? -1 : close(descriptor);
+}
+
+// Runs `operation` on the local file system below `root`; negative with errno set on failure.
+ssize_t make_system_call(const std::string& root, const TraceOperation& operation) {
+  const Request request = make_trace_request(operation);
+  const std::string path = root + request.location.path;
+  const std::string destination = root + request.destination.path;
+  struct stat status {};
+  char target_byte = 0;
+  switch (operation.call) {
+    case TraceCall::kStat:
+      return lstat(path.c_str(), &status);
+    case TraceCall::kReadlink:
+      return readlink(path.c_str(), &target_byte, 1);
+    case TraceCall::kReaddir:
+      return open_and_close(path, O_DIRECTORY);
+    case TraceCall::kCreate:
+      return open_and_close(path, O_CREAT | O_EXCL | O_WRONLY);
+    case TraceCall::kMkdir:
+      return mkdir(path.c_str(), request.mode);
+    case TraceCall::kRmdir:
+      return rmdir(path.c_str());
+    case TraceCall::kUnlink:
+      return unlink(path.c_str());
+    case TraceCall::kRename:
+      return rename(path.c_str(), destination.c_str());
+    case TraceCall::kLink:
+      return link(path.c_str(), destination.c_str());
+    case TraceCall::kSymlink:
+      return symlink(request.value.c_str(), path.c_str());
+    case TraceCall::kTruncate:
+      return truncate(path.c_str(), request.size);
+    case TraceCall::kChmod:
+      return chmod(path.c_str(), request.mode);
+  }
+  return -1;
+}
+
+Tree list_local_tree(const std::string& root) {
+  Tree tree;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
+    struct stat status {};
+    lstat(entry.path().c_str(), &status);
+    tree.emplace(get_type_letter(status.st_mode), entry.path().string().substr(root.size()));
+  }
+  return tree;
+}
+
+WorkloadOptions make_small_options(std::string_view name) {
+  WorkloadOptions options = find_workload_kind(name).defaults;
+  options.client_count = 12;
+  options.background_rate = name == "races" ? 2000 : 150;
+  options.project_count = 4;
+  options.file_count = 200;
+  options.burst_rate = 100;
+  options.burst_file_count = std::min<uint64_t>(options.burst_file_count, 205);
+  return options;
+}
+
+class GeneratorTest : public TemporaryDirectoryTest {
+ protected:
+  OperationTrace generate_trace(std::string_view name, const WorkloadOptions& options) {
+    generate_workload(find_workload_kind(name), options, get_directory());
+    return read_operations_file(get_directory() / "ops.tsv");
+  }
+
+  // Runs the trace in its current order against the kernel, and compares results and final tree.
+  void expect_kernel_agrees(const OperationTrace& trace) {
+    const std::string root = get_directory() / "tree";
+    std::filesystem::remove_all(root);
+    std::filesystem::create_directory(root);
+    const TreeListing setup = read_setup_file(get_directory() / "setup.tsv");
+    for (const TreeEntry& entry : setup.entries) {
+      const TraceCall call = entry.type == 'd' ? TraceCall::kMkdir : TraceCall::kCreate;
+      ASSERT_EQ(make_system_call(root, {.call = call, .path = entry.path}), 0) << entry.path;
+    }
+    for (const TraceOperation& operation : trace.operations) {
+      const int result = make_system_call(root, operation) < 0 ? errno : 0;
+      ASSERT_TRUE(trace.is_expected(operation, result))
+          << describe_operation(operation) << ": " << get_result_name(result);
+    }
+    if (!exists(get_directory() / "final.tsv")) return;
+    const TreeListing final_listing = read_final_file(get_directory() / "final.tsv");
+    Tree expected;
+    for (const TreeEntry& entry : final_listing.entries) expected.emplace(entry.type, entry.path);
+    EXPECT_EQ(list_local_tree(root), expected);
+  }
+};
+
+class WorkloadKindTest : public GeneratorTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(WorkloadKindTest, ExpectationsHoldOnTheKernelInScheduledAndExtremeOrders) {
+  const std::string_view name = list_workload_kinds()[GetParam()].name;
+  SCOPED_TRACE(name);
+  OperationTrace trace = generate_trace(name, make_small_options(name));
+  ASSERT_GT(trace.operations.size(), 1000);
+  EXPECT_EQ(exists(get_directory() / "final.tsv"), name != "races" && name != "ancestor-rename");
+  expect_kernel_agrees(trace);
+  for (const int64_t direction : {1, -1}) {  // Each client runs to its end before the next starts.
+    std::stable_sort(trace.operations.begin(), trace.operations.end(),
+                     [&](const TraceOperation& left, const TraceOperation& right) {
+                       return direction * left.client < direction * right.client;
+                     });
+    expect_kernel_agrees(trace);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllKinds, WorkloadKindTest,
+                         testing::Range(size_t{0}, list_workload_kinds().size()));
+
+TEST_F(GeneratorTest, OutputDependsOnlyOnTheSeed) {
+  const auto generate_text = [&](uint64_t seed) {
+    WorkloadOptions options = make_small_options("overlapping");
+    options.seed = seed;
+    generate_trace("overlapping", options);
+    return (std::ostringstream() << std::ifstream(get_directory() / "ops.tsv").rdbuf()).str();
+  };
+  EXPECT_EQ(generate_text(1), generate_text(1));
+  EXPECT_NE(generate_text(1), generate_text(2));
+}
+
+TEST_F(GeneratorTest, PulsingBurstsHaveTheRequestedRateAndPauses) {
+  const WorkloadOptions options = make_small_options("pulsing");
+  const OperationTrace trace = generate_trace("pulsing", options);
+  std::vector<int> create_counts(options.burst_count);
+  for (const TraceOperation& operation : trace.operations) {
+    if (operation.tag_index == kBackgroundTagIndex) continue;
+    EXPECT_LT(operation.time_us % 500'000, 250'000);
+    EXPECT_TRUE(operation.path.starts_with(get_burst_root(options, operation.tag_index - 1)));
+    create_counts[operation.tag_index - 1] += operation.call == TraceCall::kCreate;
+  }
+  EXPECT_THAT(create_counts, testing::Each(150));
+}
+
+TEST_F(GeneratorTest, BackgroundIsSkewedAndMostlyReads) {
+  WorkloadOptions options = make_small_options("steady");
+  options.zipf_exponent = 1;
+  const OperationTrace trace = generate_trace("steady", options);
+  std::map<std::string_view, double> counts_by_project;
+  double write_count = 0;
+  for (const TraceOperation& operation : trace.operations) {
+    ++counts_by_project[operation.path.substr(0, 14)];
+    write_count += is_write(operation.call);
+  }
+  ASSERT_EQ(trace.operations.size(), 3000);
+  EXPECT_NEAR(counts_by_project["/projects/p000"] / counts_by_project["/projects/p003"], 4, 1);
+  EXPECT_NEAR(write_count / 3000, 0.14, 0.04);
+}
+
+TEST_F(GeneratorTest, RemovesTheFinalTreeOfAnEarlierWorkload) {
+  generate_trace("purge", make_small_options("purge"));
+  generate_trace("races", make_small_options("races"));
+  EXPECT_FALSE(exists(get_directory() / "final.tsv"));
+}
+
+TEST_F(GeneratorTest, RejectsInvalidOptionsBeforeWritingAnything) {
+  EXPECT_THROW(generate_trace("purge", {.root = "/a/b"}), std::invalid_argument);
+  EXPECT_THROW(generate_trace("purge", {.background_rate = 1e12}), std::invalid_argument);
+  EXPECT_THROW(generate_trace("races", {.burst_count = 1}), std::invalid_argument);
+  EXPECT_TRUE(is_empty(get_directory()));
+}
+
+}  // namespace
+}  // namespace canopy

@@ -33,9 +33,12 @@ class LoggedStore {
   Changes take_changes();
 
  private:
+  // Applies `mutation` and records its undo. Returns false if it erases nothing.
+  bool apply_with_undo(const StoreMutation& mutation);
+
   StateStore& state_;
   MutationBatch redo_;
-  std::string undo_;
+  std::string undo_;  // One batch per mutation, each followed by its 32-bit size.
 };
 
 // Reverts one Changes. Later Changes must have been reverted first.

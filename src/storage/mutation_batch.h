@@ -5,11 +5,25 @@
 #include <string_view>
 
 #include "model/table.h"
+#include "storage/byte_strings.h"
 
 namespace canopy {
 
+enum class StoreMutationKind : uint8_t { kPut, kErase, kEraseRange };
+
+struct StoreMutation {
+  StoreMutationKind kind = StoreMutationKind::kPut;
+  Table table = Table::kEntry;
+  std::string_view key;
+  std::string_view operand;  // The value of kPut, or the end of kEraseRange.
+};
+
+// Appends `mutation` to an encoded batch, omitting the first `shared_size` bytes of its key, which
+// must equal those of the previous key.
+void append_mutation(std::string& batch, const StoreMutation& mutation, size_t shared_size);
+
 // Encodes a sequence of mutations for StateStore::apply_batch. Each key is stored as its difference
-// from the previous one.
+// from the previous one. The concatenation of encoded batches is an encoded batch.
 class MutationBatch {
  public:
   void add_put(Table table, std::string_view key, std::string_view value);
@@ -23,8 +37,24 @@ class MutationBatch {
   std::string take_bytes();
 
  private:
+  void add_mutation(const StoreMutation& mutation);
+
   std::string bytes_;
   std::string previous_key_;
+};
+
+// Decodes a batch that it does not own.
+class MutationReader {
+ public:
+  explicit MutationReader(std::string_view batch) : decoder_(batch) {}
+
+  // Returns std::nullopt at the end. The key is valid until the next call. Throws DecodeError.
+  std::optional<StoreMutation> read_mutation();
+
+ private:
+  Decoder decoder_;
+  KeyBuffer key_;
+  size_t key_size_ = 0;
 };
 
 }  // namespace canopy

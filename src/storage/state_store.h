@@ -9,14 +9,24 @@
 #include <string_view>
 
 #include "model/table.h"
+#include "storage/mutation_batch.h"
 
 namespace canopy {
 
 // Returns false to stop the scan. Must not modify the store; the views are valid during the call.
 using RecordVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+// `suffix` is KeyParts::suffix. Otherwise like RecordVisitor.
+using DirectoryVisitor =
+    absl::FunctionRef<bool(uint64_t hash, std::string_view suffix, std::string_view value)>;
 
-// Every table but Table::kRetry is ordered by key. Not thread-safe. No call takes time that is
-// linear in the size of a table or a directory, beyond the records that it visits or erases.
+struct SkipResult {
+  uint64_t record_count = 0;
+  std::string next_key;
+};
+
+// Every table but Table::kRetry is ordered by key. A key has at most 1,024 bytes. Not thread-safe,
+// const methods included. No call takes time that is linear in the size of a table or a directory,
+// beyond the records that it visits or erases.
 class StateStore {
  public:
   StateStore();
@@ -24,12 +34,18 @@ class StateStore {
   StateStore(StateStore&&) noexcept;
   StateStore& operator=(StateStore&&) noexcept;
 
-  // The view is valid until `table` is next modified. Table::kDirectoryTime and Table::kEntry
-  // count as one table for this purpose.
+  // The view is valid until `table` is next modified.
   std::optional<std::string_view> find_value(Table table, std::string_view key) const;
   // Visits the records in [begin, end) in key order. Not for Table::kRetry.
   void scan_range(Table table, std::string_view begin, std::string_view end,
                   RecordVisitor visit) const;
+  // Visits the records of the directory `placement`, without those of its subdirectories, from
+  // `first_hash` upward in (hash, suffix) order. For tables that are keyed by record key.
+  void scan_directory(Table table, std::string_view placement, uint64_t first_hash,
+                      DirectoryVisitor visit) const;
+  // Passes over at most `limit` records of Table::kEntry in [begin, end), in logarithmic time.
+  // Returns their number, and the key of the next record in the range or else `end`.
+  SkipResult skip_entries(std::string_view begin, std::string_view end, uint64_t limit) const;
   // Resumable scan of any table, in a deterministic order (key order, if the table has one). Pass
   // an empty `cursor` first. Returns the cursor after the last visited record, or std::nullopt at
   // the end. A record that exists from the first call to the last is visited at least once.
@@ -39,11 +55,16 @@ class StateStore {
   // Order-independent checksum of Table::kEntry and Table::kInode, maintained incrementally.
   uint64_t get_namespace_digest() const;
 
+  // The arguments of a mutation must not point into the store.
   void put_record(Table table, std::string_view key, std::string_view value);
   void erase_record(Table table, std::string_view key);
   void erase_range(Table table, std::string_view begin, std::string_view end);
+  void apply_mutation(const StoreMutation& mutation);
   // Applies the bytes of a MutationBatch in order. Idempotent. Throws DecodeError.
   void apply_batch(std::string_view batch);
+  // Erases up to `limit` arbitrary records; returns whether the store is empty. Spreads the
+  // destruction of a large store over many turns.
+  bool discard_records(uint64_t limit);
 
  private:
   struct Tables;

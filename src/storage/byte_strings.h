@@ -1,0 +1,56 @@
+// Byte string primitives of the storage layer.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+namespace canopy {
+
+static_assert(std::endian::native == std::endian::little, "the disk format is little-endian");
+
+// The limit for a key of any table.
+inline constexpr size_t kMaxStoreKeySize = 1024;
+using KeyBuffer = std::array<char, kMaxStoreKeySize>;
+
+template <typename T>
+T load_unaligned(const char* bytes) {
+  T value{};
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+template <typename T>
+std::string_view view_object_bytes(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+constexpr uint64_t round_up(uint64_t size, uint64_t unit) {
+  return (size + unit - 1) / unit * unit;
+}
+
+inline size_t get_common_prefix_size(std::string_view left, std::string_view right) {
+  const size_t limit = std::min(left.size(), right.size());
+  size_t size = 0;
+  for (; size + sizeof(uint64_t) <= limit; size += sizeof(uint64_t)) {
+    const uint64_t difference =
+        load_unaligned<uint64_t>(&left[size]) ^ load_unaligned<uint64_t>(&right[size]);
+    if (difference != 0) return size + static_cast<size_t>(std::countr_zero(difference)) / 8;
+  }
+  while (size < limit && left[size] == right[size]) ++size;
+  return size;
+}
+
+inline std::string_view get_common_prefix(std::string_view left, std::string_view right) {
+  return left.substr(0, get_common_prefix_size(left, right));
+}
+
+// XXH3, 64 bits.
+uint64_t compute_checksum(std::string_view bytes, uint64_t seed);
+
+}  // namespace canopy

@@ -1,0 +1,226 @@
+#include "storage/packed_block.h"
+
+#include "base/check.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kAllocationStep = 512;
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kTypicalSearchSize = 7 * kCacheLineSize;  // Header, prefix and slots.
+
+size_t get_varint_size(size_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+// Includes the slot.
+size_t get_record_size(size_t suffix_size, size_t value_size) {
+  return sizeof(uint64_t) + get_varint_size(suffix_size) + get_varint_size(value_size) +
+         suffix_size + value_size;
+}
+
+char* write_size(char* output, size_t size) {
+  for (; size >= 0x80; size >>= 7) *output++ = static_cast<char>(size | 0x80);
+  *output++ = static_cast<char>(size);
+  return output;
+}
+
+}  // namespace
+
+size_t PackedBlock::predict_size(std::string_view key, std::string_view value) const {
+  if (!header_) return get_record_size(0, value.size());
+  const size_t prefix_size = get_common_prefix_size(get_prefix(), key);
+  return predict_size_with_prefix(prefix_size) +
+         get_record_size(key.size() - prefix_size, value.size());
+}
+
+size_t PackedBlock::predict_size(const PackedBlock& other) const {
+  if (!header_ || !other.header_) return get_size() + other.get_size();
+  const size_t prefix_size = get_common_prefix_size(get_prefix(), other.get_prefix());
+  return predict_size_with_prefix(prefix_size) + other.predict_size_with_prefix(prefix_size);
+}
+
+PackedBlock::Position PackedBlock::find_key(std::string_view key) const {
+  if (!header_) return {};
+#pragma GCC unroll 8
+  for (size_t offset = kCacheLineSize; offset < kTypicalSearchSize; offset += kCacheLineSize) {
+    __builtin_prefetch(get_bytes() + offset);
+  }
+  const size_t count = header_->count;
+  const std::string_view prefix = get_prefix();
+  if (const int order = key.compare(0, prefix.size(), prefix); order != 0) {
+    return {order < 0 ? 0 : count, false};
+  }
+  key.remove_prefix(prefix.size());
+
+  const Slot head = make_slot_head(key);
+  const Slot* slots = get_slots();
+  // Two interleaved branch-free binary searches delimit the slots that have this head.
+  size_t low = 0;
+  size_t high = 0;
+  for (size_t width = count; width > 1; width -= width / 2) {
+    low += slots[low + width / 2] < head ? width / 2 : 0;
+    high += slots[high + width / 2] <= (head | kOffsetMask) ? width / 2 : 0;
+  }
+  low += slots[low] < head ? 1 : 0;
+  high += slots[high] <= (head | kOffsetMask) ? 1 : 0;
+
+  for (size_t index = low; index < high; ++index) prefetch_record(index);
+  while (low < high) {
+    const size_t middle = (low + high) / 2;
+    const int order = get_record(middle).suffix.compare(key);
+    if (order == 0) return {middle, true};
+    if (order < 0) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return {low, false};
+}
+
+std::string_view PackedBlock::get_key(size_t index, KeyBuffer& buffer) const {
+  size_t size = get_prefix().copy(buffer.data(), buffer.size());
+  size += get_record(index).suffix.copy(buffer.data() + size, buffer.size() - size);
+  return {buffer.data(), size};
+}
+
+void PackedBlock::insert_record(size_t index, std::string_view key, std::string_view value) {
+  reserve_record(key, value);
+  write_record(index, key, value);
+}
+
+void PackedBlock::overwrite_value(size_t index, std::string_view value) {
+  value.copy(get_bytes() + (get_value(index).data() - get_bytes()), value.size());
+}
+
+void PackedBlock::erase_records(size_t begin, size_t end) {
+  if (begin == end) return;
+  if (end - begin == get_count()) return header_.reset();
+  for (size_t index = begin; index < end; ++index) {
+    const Record record = get_record(index);
+    header_->size -= get_record_size(record.suffix.size(), record.value.size());
+  }
+  std::copy(get_slots() + end, get_slots() + get_count(), get_slots() + begin);
+  header_->count -= end - begin;
+  if (get_slots_offset() + get_size() + 2 * kAllocationStep < header_->capacity) {
+    *this = copy_records(0, get_count());
+  }
+}
+
+PackedBlock PackedBlock::split_block(size_t index) {
+  if (index == 0) return std::move(*this);
+  if (index == get_count()) return {};
+  PackedBlock right = copy_records(index, get_count());
+  *this = copy_records(0, index);
+  return right;
+}
+
+void PackedBlock::append_block(const PackedBlock& other) {
+  if (!other.header_) return;
+  const std::string_view prefix =
+      header_ ? get_common_prefix(get_prefix(), other.get_prefix()) : other.get_prefix();
+  PackedBlock merged = allocate_block(prefix, predict_size(other));
+  merged.append_records(*this, 0, get_count());
+  merged.append_records(other, 0, other.get_count());
+  *this = std::move(merged);
+}
+
+PackedBlock PackedBlock::allocate_block(std::string_view prefix, size_t size) {
+  const auto capacity = static_cast<uint32_t>(
+      round_up(sizeof(Header) + round_up(prefix.size(), sizeof(Slot)) + size, kAllocationStep));
+  PackedBlock block;
+  block.header_.reset(new (::operator new(capacity))
+                          Header{.capacity = capacity,
+                                 .records_offset = capacity,
+                                 .prefix_size = static_cast<uint16_t>(prefix.size())});
+  prefix.copy(block.get_bytes() + sizeof(Header), prefix.size());
+  return block;
+}
+
+PackedBlock::Slot PackedBlock::make_slot_head(std::string_view suffix) {
+  Slot bytes = 0;
+  if (suffix.size() >= sizeof(Slot)) {
+    bytes = load_unaligned<Slot>(suffix.data());
+  } else {
+    for (size_t index = 0; index < suffix.size(); ++index) {
+      bytes |= Slot{static_cast<uint8_t>(suffix[index])} << (8 * index);
+    }
+  }
+  return __builtin_bswap64(bytes) & ~kOffsetMask;
+}
+
+size_t PackedBlock::get_free_size() const {
+  return header_->records_offset - get_slots_offset() - get_count() * sizeof(Slot);
+}
+
+size_t PackedBlock::predict_size_with_prefix(size_t prefix_size) const {
+  const size_t growth = header_->prefix_size - prefix_size;
+  // A longer suffix may need one more byte for its size.
+  return get_size() + (growth == 0 ? 0 : get_count() * (growth + 1));
+}
+
+void PackedBlock::reserve_record(std::string_view key, std::string_view value) {
+  const std::string_view prefix = header_ ? get_common_prefix(key, get_prefix()) : key;
+  if (header_ && prefix.size() == header_->prefix_size) {
+    const size_t record_size = get_record_size(key.size() - prefix.size(), value.size());
+    if (record_size <= get_free_size()) return;
+    const bool is_compact = get_slots_offset() + get_size() + get_free_size() == header_->capacity;
+    if (is_compact) return grow_block(record_size);
+  }
+  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value));
+  rebuilt.append_records(*this, 0, get_count());
+  *this = std::move(rebuilt);
+}
+
+void PackedBlock::grow_block(size_t added_size) {
+  PackedBlock grown = allocate_block(get_prefix(), get_size() + added_size);
+  const uint32_t shift = grown.header_->capacity - header_->capacity;
+  grown.header_->size = header_->size;
+  grown.header_->count = header_->count;
+  grown.header_->records_offset = header_->records_offset + shift;
+  std::transform(get_slots(), get_slots() + get_count(), grown.get_slots(),
+                 [shift](Slot slot) { return slot + shift; });
+  std::copy(get_bytes() + header_->records_offset, get_bytes() + header_->capacity,
+            grown.get_bytes() + grown.header_->records_offset);
+  *this = std::move(grown);
+}
+
+PackedBlock PackedBlock::copy_records(size_t begin, size_t end) const {
+  for (size_t index = begin; index < end; ++index) prefetch_record(index);
+  const size_t shared_size =
+      get_common_prefix_size(get_record(begin).suffix, get_record(end - 1).suffix);
+  size_t size = 0;
+  for (size_t index = begin; index < end; ++index) {
+    const Record record = get_record(index);
+    size += get_record_size(record.suffix.size() - shared_size, record.value.size());
+  }
+  KeyBuffer buffer;
+  PackedBlock copy =
+      allocate_block(get_key(begin, buffer).substr(0, header_->prefix_size + shared_size), size);
+  copy.append_records(*this, begin, end);
+  return copy;
+}
+
+void PackedBlock::write_record(size_t index, std::string_view key, std::string_view value) {
+  key.remove_prefix(header_->prefix_size);
+  const size_t record_size = get_record_size(key.size(), value.size());
+  const size_t offset = header_->records_offset + sizeof(Slot) - record_size;
+  CHECK_INVARIANT(record_size <= get_free_size() && offset <= kOffsetMask,
+                  "record_size={} free_size={} offset={}", record_size, get_free_size(), offset);
+  Slot* slots = get_slots();
+  std::copy_backward(slots + index, slots + header_->count, slots + header_->count + 1);
+  slots[index] = make_slot_head(key) | offset;
+  header_->records_offset = offset;
+  header_->size += record_size;
+  ++header_->count;
+  char* output = write_size(write_size(get_bytes() + offset, key.size()), value.size());
+  std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), output));
+}
+
+void PackedBlock::append_records(const PackedBlock& source, size_t begin, size_t end) {
+  source.visit_records(begin, end, [this](std::string_view key, std::string_view value) {
+    write_record(header_->count, key, value);
+    return true;
+  });
+}
+
+}  // namespace canopy

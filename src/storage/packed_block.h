@@ -1,0 +1,124 @@
+// A short sorted sequence of records in one allocation.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "storage/byte_strings.h"
+
+namespace canopy {
+
+// Layout: header, the prefix that all keys share, one slot per record, free space, records.
+// A record is two varint sizes, its key after the prefix, and its value. A slot holds the first six
+// bytes after the prefix and the record's 16-bit offset, so a search rarely reads a record.
+// The allocation follows the contents in steps of 512 bytes. A block with several records must stay
+// below 64 KiB; a single record may have any size. Every mutation invalidates all views.
+class PackedBlock {
+ public:
+  struct Position {
+    size_t index = 0;  // Of the first record whose key is not below the search key.
+    bool is_match = false;
+  };
+
+  size_t get_count() const { return header_ ? header_->count : 0; }
+  // Bytes of all slots and records.
+  size_t get_size() const { return header_ ? header_->size : 0; }
+  // Upper bounds of get_size() after insert_record and after append_block.
+  size_t predict_size(std::string_view key, std::string_view value) const;
+  size_t predict_size(const PackedBlock& other) const;
+
+  Position find_key(std::string_view key) const;
+  // Returns a view into `buffer`.
+  std::string_view get_key(size_t index, KeyBuffer& buffer) const;
+  std::string_view get_value(size_t index) const { return get_record(index).value; }
+
+  // Calls `visit(key, value)` for the indexes [begin, end). Returns false as soon as it does.
+  template <typename Visitor>
+  bool visit_records(size_t begin, size_t end, const Visitor& visit) const {
+    if (begin >= end) return true;
+    KeyBuffer key;
+    const size_t prefix_size = get_prefix().copy(key.data(), key.size());
+    for (size_t index = begin; index < end; ++index) prefetch_record(index);
+    for (size_t index = begin; index < end; ++index) {
+      const Record record = get_record(index);
+      std::memcpy(key.data() + prefix_size, record.suffix.data(), record.suffix.size());
+      if (!visit({key.data(), prefix_size + record.suffix.size()}, record.value)) return false;
+    }
+    return true;
+  }
+
+  // `index` must keep the keys sorted.
+  void insert_record(size_t index, std::string_view key, std::string_view value);
+  // `value` must have the size of the current value.
+  void overwrite_value(size_t index, std::string_view value);
+  void erase_records(size_t begin, size_t end);
+  // Removes the records from `index` on and returns them.
+  PackedBlock split_block(size_t index);
+  // The keys of `other` must be above all keys of this block.
+  void append_block(const PackedBlock& other);
+
+ private:
+  using Slot = uint64_t;
+  static constexpr Slot kOffsetMask = 0xffff;
+
+  struct Header {
+    uint32_t capacity;
+    uint32_t size;
+    uint32_t records_offset;  // The end of the free space.
+    uint16_t count;
+    uint16_t prefix_size;
+  };
+  struct HeaderDeleter {
+    void operator()(Header* header) const { ::operator delete(header); }
+  };
+  struct Record {
+    std::string_view suffix;
+    std::string_view value;
+  };
+
+  static PackedBlock allocate_block(std::string_view prefix, size_t size);
+  static Slot make_slot_head(std::string_view suffix);
+
+  static size_t read_size(const char*& bytes) {
+    size_t size = 0;
+    for (int shift = 0;; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*bytes++);
+      size |= static_cast<size_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return size;
+    }
+  }
+
+  char* get_bytes() const { return reinterpret_cast<char*>(header_.get()); }
+  std::string_view get_prefix() const {
+    return {get_bytes() + sizeof(Header), header_->prefix_size};
+  }
+  size_t get_slots_offset() const {
+    return sizeof(Header) + round_up(header_->prefix_size, sizeof(Slot));
+  }
+  Slot* get_slots() const { return reinterpret_cast<Slot*>(get_bytes() + get_slots_offset()); }
+  const char* locate_record(size_t index) const {
+    return get_bytes() + (get_slots()[index] & kOffsetMask);
+  }
+  void prefetch_record(size_t index) const { __builtin_prefetch(locate_record(index)); }
+  Record get_record(size_t index) const {
+    const char* bytes = locate_record(index);
+    const size_t suffix_size = read_size(bytes);
+    const size_t value_size = read_size(bytes);
+    return {{bytes, suffix_size}, {bytes + suffix_size, value_size}};
+  }
+
+  size_t get_free_size() const;
+  // Upper bound of get_size() with a prefix of `prefix_size` bytes, not more than the current one.
+  size_t predict_size_with_prefix(size_t prefix_size) const;
+  // Makes the prefix a prefix of `key`, and the free space sufficient for the record.
+  void reserve_record(std::string_view key, std::string_view value);
+  void grow_block(size_t added_size);
+  PackedBlock copy_records(size_t begin, size_t end) const;
+  // These require enough free space, and keys that start with the prefix.
+  void write_record(size_t index, std::string_view key, std::string_view value);
+  void append_records(const PackedBlock& source, size_t begin, size_t end);
+
+  std::unique_ptr<Header, HeaderDeleter> header_;  // Null while there is no record.
+};
+
+}  // namespace canopy

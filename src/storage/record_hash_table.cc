@@ -1,0 +1,101 @@
+#include "storage/record_hash_table.h"
+
+#include <absl/hash/hash.h>
+
+#include <bit>
+#include <utility>
+
+namespace canopy {
+namespace {
+
+constexpr size_t kBucketsPerRecord = 3;
+
+uint32_t hash_key(std::string_view key) {
+  return static_cast<uint32_t>(absl::HashOf(absl::string_view(key.data(), key.size())));
+}
+
+}  // namespace
+
+std::optional<std::string_view> RecordHashTable::find_value(std::string_view key) const {
+  const uint32_t index = find_link(key);
+  if (index == kNoIndex) return std::nullopt;
+  return get_record(index).get_value();
+}
+
+std::optional<uint64_t> RecordHashTable::scan_records(uint64_t end_index,
+                                                      RecordVisitor visit) const {
+  for (uint64_t index = std::min(end_index, get_record_count()); index-- > 0;) {
+    const Record& record = get_record(index);
+    if (!visit(record.get_key(), record.get_value())) return index;
+  }
+  return std::nullopt;
+}
+
+void RecordHashTable::put_record(std::string_view key, std::string_view value) {
+  uint32_t& link = find_link(key);
+  if (link == kNoIndex) {
+    if (record_count_ == chunks_.size() * kChunkRecordCount) {
+      chunks_.push_back(std::make_unique<std::array<Record, kChunkRecordCount>>());
+    }
+    link = record_count_++;
+    Record& added = get_record(link);
+    added.next_index = kNoIndex;
+    added.hash = hash_key(key);
+    added.key_size = key.size();
+    added.bytes.assign(key.begin(), key.end());
+  }
+  Record& record = get_record(link);
+  record.bytes.resize(key.size() + value.size());
+  value.copy(record.bytes.data() + key.size(), value.size());
+  while (buckets_.size() < record_count_ * kBucketsPerRecord) split_bucket();
+}
+
+void RecordHashTable::erase_record(std::string_view key) {
+  uint32_t& link = find_link(key);
+  if (link == kNoIndex) return;
+  const uint32_t index = std::exchange(link, get_record(link).next_index);
+  Record& last = get_record(--record_count_);
+  if (index != record_count_) {
+    find_link(last.get_key()) = index;
+    get_record(index) = std::move(last);
+  }
+  last.bytes.clear();
+  if (record_count_ + 2 * kChunkRecordCount <= chunks_.size() * kChunkRecordCount) {
+    chunks_.pop_back();
+  }
+}
+
+void RecordHashTable::erase_last_record() { erase_record(get_record(record_count_ - 1).get_key()); }
+
+uint32_t& RecordHashTable::get_bucket(uint32_t hash) const {
+  const size_t bucket_count = buckets_.size();
+  const size_t half = std::bit_floor(bucket_count);
+  const size_t index = hash & (2 * half - 1);
+  return buckets_[index < bucket_count ? index : index - half];
+}
+
+uint32_t& RecordHashTable::find_link(std::string_view key) const {
+  const uint32_t hash = hash_key(key);
+  uint32_t* link = &get_bucket(hash);
+  while (*link != kNoIndex) {
+    Record& record = get_record(*link);
+    for (size_t offset = 64; offset < sizeof(Record); offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
+    }
+    if (record.hash == hash && record.get_key() == key) break;
+    link = &record.next_index;
+  }
+  return *link;
+}
+
+void RecordHashTable::split_bucket() {
+  const size_t bucket_index = buckets_.size() - std::bit_floor(buckets_.size());
+  uint32_t index = std::exchange(buckets_[bucket_index], kNoIndex);
+  buckets_.push_back(kNoIndex);
+  while (index != kNoIndex) {
+    Record& record = get_record(index);
+    index = std::exchange(record.next_index, std::exchange(get_bucket(record.hash), index));
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,61 @@
+// An unordered table for small records that are overwritten often.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/state_store.h"
+
+namespace canopy {
+
+// Linear hashing, which grows one bucket at a time, over a dense array of records. Erasing moves
+// the last record into the gap, so a record's index never rises and does not depend on the hash
+// function. Not thread-safe. Every mutation invalidates all views.
+class RecordHashTable {
+ public:
+  uint64_t get_record_count() const { return record_count_; }
+  std::optional<std::string_view> find_value(std::string_view key) const;
+  // Visits the records below `end_index` in descending index order. Returns the index at which
+  // `visit` returned false, or std::nullopt.
+  std::optional<uint64_t> scan_records(uint64_t end_index, RecordVisitor visit) const;
+
+  void put_record(std::string_view key, std::string_view value);
+  void erase_record(std::string_view key);
+  // Requires a record.
+  void erase_last_record();
+
+ private:
+  static constexpr uint32_t kNoIndex = UINT32_MAX;
+  static constexpr size_t kChunkRecordCount = 64;
+
+  struct Record {
+    uint32_t next_index = kNoIndex;  // In the same bucket.
+    uint32_t hash = 0;
+    size_t key_size = 0;
+    absl::InlinedVector<char, 232> bytes;  // The key, then the value.
+
+    std::string_view get_key() const { return {bytes.data(), key_size}; }
+    std::string_view get_value() const {
+      return {bytes.data() + key_size, bytes.size() - key_size};
+    }
+  };
+
+  Record& get_record(uint64_t index) const {
+    return (*chunks_[index / kChunkRecordCount])[index % kChunkRecordCount];
+  }
+  uint32_t& get_bucket(uint32_t hash) const;
+  // The link that holds the index of `key`, or the link that ends its bucket's chain.
+  uint32_t& find_link(std::string_view key) const;
+  void split_bucket();
+
+  mutable std::deque<uint32_t> buckets_ = {kNoIndex};
+  std::vector<std::unique_ptr<std::array<Record, kChunkRecordCount>>> chunks_;
+  uint32_t record_count_ = 0;
+};
+
+}  // namespace canopy

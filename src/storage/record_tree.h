@@ -1,0 +1,85 @@
+// An ordered table: a B+ tree of packed blocks with order statistics.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/packed_block.h"
+#include "storage/state_store.h"
+
+namespace canopy {
+
+// Not thread-safe, const methods included. Every mutation invalidates all views.
+class RecordTree {
+ public:
+  RecordTree() = default;
+  RecordTree(const RecordTree&) = delete;
+  RecordTree& operator=(const RecordTree&) = delete;
+
+  // Declares, while the tree is empty, that it holds entries or inodes. It then maintains a digest,
+  // and a summary of placement sizes with which scans skip subdirectories.
+  void enable_namespace_summaries() { has_namespace_summaries_ = true; }
+
+  uint64_t get_record_count() const { return root_.record_count; }
+  uint64_t get_digest() const { return digest_; }
+  std::optional<std::string_view> find_value(std::string_view key) const;
+  // The number of records below `key`.
+  uint64_t get_rank(std::string_view key) const;
+  // Requires rank < get_record_count().
+  std::string get_key_at_rank(uint64_t rank) const;
+
+  struct ScanBounds {
+    std::string_view begin;
+    std::optional<std::string_view> end;
+    // The scan may omit records with a longer placement.
+    size_t max_placement_size = kMaxStoreKeySize;
+  };
+  // Returns false if `visit` did.
+  bool scan_records(const ScanBounds& bounds, RecordVisitor visit) const;
+
+  void put_record(std::string_view key, std::string_view value);
+  void erase_record(std::string_view key);
+  void erase_range(std::string_view begin, std::string_view end);
+
+ private:
+  // A leaf has records in `block` and no children. An inner node has separators in `block`: key N
+  // is the inclusive lower bound of child N + 1. Only the root can be empty.
+  struct Node {
+    PackedBlock block;
+    std::vector<Node> children;
+    uint64_t record_count = 0;
+    size_t min_placement_size = kMaxStoreKeySize;
+
+    bool is_leaf() const { return children.empty(); }
+    size_t find_child(std::string_view key) const;
+  };
+
+  static bool scan_node(const Node& node, const ScanBounds& bounds, RecordVisitor visit);
+  static void erase_children(Node& parent, size_t begin, size_t end);
+  static bool try_merge_children(Node& parent, size_t left_index);
+  static void rebalance_child(Node& parent, size_t index);
+
+  size_t get_placement_size(std::string_view key) const;
+  uint64_t hash_record(std::string_view key, std::string_view value) const;
+  // Sets `path_` to the leaf for `key` and returns the key's position in it.
+  PackedBlock::Position seek_key(std::string_view key) const;
+  // Recomputes the node's summaries. None of its placements is shorter than `lower_bound`.
+  void summarize_node(Node& node, size_t lower_bound) const;
+  // Splits the leaf of `path_` before record `split_index`, for the insertion of `key`.
+  void split_leaf(size_t split_index, std::string_view key);
+  // Inserts `right`, which was split off the last node of `path_`, into that node's parent.
+  void insert_sibling(std::string_view separator, Node right);
+  void erase_node_range(Node& node, std::string_view begin, std::string_view end);
+  void collapse_root();
+
+  mutable Node root_;
+  // From the root to the leaf of the last lookup; empty after a structural change.
+  mutable absl::InlinedVector<Node*, 8> path_;
+  uint64_t digest_ = 0;
+  bool has_namespace_summaries_ = false;
+};
+
+}  // namespace canopy

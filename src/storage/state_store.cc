@@ -1,0 +1,130 @@
+#include "storage/state_store.h"
+
+#include "base/check.h"
+#include "storage/record_hash_table.h"
+#include "storage/record_tree.h"
+
+namespace canopy {
+
+struct StateStore::Tables {
+  RecordTree& get_tree(Table table) {
+    CHECK_INVARIANT(table != Table::kRetry, "Table::kRetry has no key order");
+    return trees[static_cast<size_t>(table)];
+  }
+
+  std::array<RecordTree, kTableCount> trees;
+  RecordHashTable retries;
+};
+
+StateStore::StateStore() : tables_(std::make_unique<Tables>()) {
+  tables_->get_tree(Table::kEntry).enable_namespace_summaries();
+  tables_->get_tree(Table::kInode).enable_namespace_summaries();
+}
+
+StateStore::~StateStore() = default;
+StateStore::StateStore(StateStore&&) noexcept = default;
+StateStore& StateStore::operator=(StateStore&&) noexcept = default;
+
+std::optional<std::string_view> StateStore::find_value(Table table, std::string_view key) const {
+  if (table == Table::kRetry) return tables_->retries.find_value(key);
+  return tables_->get_tree(table).find_value(key);
+}
+
+void StateStore::scan_range(Table table, std::string_view begin, std::string_view end,
+                            RecordVisitor visit) const {
+  tables_->get_tree(table).scan_records({begin, end}, visit);
+}
+
+void StateStore::scan_directory(Table table, std::string_view placement, uint64_t first_hash,
+                                DirectoryVisitor visit) const {
+  const std::string begin = make_record_key({placement, first_hash});
+  const std::string end = get_prefix_range(placement).end;
+  tables_->get_tree(table).scan_records(
+      {begin, end, placement.size()}, [&](std::string_view key, std::string_view value) {
+        if (get_step_size(key, placement.size()) != 0) return true;
+        const KeyParts parts = split_record_key(key.substr(placement.size()));
+        return visit(parts.hash, parts.suffix, value);
+      });
+}
+
+SkipResult StateStore::skip_entries(std::string_view begin, std::string_view end,
+                                    uint64_t limit) const {
+  const RecordTree& entries = tables_->get_tree(Table::kEntry);
+  const uint64_t first_rank = entries.get_rank(begin);
+  const uint64_t record_count = begin < end ? entries.get_rank(end) - first_rank : 0;
+  if (record_count <= limit) return {record_count, std::string(end)};
+  return {limit, entries.get_key_at_rank(first_rank + limit)};
+}
+
+std::optional<std::string> StateStore::scan_table(Table table, std::string_view cursor,
+                                                  RecordVisitor visit) const {
+  if (table == Table::kRetry) {
+    const uint64_t end_index = cursor.empty() ? UINT64_MAX : decode<uint64_t>(cursor);
+    const std::optional<uint64_t> index = tables_->retries.scan_records(end_index, visit);
+    return index ? std::optional(encode(*index)) : std::nullopt;
+  }
+  std::optional<std::string> next_cursor;
+  tables_->get_tree(table).scan_records({cursor},
+                                        [&](std::string_view key, std::string_view value) {
+                                          if (visit(key, value)) return true;
+                                          next_cursor = std::string(key) + '\0';
+                                          return false;
+                                        });
+  return next_cursor;
+}
+
+uint64_t StateStore::get_record_count(Table table) const {
+  if (table == Table::kRetry) return tables_->retries.get_record_count();
+  return tables_->get_tree(table).get_record_count();
+}
+
+uint64_t StateStore::get_namespace_digest() const {
+  return tables_->get_tree(Table::kEntry).get_digest() +
+         tables_->get_tree(Table::kInode).get_digest();
+}
+
+void StateStore::put_record(Table table, std::string_view key, std::string_view value) {
+  CHECK_INVARIANT(key.size() <= kMaxStoreKeySize, "table={} key_size={}", static_cast<int>(table),
+                  key.size());
+  if (table == Table::kRetry) return tables_->retries.put_record(key, value);
+  tables_->get_tree(table).put_record(key, value);
+}
+
+void StateStore::erase_record(Table table, std::string_view key) {
+  if (table == Table::kRetry) return tables_->retries.erase_record(key);
+  tables_->get_tree(table).erase_record(key);
+}
+
+void StateStore::erase_range(Table table, std::string_view begin, std::string_view end) {
+  tables_->get_tree(table).erase_range(begin, end);
+}
+
+void StateStore::apply_mutation(const StoreMutation& mutation) {
+  switch (mutation.kind) {
+    case StoreMutationKind::kPut:
+      return put_record(mutation.table, mutation.key, mutation.operand);
+    case StoreMutationKind::kErase:
+      return erase_record(mutation.table, mutation.key);
+    case StoreMutationKind::kEraseRange:
+      return erase_range(mutation.table, mutation.key, mutation.operand);
+  }
+}
+
+void StateStore::apply_batch(std::string_view batch) {
+  MutationReader reader(batch);
+  while (const auto mutation = reader.read_mutation()) apply_mutation(*mutation);
+}
+
+bool StateStore::discard_records(uint64_t limit) {
+  for (RecordTree& tree : tables_->trees) {
+    const uint64_t count = std::min(limit, tree.get_record_count());
+    if (count > 0) tree.erase_range({}, tree.get_key_at_rank(count - 1) + '\0');
+    if (tree.get_record_count() > 0) return false;
+    limit -= count;
+  }
+  RecordHashTable& retries = tables_->retries;
+  for (; limit > 0 && retries.get_record_count() > 0; --limit) retries.erase_last_record();
+  return retries.get_record_count() == 0;
+}
+
+}  // namespace canopy

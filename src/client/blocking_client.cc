@@ -34,8 +34,8 @@ const ClusterMap& BlockingClient::wait_for_cluster_map() {
   const auto has_map = [&] { return !core_.get_cluster_map().shards.empty(); };
   if (!has_map()) run_until_(has_map, get_monotonic_ns() + kProgressTimeout);
   if (!has_map()) {
-    throw AdminFailure(fmt::format("no server or controller sent the cluster map within {} s",
-                                   kProgressTimeout / kSecond));
+    throw UnavailableError(fmt::format("no server or controller sent the cluster map within {} s",
+                                       kProgressTimeout / kSecond));
   }
   return core_.get_cluster_map();
 }
@@ -53,7 +53,7 @@ std::vector<AdminReply> BlockingClient::call_shards(const std::vector<ShardCall>
   results->values.resize(calls.size());
   const auto wait_for_replies = [&](size_t outstanding_limit) {
     wait_until([&] { return results->failure || results->outstanding_count <= outstanding_limit; });
-    if (const auto& failure = results->failure) throw AdminFailure(*failure);
+    if (const auto& failure = results->failure) throw UnavailableError(*failure);
   };
   for (size_t index = 0; index < calls.size(); ++index) {
     wait_for_replies(kMaxOutstandingCallCount);

@@ -16,8 +16,8 @@ namespace canopy {
 // monotonic clock reaches `deadline_ns`, which may be the maximum value. May throw.
 using RunUntil = std::function<void(const std::function<bool()>& is_done, Nanoseconds deadline_ns)>;
 
-// An administration task could not be completed. The message names the cause.
-class AdminFailure : public std::runtime_error {
+// The cluster refused an administration request, or did not complete a task before the timeout.
+class UnavailableError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
@@ -37,14 +37,14 @@ class BlockingClient {
       : core_(core), clock_(clock), run_until_(std::move(run_until)) {}
 
   Response execute_request(Request request);
-  // Runs `calls` concurrently and returns their replies in order. Throws AdminFailure on the first
-  // AdminError.
+  // Runs `calls` concurrently and returns their replies in order. Throws UnavailableError on the
+  // first AdminError.
   std::vector<AdminReply> call_shards(const std::vector<ShardCall>& calls);
   // Sends `request`, which must return ShardStatus, to every shard. The result is indexed by shard.
   std::vector<ShardStatus> call_all_shards(const AdminRequest& request);
   // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
   std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
-  // Throws AdminFailure if no map arrives. Any later wait may update the returned map.
+  // Throws UnavailableError if no map arrives. Any later wait may update the returned map.
   const ClusterMap& wait_for_cluster_map();
 
   void wait_until(const std::function<bool()>& is_done);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/admin_call_tracker.h"
+#include "client/attribute_completion.h"
 #include "client/request_tracker.h"
 
 namespace canopy {
@@ -41,6 +42,9 @@ ClientCore::~ClientCore() = default;
 
 void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
                                 std::function<void(Response)> callback) {
+  if (request.operation == Operation::kReaddir && (request.flags & kWithAttributes) != 0) {
+    callback = make_attribute_completer(*this, cache, request.credentials, std::move(callback));
+  }
   state_->requests.submit_request(cache, std::move(request), std::move(callback));
 }
 
@@ -55,12 +59,6 @@ void ClientCore::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
 }
 
 void ClientCore::abandon_requests() { state_->requests.abandon_requests(); }
-
-void ClientCore::connect_to_all_primaries() {
-  for (ShardId shard = 0; shard < get_cluster_map().shards.size(); ++shard) {
-    state_->requests.get_router().connect_to_primary(shard);
-  }
-}
 
 const ClusterMap& ClientCore::get_cluster_map() const { return state_->subscriber.get_map(); }
 
@@ -92,11 +90,15 @@ void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
 
 Nanoseconds ClientCore::finish_turn() {
   const Nanoseconds now_ns = state_->clock.get_monotonic_ns();
-  // A callback of either tracker may submit to the other, and both report stalls to the subscriber.
   state_->admin_calls.run_timers(now_ns);
-  const Nanoseconds request_timer_ns = state_->requests.run_timers(now_ns);
-  return std::min({request_timer_ns, state_->admin_calls.get_next_timer_ns(),
-                   state_->subscriber.run_timers(now_ns)});
+  state_->requests.run_timers(now_ns);
+  state_->subscriber.run_timers(now_ns);
+  return get_next_timer_ns();
+}
+
+Nanoseconds ClientCore::get_next_timer_ns() const {
+  return std::min({state_->requests.get_next_timer_ns(), state_->admin_calls.get_next_timer_ns(),
+                   state_->subscriber.get_next_timer_ns()});
 }
 
 }  // namespace canopy

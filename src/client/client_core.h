@@ -51,13 +51,12 @@ class ClientCore : public Process {
                            std::function<void(std::optional<ServerStatus>)> callback);
   // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.
   void abandon_requests();
-  // Starts to connect to the primary of every shard in the cluster map. Without this call,
-  // connections are opened as the load requires.
-  void connect_to_all_primaries();
 
   // Has version 0 until the first map arrives.
   const ClusterMap& get_cluster_map() const;
   const ClientCounters& get_counters() const;
+  // The result of the last `finish_turn`, lowered by the requests submitted since.
+  Nanoseconds get_next_timer_ns() const;
 
   void handle_message(const Peer& sender, std::string_view message) override;
   void handle_disconnect(NodeId node, std::string_view cause) override;

@@ -83,15 +83,12 @@ void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now
   }
 }
 
-Nanoseconds ClusterMapSubscriber::run_timers(Nanoseconds now_ns) {
-  if (sources_.size() >= required_source_count_) return kNoClientDeadline;
-  if (now_ns >= next_subscription_ns_) {
-    while (sources_.contains(candidates_[next_candidate_index_ % candidates_.size()])) {
-      ++next_candidate_index_;
-    }
-    subscribe_to_next_candidate(now_ns);
+void ClusterMapSubscriber::run_timers(Nanoseconds now_ns) {
+  if (now_ns < get_next_timer_ns()) return;
+  while (sources_.contains(candidates_[next_candidate_index_ % candidates_.size()])) {
+    ++next_candidate_index_;
   }
-  return next_subscription_ns_;
+  subscribe_to_next_candidate(now_ns);
 }
 
 void ClusterMapSubscriber::subscribe_to_next_candidate(Nanoseconds now_ns) {

@@ -29,8 +29,10 @@ class ClusterMapSubscriber {
   void handle_disconnect(NodeId node, Nanoseconds now_ns);
   // The oldest outstanding request has waited for `duration_ns`.
   void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);
-  // Returns the time of the next call.
-  Nanoseconds run_timers(Nanoseconds now_ns);
+  void run_timers(Nanoseconds now_ns);
+  Nanoseconds get_next_timer_ns() const {
+    return sources_.size() < required_source_count_ ? next_subscription_ns_ : kNoClientDeadline;
+  }
 
  private:
   void subscribe_to_next_candidate(Nanoseconds now_ns);

@@ -10,10 +10,6 @@ constexpr uint32_t kAttemptsPerRandomTarget = 4;
 
 }  // namespace
 
-Request make_probe_request() {
-  return {.operation = Operation::kStat, .location = {{}, "/"}, .flags = kSkipDirectoryTimes};
-}
-
 bool RequestRouter::is_primary_connected(ShardId shard) const {
   return network_.is_connected(make_server_node(map_.shards[shard].primary), TrafficClass::kClient);
 }
@@ -31,7 +27,7 @@ std::optional<RequestTarget> RequestRouter::choose_target(Ownership owner, uint3
   if (!indirect || !is_primary_connected(indirect->ownership.shard)) return direct;
   indirect_counts_.resize(map_.shards.size());
   if (++indirect_counts_[owner.shard] % kIndirectRequestsPerConnect == 0) {
-    connect_to_primary(owner.shard);
+    network_.open_connection(make_server_node(direct.server), TrafficClass::kClient);
   }
   return indirect;
 }
@@ -52,15 +48,6 @@ std::optional<RequestTarget> RequestRouter::choose_random_target(bool prefers_co
     target_score = score;
   }
   return target;
-}
-
-void RequestRouter::connect_to_primary(ShardId shard) {
-  if (map_.shards[shard].epoch == 0 || is_primary_connected(shard)) return;
-  // The transport connects on demand. No lane has sequence 0, so the reply is ignored.
-  const ClientRequest probe{.anchor = std::string(round_down_to_boundary(get_root_inode_key())),
-                            .request = make_probe_request()};
-  network_.send(make_server_node(map_.shards[shard].primary), TrafficClass::kClient,
-                encode(MessageType::kClientRequest, Ownership{shard, 0}, probe));
 }
 
 }  // namespace canopy

@@ -5,8 +5,8 @@
 #include <random>
 #include <vector>
 
-#include "model/client_messages.h"
 #include "model/cluster_map.h"
+#include "model/range_map.h"
 #include "runtime/environment.h"
 
 namespace canopy {
@@ -15,9 +15,6 @@ struct RequestTarget {
   ServerId server = 0;
   Ownership ownership;  // Generation 0 unless the shard is the anchor's cached owner.
 };
-
-// The cheapest request: any shard that holds a grant of the root directory can answer it.
-Request make_probe_request();
 
 // Any primary forwards a request to its owner, so an open connection is preferred to a handshake.
 class RequestRouter {
@@ -28,11 +25,9 @@ class RequestRouter {
   // `owner` is the anchor's entry in the location cache. Returns std::nullopt if no shard has a
   // primary. Starts to connect to an owner that several requests could not reach directly.
   std::optional<RequestTarget> choose_target(Ownership owner, uint32_t attempt);
-  // Opens a connection to the primary of `shard` in the background, unless one is established.
-  void connect_to_primary(ShardId shard);
-  bool is_primary_connected(ShardId shard) const;
 
  private:
+  bool is_primary_connected(ShardId shard) const;
   std::optional<RequestTarget> choose_random_target(bool prefers_connected);
 
   const ClusterMap& map_;

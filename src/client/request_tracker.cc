@@ -106,7 +106,9 @@ void RequestTracker::refresh_logical_time(const Lane& waiting_lane, Nanoseconds 
     is_refreshing_logical_time_ = false;
     if (response.error != kOutcomeUnknown) schedule_unsent_requests();
   };
-  Lane& probe = acquire_lane(waiting_lane.cache, make_probe_request(), resume_requests, now_ns);
+  // Any shard that holds a grant of the root directory can answer this.
+  Request stat{.location = {{}, "/"}, .flags = kSkipDirectoryTimes};
+  Lane& probe = acquire_lane(waiting_lane.cache, std::move(stat), resume_requests, now_ns);
   // With the mutation's anchor, the reply also names the owner of that anchor.
   probe.message.anchor = waiting_lane.message.anchor;
   send_attempt(probe, now_ns);
@@ -230,7 +232,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
   subscriber_.report_stall(now_ns - oldest_start_ns, now_ns);
 }
 
-Nanoseconds RequestTracker::run_timers(Nanoseconds now_ns) {
+void RequestTracker::run_timers(Nanoseconds now_ns) {
   for (const Refusal& refusal : std::exchange(refusals_, {})) {
     refusal.callback({.error = refusal.error});
   }
@@ -242,7 +244,6 @@ Nanoseconds RequestTracker::run_timers(Nanoseconds now_ns) {
                      now_ns);
     queued_requests_.pop_front();
   }
-  return refusals_.empty() ? next_scan_ns_ : now_ns;
 }
 
 }  // namespace canopy

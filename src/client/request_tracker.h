@@ -34,10 +34,9 @@ class RequestTracker {
   void handle_epoch_changes(const std::vector<ShardId>& shards);
   // Makes every outstanding request time out in the next `run_timers`.
   void abandon_requests();
-  // Returns the time of the next call.
-  Nanoseconds run_timers(Nanoseconds now_ns);
+  void run_timers(Nanoseconds now_ns);
+  Nanoseconds get_next_timer_ns() const { return refusals_.empty() ? next_scan_ns_ : 0; }
 
-  RequestRouter& get_router() { return router_; }
   const ClientCounters& get_counters() const { return counters_; }
 
  private:

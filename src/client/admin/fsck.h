@@ -21,7 +21,7 @@ struct FsckReport {
 
 // Waits for moves in flight and for lagging replicas. Clients may write and ranges may move during
 // the check: a problem is reported only if its records stay unchanged over several scans.
-// Throws AdminFailure if a shard is unavailable.
+// Throws UnavailableError if a shard is unavailable.
 FsckReport run_fsck(BlockingClient& client);
 
 }  // namespace canopy

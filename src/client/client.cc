@@ -1,0 +1,93 @@
+#include "canopy/client.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "client/client_thread.h"
+#include "io/file_descriptor.h"
+
+namespace canopy {
+namespace {
+
+// Keeps deadlines within the range of Nanoseconds.
+constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::years(100);
+
+}  // namespace
+
+Credentials get_process_credentials() {
+  std::vector<uint32_t> groups(check_system_call(getgroups(0, nullptr), "getgroups"));
+  check_system_call(getgroups(static_cast<int>(groups.size()), groups.data()), "getgroups");
+  return {geteuid(), getegid(), std::move(groups)};
+}
+
+size_t Batch::issue_request(Request request) {
+  requests_.push_back(std::move(request));
+  return requests_.size() - 1;
+}
+
+Client::Client(ClientThread& thread, std::shared_ptr<LocationCache> cache, Credentials credentials)
+    : thread_(&thread), cache_(std::move(cache)), credentials_(std::move(credentials)) {}
+
+Response Client::issue_request(Request request) {
+  std::vector<Request> requests;
+  requests.push_back(std::move(request));
+  return std::move(execute_requests(std::move(requests)).front());
+}
+
+Response Client::list_directory(const PathArgument& path, uint32_t flags) {
+  // By handle, so that all pages come from one directory even if it is renamed.
+  const Response directory = get_attributes(path, kFollowSymlink | kSkipDirectoryTimes);
+  if (directory.error != 0) return {.error = directory.error};
+  Response listing;
+  do {
+    Response page = read_directory_page({directory.handle, ""}, listing.next_cookie, flags);
+    if (page.error != 0) return page;
+    std::move(page.entries.begin(), page.entries.end(), std::back_inserter(listing.entries));
+    listing.next_cookie = page.next_cookie;
+  } while (listing.next_cookie != 0);
+  return listing;
+}
+
+std::vector<Response> Client::execute_batch(const Batch& batch) {
+  return execute_requests(batch.requests_);
+}
+
+std::vector<Response> Client::execute_requests(std::vector<Request> requests) {
+  for (Request& request : requests) request.credentials = credentials_;
+  return thread_->execute_requests(cache_, std::move(requests));
+}
+
+void Client::submit_request(Request request, ResponseCallback callback) {
+  request.credentials = credentials_;
+  thread_->submit_request(cache_, std::move(request), std::move(callback));
+}
+
+CallbackClient Client::bind_callback(ResponseCallback callback) {
+  return {*this, std::move(callback)};
+}
+
+Client Client::bind_credentials(Credentials credentials) const {
+  return {*thread_, cache_, std::move(credentials)};
+}
+
+void CallbackClient::issue_request(Request request) {
+  client_.submit_request(std::move(request), callback_);
+}
+
+Connection::Connection(const std::filesystem::path& configuration_file,
+                       const ConnectionOptions& options)
+    : thread_(std::make_unique<ClientThread>(
+          load_client_configuration(configuration_file),
+          std::chrono::nanoseconds(std::min(options.timeout, kMaxTimeout)).count())) {}
+
+Connection::~Connection() = default;
+
+Client Connection::make_client(Credentials credentials) {
+  return {*thread_, make_location_cache(), std::move(credentials)};
+}
+
+std::string Connection::get_last_network_error() { return thread_->get_last_network_error(); }
+
+}  // namespace canopy

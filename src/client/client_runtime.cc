@@ -1,0 +1,104 @@
+#include "client/client_runtime.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy {
+namespace {
+
+constexpr size_t kConclusiveRejectionCount = 3;
+constexpr Nanoseconds kReconnectInterval = 100 * kMillisecond;
+
+}  // namespace
+
+ClientRuntime::ClientRuntime(const ClientConfiguration& configuration,
+                             const TlsContext& tls_context, Nanoseconds request_timeout_ns)
+    : network_(loop_, tls_context, node_),
+      core_({.random_seed = node_.index,
+             .controller_count = static_cast<uint32_t>(configuration.controllers.size()),
+             .server_count = static_cast<uint32_t>(configuration.servers.size()),
+             .timeout_ns = request_timeout_ns},
+            loop_.get_clock(), network_),
+      rejection_limit_(std::min(kConclusiveRejectionCount,
+                                configuration.controllers.size() + configuration.servers.size())) {
+  for (uint32_t index = 0; index < configuration.controllers.size(); ++index) {
+    network_.set_address(make_controller_node(index), configuration.controllers[index]);
+  }
+  for (ServerId server = 0; server < configuration.servers.size(); ++server) {
+    network_.set_address(make_server_node(server), configuration.servers[server]);
+  }
+}
+
+void ClientRuntime::run_loop(std::function<Nanoseconds()> finish_turn) {
+  finish_turn_ = std::move(finish_turn);
+  loop_.run(*this);
+  if (!rejection_.empty()) throw ConfigurationError(std::exchange(rejection_, {}));
+}
+
+void ClientRuntime::run_turns(const std::function<Nanoseconds()>& on_turn) {
+  run_loop([&] {
+    core_.finish_turn();  // Lets `on_turn` see the effects of timeouts.
+    const Nanoseconds deadline_ns = on_turn();
+    return std::min(deadline_ns, core_.get_next_timer_ns());
+  });
+}
+
+void ClientRuntime::run_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns) {
+  run_turns([&] {
+    if (is_done() || get_clock().get_monotonic_ns() >= deadline_ns) loop_.stop();
+    return deadline_ns;
+  });
+}
+
+void ClientRuntime::wait_for_cluster_map(Nanoseconds timeout_ns) {
+  const auto has_map = [&] { return core_.get_cluster_map().version != 0; };
+  run_until(has_map, get_clock().get_monotonic_ns() + timeout_ns);
+  if (has_map()) return;
+  throw UnavailableError(fmt::format("no server or controller answered within {} ms{}{}",
+                                     timeout_ns / kMillisecond,
+                                     last_network_error_.empty() ? "" : "; ", last_network_error_));
+}
+
+void ClientRuntime::connect_to_all_primaries(Nanoseconds timeout_ns) {
+  const Nanoseconds deadline_ns = get_clock().get_monotonic_ns() + timeout_ns;
+  wait_for_cluster_map(timeout_ns);
+  const std::vector<ShardEntry>& shards = core_.get_cluster_map().shards;
+  const auto are_all_connected = [&] {
+    return std::all_of(shards.begin(), shards.end(), [&](const ShardEntry& shard) {
+      return network_.is_connected(make_server_node(shard.primary), TrafficClass::kClient);
+    });
+  };
+  while (!are_all_connected()) {
+    const Nanoseconds now_ns = get_clock().get_monotonic_ns();
+    if (now_ns >= deadline_ns) {
+      throw UnavailableError("cannot connect to every primary; " + last_network_error_);
+    }
+    for (const ShardEntry& shard : shards) {
+      network_.open_connection(make_server_node(shard.primary), TrafficClass::kClient);
+    }
+    run_until(are_all_connected, now_ns + kReconnectInterval);
+  }
+}
+
+void ClientRuntime::handle_message(const Peer& sender, std::string_view message) {
+  rejecting_nodes_.clear();
+  core_.handle_message(sender, message);
+}
+
+void ClientRuntime::handle_disconnect(NodeId node, std::string_view cause) {
+  last_network_error_ = fmt::format(
+      "{} {}: {}", node.kind == NodeKind::kServer ? "server" : "controller", node.index, cause);
+  core_.handle_disconnect(node, cause);
+}
+
+void ClientRuntime::handle_rejection(NodeId node, std::string_view cause) {
+  handle_disconnect(node, cause);
+  rejecting_nodes_.insert(node);
+  if (rejecting_nodes_.size() < rejection_limit_) return;
+  rejection_ = "cannot connect to " + last_network_error_;
+  loop_.stop();
+}
+
+}  // namespace canopy

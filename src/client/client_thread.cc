@@ -1,0 +1,76 @@
+#include "client/client_thread.h"
+
+#include <future>
+#include <limits>
+
+namespace canopy {
+
+ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds timeout_ns)
+    : runtime_(configuration, TlsContext(configuration.tls), timeout_ns) {
+  runtime_.wait_for_cluster_map(timeout_ns);
+  thread_ = std::thread([this] { run_until_closed(); });
+}
+
+ClientThread::~ClientThread() {
+  runtime_.get_loop().post([this] { is_closing_ = true; });
+  thread_.join();
+}
+
+void ClientThread::run_until_closed() {
+  const auto is_closed = [&] { return is_closing_ && outstanding_count_ == 0; };
+  while (!is_closed()) {
+    try {
+      runtime_.run_until(is_closed, std::numeric_limits<Nanoseconds>::max());
+    } catch (const ConfigurationError&) {
+      runtime_.get_core().abandon_requests();  // `get_last_network_error` reports the cause.
+    }
+  }
+}
+
+void ClientThread::submit_request(std::shared_ptr<LocationCache> cache, Request request,
+                                  ResponseCallback callback) {
+  ++outstanding_count_;
+  ResponseCallback complete = [this, callback = std::move(callback)](Response response) {
+    callback(std::move(response));
+    --outstanding_count_;
+  };
+  runtime_.get_loop().post([this, cache = std::move(cache), request = std::move(request),
+                            complete = std::move(complete)]() mutable {
+    runtime_.get_core().submit_request(cache, std::move(request), std::move(complete));
+  });
+}
+
+std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<LocationCache>& cache,
+                                                     std::vector<Request> requests) {
+  std::vector<Response> responses(requests.size(), {.error = EDEADLK});
+  if (requests.empty() || is_current_thread()) return responses;
+  size_t remaining_count = requests.size();
+  // Shared, because `set_value` may still access the promise after the waiter has returned.
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  const auto store_response = [&](size_t index, Response&& response) {
+    responses[index] = std::move(response);
+    if (--remaining_count == 0) std::shared_ptr(completion)->set_value();
+  };
+  runtime_.get_loop().post([&] {
+    for (size_t index = 0; index < requests.size(); ++index) {
+      runtime_.get_core().submit_request(cache, std::move(requests[index]),
+                                         [&store_response, index](Response response) {
+                                           store_response(index, std::move(response));
+                                         });
+    }
+  });
+  future.wait();
+  return responses;
+}
+
+std::string ClientThread::get_last_network_error() {
+  if (is_current_thread()) return runtime_.get_last_network_error();
+  const auto result = std::make_shared<std::promise<std::string>>();
+  std::future<std::string> future = result->get_future();
+  runtime_.get_loop().post(
+      [this, result] { result->set_value(runtime_.get_last_network_error()); });
+  return future.get();
+}
+
+}  // namespace canopy

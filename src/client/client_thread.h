@@ -1,0 +1,37 @@
+// The thread behind a Connection.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "canopy/client.h"
+#include "client/client_runtime.h"
+
+namespace canopy {
+
+// Passes calls from any thread to a ClientRuntime on its own thread.
+class ClientThread {
+ public:
+  // Returns once the cluster map has arrived.
+  ClientThread(const ClientConfiguration& configuration, Nanoseconds timeout_ns);
+  // Waits for outstanding requests.
+  ~ClientThread();
+
+  void submit_request(std::shared_ptr<LocationCache> cache, Request request,
+                      ResponseCallback callback);
+  // Blocks until all have completed.
+  std::vector<Response> execute_requests(const std::shared_ptr<LocationCache>& cache,
+                                         std::vector<Request> requests);
+  std::string get_last_network_error();
+
+ private:
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
+  void run_until_closed();
+
+  ClientRuntime runtime_;
+  std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
+  bool is_closing_ = false;                    // Accessed only by `thread_`.
+  std::thread thread_;
+};
+
+}  // namespace canopy

@@ -26,8 +26,9 @@ struct CheckSettings {
   uint32_t root_uid = 0;
   uint32_t root_gid = 0;
   uint32_t root_permissions = 0755;
-  // The search is inconclusive after this many executions of calls that it had to undo.
-  uint64_t max_backtrack_count = 5'000'000;
+  // The check is inconclusive if backtracking for one call takes about this many elementary steps,
+  // such as executions of the model.
+  uint64_t work_limit = 100'000'000;
 };
 
 enum class Verdict : uint8_t { kLinearizable, kViolation, kInconclusive };
@@ -44,9 +45,9 @@ struct CheckResult {
 // Checked: errors, attributes (of the times, only those that kSetattr assigned), values, and that
 // each inode has one number, which no other inode ever has. A listing that fits in one page is
 // atomic, but each entry's attributes are read separately during the call. The pages of a longer
-// listing (same client and location, chained by cookie) must hold only entries that existed during
-// the page's call, and exactly once each entry that existed throughout the listing. The expiry of
-// a renamed file's handle is not modelled.
+// listing (same client and location, chained by cookie) must hold only entries that existed at one
+// instant of the page's call, and exactly once each entry that existed throughout the listing. The
+// expiry of a renamed file's handle is not modelled.
 CheckResult check_history(std::span<const Call> history, const CheckSettings& settings = {});
 
 // One line: the client, the times, the request and the response.

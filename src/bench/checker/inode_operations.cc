@@ -1,0 +1,186 @@
+// The model's operations on one inode. The order of the checks is the kernel's.
+#include <unistd.h>
+
+#include "bench/checker/model.h"
+#include "bench/checker/path_walk.h"
+
+namespace canopy::checker {
+namespace {
+
+// The checks that precede path resolution.
+int validate_arguments(const Request& request) {
+  switch (request.operation) {
+    case Operation::kAccess:
+      return request.mode > (R_OK | W_OK | X_OK) ? EINVAL : 0;
+    case Operation::kSetattr:
+      return (request.flags & kSetSize) && request.size > INT64_MAX ? EINVAL : 0;
+    case Operation::kGetXattr:
+    case Operation::kSetXattr:
+    case Operation::kRemoveXattr:
+      if (request.name.empty() || request.name.size() > kMaxNameSize) return ERANGE;
+      if (request.name.find('\0') != std::string::npos) return EINVAL;
+      if (request.operation != Operation::kSetXattr) return 0;
+      return request.value.size() > kMaxXattrSize ? E2BIG : 0;
+    default:
+      return 0;
+  }
+}
+
+int check_truncation(const Request& request, const Attributes& attributes) {
+  if (!(request.flags & kSetSize)) return 0;
+  if (!S_ISREG(attributes.mode)) return S_ISDIR(attributes.mode) ? EISDIR : EINVAL;
+  if (request.flags & kOpenForWriting) return 0;
+  return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
+}
+
+int check_time_change(const Request& request, const Attributes& attributes) {
+  const uint32_t time_flags = request.flags & (kSetAtime | kSetMtime | kSetAtimeNow | kSetMtimeNow);
+  if (time_flags == 0 || is_owner(request.credentials, attributes)) return 0;
+  if (time_flags == kSetMtimeNow && (request.flags & (kOpenForWriting | kSetSize))) return 0;
+  if (time_flags != (kSetAtimeNow | kSetMtimeNow)) return EPERM;
+  return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
+}
+
+int check_mode_and_owner_change(const Request& request, const Attributes& attributes) {
+  const Credentials& credentials = request.credentials;
+  if (!(request.flags & (kSetMode | kSetUid | kSetGid))) return 0;
+  if (!is_owner(credentials, attributes)) return EPERM;
+  const bool changes_uid = (request.flags & kSetUid) && request.uid != attributes.uid;
+  const bool changes_gid = (request.flags & kSetGid) && request.gid != attributes.gid;
+  if (changes_uid && !is_superuser(credentials)) return EPERM;
+  return changes_gid && !is_group_member(credentials, request.gid) ? EPERM : 0;
+}
+
+void clear_setid_bits(const Request& request, Attributes& attributes) {
+  const bool changes_owner = (request.flags & (kSetUid | kSetGid)) && !S_ISDIR(attributes.mode);
+  const bool writes_unprivileged = (request.flags & kSetSize) && !is_superuser(request.credentials);
+  if (!changes_owner && !writes_unprivileged) return;
+  attributes.mode &= ~S_ISUID;
+  if ((attributes.mode & S_IXGRP) || !is_group_member(request.credentials, attributes.gid)) {
+    attributes.mode &= ~S_ISGID;
+  }
+}
+
+int set_attributes(const Request& request, Attributes& attributes) {
+  if (const int error = check_truncation(request, attributes)) return error;
+  if ((request.flags & kSetMode) && S_ISLNK(attributes.mode)) return EOPNOTSUPP;
+  if (const int error = check_time_change(request, attributes)) return error;
+  if (const int error = check_mode_and_owner_change(request, attributes)) return error;
+  clear_setid_bits(request, attributes);
+  if (request.flags & kSetUid) attributes.uid = request.uid;
+  if (request.flags & kSetGid) attributes.gid = request.gid;
+  if (request.flags & kSetMode) {
+    attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
+    if (!is_group_member(request.credentials, attributes.gid)) attributes.mode &= ~S_ISGID;
+  }
+  if (request.flags & kSetSize) {
+    attributes.size = request.size;
+    attributes.mtime_ns = kUnpredictedTime;
+  }
+  if (request.flags & kSetAtime) attributes.atime_ns = request.atime_ns;
+  if (request.flags & kSetMtime) attributes.mtime_ns = request.mtime_ns;
+  if (request.flags & kSetAtimeNow) attributes.atime_ns = kUnpredictedTime;
+  if (request.flags & kSetMtimeNow) attributes.mtime_ns = kUnpredictedTime;
+  return 0;
+}
+
+int check_xattr_access(const Request& request, const Attributes& attributes) {
+  const Credentials& credentials = request.credentials;
+  const bool is_write = is_mutation(request.operation);
+  const int denial = is_write ? EPERM : ENODATA;
+  const std::string prefix = request.name.substr(0, request.name.find('.') + 1);
+  if (prefix == "system.") return EOPNOTSUPP;
+  if (prefix == "trusted." || prefix == "security.") {
+    if (!is_superuser(credentials) && (is_write || prefix == "trusted.")) return denial;
+  } else {
+    if (prefix == "user.") {
+      if (!S_ISREG(attributes.mode) && !S_ISDIR(attributes.mode)) return denial;
+      const bool is_sticky = S_ISDIR(attributes.mode) && (attributes.mode & S_ISVTX);
+      if (is_write && is_sticky && !is_owner(credentials, attributes)) return EPERM;
+    }
+    if (!has_permission(credentials, attributes, is_write ? W_OK : R_OK)) return EACCES;
+    if (prefix != "user.") return EOPNOTSUPP;
+  }
+  return request.name == prefix ? EINVAL : 0;
+}
+
+int set_xattr(const Request& request, ModelInode& inode) {
+  if (const int error = check_xattr_access(request, inode.attributes)) return error;
+  const bool is_new = inode.xattrs.insert_or_assign(request.name, request.value).second;
+  if (!is_new && (request.flags & kExclusive)) return EEXIST;
+  if (is_new && (request.flags & kMustExist)) return ENODATA;
+  size_t total_size = 0;
+  for (const auto& [name, value] : inode.xattrs) total_size += name.size() + value.size();
+  return total_size > kMaxXattrSize ? ENOSPC : 0;
+}
+
+int remove_xattr(const Request& request, ModelInode& inode) {
+  if (const int error = check_xattr_access(request, inode.attributes)) return error;
+  return inode.xattrs.erase(request.name) == 0 ? ENODATA : 0;
+}
+
+int get_xattr(const Request& request, const ModelInode& inode, std::string& value) {
+  if (const int error = check_xattr_access(request, inode.attributes)) return error;
+  if (!inode.xattrs.contains(request.name)) return ENODATA;
+  value = inode.xattrs.at(request.name);
+  return 0;
+}
+
+std::string list_xattrs(const Request& request, const ModelInode& inode) {
+  std::string names;
+  for (const auto& [name, value] : inode.xattrs) {
+    if (!name.starts_with("trusted.") || is_superuser(request.credentials)) names += name + '\0';
+  }
+  return names;
+}
+
+int read_inode(const Request& request, const ModelInode& inode, std::string& value) {
+  switch (request.operation) {
+    case Operation::kAccess:
+      return has_permission(request.credentials, inode.attributes, request.mode) ? 0 : EACCES;
+    case Operation::kReadlink:
+      value = inode.symlink_target;
+      return S_ISLNK(inode.attributes.mode) ? 0 : EINVAL;
+    case Operation::kReaddir:
+      if (!inode.is_directory()) return ENOTDIR;
+      return has_permission(request.credentials, inode.attributes, R_OK) ? 0 : EACCES;
+    case Operation::kGetXattr:
+      return get_xattr(request, inode, value);
+    case Operation::kListXattr:
+      value = list_xattrs(request, inode);
+      return 0;
+    default:
+      return 0;
+  }
+}
+
+// May leave `inode` partly changed on failure.
+int change_inode(const Request& request, ModelInode& inode) {
+  if (request.operation == Operation::kSetattr) return set_attributes(request, inode.attributes);
+  if (request.operation == Operation::kSetXattr) return set_xattr(request, inode);
+  return remove_xattr(request, inode);
+}
+
+}  // namespace
+
+Outcome execute_inode_operation(FileSystemState& state, const Request& request) {
+  if (const int error = validate_arguments(request)) return {error};
+  const bool follows_symlink =
+      (request.flags & kFollowSymlink && request.operation != Operation::kReadlink) ||
+      request.operation == Operation::kReaddir;
+  Outcome outcome;
+  PathWalk walk(state, request.credentials);
+  if (const int error = walk.resolve_inode(request.location, follows_symlink, outcome.inode)) {
+    return {error};
+  }
+  if (!is_mutation(request.operation) || request.operation == Operation::kRetainHandle) {
+    outcome.error = read_inode(request, state.get_inode(outcome.inode), outcome.value);
+    return outcome;
+  }
+  ModelInode inode = state.get_inode(outcome.inode);
+  outcome.error = change_inode(request, inode);
+  if (outcome.error == 0) state.put_inode(outcome.inode, std::move(inode));
+  return outcome;
+}
+
+}  // namespace canopy::checker

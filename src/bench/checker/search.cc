@@ -118,12 +118,12 @@ class Backtracker {
       const bool has_changed_state = linearization_.has_last_step_changed_state();
       linearization_.truncate_prefix(step_count - 1);
       linearization_.update_frontier();
-      if (!has_changed_state) continue;
       const Footprint footprint = linearization_.get_footprint(rank);
       const auto is_in_conflict = [&](Variable variable) {
         return variable_set_.contains(variable);
       };
-      const bool may_have_bound = footprint.binding && is_in_conflict(*footprint.binding);
+      const bool may_have_bound =
+          has_changed_state && footprint.binding && is_in_conflict(*footprint.binding);
       if (!may_have_bound && absl::c_none_of(footprint.writes, is_in_conflict)) continue;
       add_to_conflict(rank);
       if (!may_have_bound && is_forced(rank, footprint)) continue;

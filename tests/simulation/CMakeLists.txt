@@ -1,0 +1,11 @@
+# The simulator library, and simulation_test from every *_test.cc.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${sources})
+list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+
+add_library(canopy_simulation STATIC ${sources})
+target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench)
+
+add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
+target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtest_main)

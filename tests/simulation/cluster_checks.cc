@@ -1,0 +1,165 @@
+#include "simulation/cluster_checks.h"
+
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include "client/admin/snapshot_check.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr Nanoseconds kPollInterval = 7 * kMillisecond;
+constexpr std::array kTransientTables{
+    std::pair{Table::kLock, "lock"}, std::pair{Table::kParked, "parked"},
+    std::pair{Table::kOutbox, "outbox"}, std::pair{Table::kExport, "export"}};
+
+std::vector<KeyValue> read_table(const StateStore& state, Table table) {
+  std::vector<KeyValue> records;
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    cursor = state.scan_table(table, *cursor, [&](std::string_view key, std::string_view value) {
+      records.push_back({std::string(key), std::string(value)});
+      return true;
+    });
+  }
+  std::sort(records.begin(), records.end(),
+            [](const KeyValue& left, const KeyValue& right) { return left.key < right.key; });
+  return records;
+}
+
+const StateStore& get_replica_state(SimulatedCluster& cluster, ServerId server, ShardId shard) {
+  return *cluster.find_server(server)->find_replica_state(shard);
+}
+
+std::string describe_replicas(SimulatedCluster& cluster) {
+  constexpr std::array kStateNames{"catching up", "backup", "recovering", "serving"};
+  std::string text;
+  const ClusterMap map = cluster.get_cluster_map();
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardEntry& entry = map.shards[shard];
+    text += fmt::format("\nshard {}: epoch={} primary={} members={} has_change={}", shard,
+                        entry.epoch, entry.primary, entry.members, entry.change.has_value());
+    for (ServerId server = 0; server < cluster.get_server_count(); ++server) {
+      if (const auto status = cluster.find_replica_status(server, shard)) {
+        text += fmt::format("\n  server{}: {} epoch={} applied={} committed={} {}", server,
+                            kStateNames.at(static_cast<size_t>(status->state)), status->epoch,
+                            status->applied_index, status->committed_index, status->problem);
+      }
+    }
+  }
+  return text;
+}
+
+// Each function named describe_* returns an empty string if it finds no problem.
+std::string describe_transient_records(const StateStore& state, ShardId shard) {
+  for (const auto& [table, name] : kTransientTables) {
+    if (state.get_record_count(table) == 0) continue;
+    return fmt::format("{} records remain: shard {} has {}, the first with key {}", name, shard,
+                       state.get_record_count(table), format_key(read_table(state, table)[0].key));
+  }
+  return {};
+}
+
+std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard,
+                                        const ShardEntry& entry) {
+  for (size_t index = 0; index < kTableCount; ++index) {
+    const auto table = static_cast<Table>(index);
+    const auto expected = read_table(get_replica_state(cluster, entry.primary, shard), table);
+    for (const ServerId member : entry.members) {
+      if (member != entry.primary &&
+          read_table(get_replica_state(cluster, member, shard), table) != expected) {
+        return fmt::format("replicas differ: table {} of shard {} on server{}{}", index, shard,
+                           member, describe_replicas(cluster));
+      }
+    }
+  }
+  return {};
+}
+
+std::string describe_activity(SimulatedCluster& cluster) {
+  if (!cluster.is_healthy()) return "the cluster is not healthy" + describe_replicas(cluster);
+  const ClusterMap map = cluster.get_cluster_map();
+  std::string problem;
+  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
+    const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
+    problem = describe_transient_records(state, shard);
+  }
+  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
+    problem = describe_replica_difference(cluster, shard, map.shards[shard]);
+  }
+  return problem;
+}
+
+void run_fsck(SimulatedCluster& cluster) {
+  std::vector<ShardSnapshot> snapshots;
+  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
+    const ShardStatus status = cluster.fetch_shard_status(shard);
+    const ServerId primary = cluster.get_cluster_map().shards[shard].primary;
+    const StateStore& state = get_replica_state(cluster, primary, shard);
+    snapshots.push_back({status.owned_rows, read_table(state, Table::kEntry),
+                         read_table(state, Table::kInode), read_table(state, Table::kLock),
+                         status.waiting_count});
+  }
+  for (const FsckProblem& problem : check_snapshot(snapshots)) {
+    throw SimulationFailure(
+        fmt::format("fsck: {}: {}", get_problem_name(problem.kind), problem.description));
+  }
+}
+
+// Adds to the history a read of every entry, attribute, symlink target and xattr name.
+void read_whole_tree(SimulatedCluster& cluster) {
+  size_t outstanding_count = 0;
+  std::string failure;
+  std::function<void(const Request&)> start_read = [&](const Request& request) {
+    ++outstanding_count;
+    cluster.get_client().submit_request(request, [&, request](const Response& response) {
+      --outstanding_count;
+      if (response.error != 0) failure = checker::format_call({request, response});
+      if (response.next_cookie != 0) {
+        Request next_page = request;
+        next_page.cookie = response.next_cookie;
+        start_read(next_page);
+      }
+      for (const DirectoryEntry& entry : response.entries) {
+        const Location location{entry.handle, ""};
+        start_read({Operation::kListXattr, location});
+        if (S_ISLNK(entry.file_type)) start_read({Operation::kReadlink, location});
+        if (S_ISDIR(entry.file_type))
+          start_read({Operation::kReaddir, location, {}, kWithAttributes});
+      }
+    });
+  };
+  start_read(make_request(Operation::kReaddir, "/", kWithAttributes));
+  if (!cluster.run_until([&] { return outstanding_count == 0; })) failure = "no response";
+  if (!failure.empty()) throw SimulationFailure("the final read of the tree failed: " + failure);
+}
+
+void check_linearizability(const SimulatedCluster& cluster) {
+  const checker::CheckResult result = checker::check_history(cluster.get_history());
+  if (result.verdict == checker::Verdict::kLinearizable) return;
+  throw SimulationFailure(fmt::format("{}: {}",
+                                      result.verdict == checker::Verdict::kViolation
+                                          ? "the history is not linearizable"
+                                          : "the linearizability check is inconclusive",
+                                      result.explanation));
+}
+
+}  // namespace
+
+void wait_until_quiescent(SimulatedCluster& cluster) {
+  const Nanoseconds start_ns = cluster.get_now_ns();
+  for (std::string problem; !(problem = describe_activity(cluster)).empty();) {
+    const Nanoseconds elapsed_ns = cluster.get_now_ns() - start_ns;
+    if (elapsed_ns > SimulatedCluster::kDefaultTimeout) throw SimulationFailure(problem);
+    cluster.run_for(kPollInterval + elapsed_ns / 16);
+  }
+}
+
+void verify_cluster(SimulatedCluster& cluster) {
+  wait_until_quiescent(cluster);
+  run_fsck(cluster);
+  if (!cluster.get_options().records_history) return;
+  read_whole_tree(cluster);
+  check_linearizability(cluster);
+}
+
+}  // namespace canopy::simulation

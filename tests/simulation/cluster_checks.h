@@ -1,0 +1,17 @@
+// The checks that end a simulation. Each runs the simulation and throws SimulationFailure.
+#pragma once
+
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+// Runs until the cluster is healthy, no lock, parked transaction, outbox record or export remains,
+// and the replicas of each shard are identical in all tables. Every member of a shard must be
+// running and reachable, or be replaced within SimulatedCluster::kDefaultTimeout.
+void wait_until_quiescent(SimulatedCluster& cluster);
+
+// Waits until the cluster is quiescent. Then requires that fsck finds no problem, that no request
+// waits in a shard, and that the history, extended by a read of the whole tree, is linearizable.
+void verify_cluster(SimulatedCluster& cluster);
+
+}  // namespace canopy::simulation

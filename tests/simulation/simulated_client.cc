@@ -1,0 +1,82 @@
+#include "simulation/simulated_client.h"
+
+#include "base/check.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr uint32_t kMaxLogicalClientCount = 100'000;  // Per process.
+
+template <typename T>
+T wait_for_result(Scheduler& scheduler, std::optional<T>& result) {
+  while (!result) {
+    CHECK_INVARIANT(scheduler.run_next_event(INT64_MAX), "a client lost a request's timeout");
+  }
+  return std::move(*result);
+}
+
+}  // namespace
+
+SimulatedClient::SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history,
+                                 uint32_t index, const ClientSettings& settings)
+    : scheduler_(scheduler),
+      history_(history),
+      host_(scheduler, fabric, {{NodeKind::kClient, index}, Role::kAdministrator}) {
+  host_.start_process([&] {
+    host_.get_network().set_addresses(NodeKind::kController, settings.controller_count);
+    host_.get_network().set_addresses(NodeKind::kServer, settings.server_count);
+    return std::make_unique<ClientCore>(settings, host_, host_.get_network());
+  });
+}
+
+void SimulatedClient::submit_request(Request request, Callback callback, uint32_t logical_client) {
+  std::shared_ptr<LocationCache>& cache = caches_[logical_client];
+  if (cache == nullptr) cache = make_location_cache();
+  if (history_.is_enabled) callback = record_call(request, logical_client, std::move(callback));
+  host_.post_task(
+      0, [this, cache, request = std::move(request), callback = std::move(callback)]() mutable {
+        get_core().submit_request(cache, std::move(request), std::move(callback));
+      });
+}
+
+Future<Response> SimulatedClient::start_request(Request request) {
+  auto future = std::make_shared<std::optional<Response>>();
+  submit_request(std::move(request), [future](const Response& response) { *future = response; });
+  return future;
+}
+
+Response SimulatedClient::execute_request(Request request) {
+  return wait_for_result(scheduler_, *start_request(std::move(request)));
+}
+
+void SimulatedClient::submit_admin_request(ShardId shard, const AdminRequest& request,
+                                           const std::function<void(AdminReply)>& callback) {
+  host_.post_task(0, [=, this] { get_core().submit_admin_request(shard, request, callback); });
+}
+
+AdminReply SimulatedClient::execute_admin_request(ShardId shard, const AdminRequest& request) {
+  std::optional<AdminReply> result;
+  submit_admin_request(shard, request, [&](AdminReply reply) { result = std::move(reply); });
+  return wait_for_result(scheduler_, result);
+}
+
+SimulatedClient::Callback SimulatedClient::record_call(const Request& request,
+                                                       uint32_t logical_client, Callback callback) {
+  history_.calls.push_back(
+      {.request = request,
+       .response = {.error = kOutcomeUnknown},
+       .start_time = ++history_.event_count,
+       .client =
+           static_cast<uint32_t>(get_node().index) * kMaxLogicalClientCount + logical_client});
+  if (history_.log_event) history_.log_event("call " + format_call(history_.calls.back()));
+  return [this, index = history_.calls.size() - 1,
+          callback = std::move(callback)](const Response& response) {
+    checker::Call& call = history_.calls[index];
+    call.response = response;
+    call.end_time = ++history_.event_count;
+    if (history_.log_event) history_.log_event("return " + format_call(call));
+    callback(response);
+  };
+}
+
+}  // namespace canopy::simulation

@@ -1,0 +1,55 @@
+// A client process in the simulation.
+#pragma once
+
+#include "bench/checker/checker.h"
+#include "client/client_core.h"
+#include "simulation/simulated_host.h"
+
+namespace canopy::simulation {
+
+// Empty until the operation has finished.
+template <typename T>
+using Future = std::shared_ptr<std::optional<T>>;
+
+// The calls of all clients, ordered by an event counter.
+struct History {
+  bool is_enabled = true;
+  std::vector<checker::Call> calls;
+  int64_t event_count = 0;
+  std::function<void(const std::string&)> log_event;  // Receives each call and return, if set.
+};
+
+// Has an administrator key, so requests keep their credentials.
+class SimulatedClient {
+ public:
+  using Callback = std::function<void(const Response&)>;
+
+  SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history, uint32_t index,
+                  const ClientSettings& settings);
+
+  NodeId get_node() const { return host_.get_node(); }
+  SimulatedHost& get_host() { return host_; }
+  const ClientCounters& get_counters() const { return get_core().get_counters(); }
+
+  // `logical_client` selects one of the process's location caches, each of which starts empty.
+  void submit_request(Request request, Callback callback, uint32_t logical_client = 0);
+  Future<Response> start_request(Request request);
+  // Runs the simulation until the request finishes or times out.
+  Response execute_request(Request request);
+
+  void submit_admin_request(ShardId shard, const AdminRequest& request,
+                            const std::function<void(AdminReply)>& callback);
+  AdminReply execute_admin_request(ShardId shard, const AdminRequest& request);
+
+ private:
+  ClientCore& get_core() const { return static_cast<ClientCore&>(*host_.get_process()); }
+  // Adds the call to the history. Returns `callback`, extended to record the response.
+  Callback record_call(const Request& request, uint32_t logical_client, Callback callback);
+
+  Scheduler& scheduler_;
+  History& history_;
+  std::map<uint32_t, std::shared_ptr<LocationCache>> caches_;
+  SimulatedHost host_;
+};
+
+}  // namespace canopy::simulation

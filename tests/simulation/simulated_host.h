@@ -1,0 +1,73 @@
+// A simulated machine that runs one process at a time.
+#pragma once
+
+#include <limits>
+
+#include "simulation/simulated_network.h"
+
+namespace canopy::simulation {
+
+// A turn occupies its host for the sum of these costs. Raise `message_ns` to saturate a server:
+// it then handles at most kSecond / message_ns messages per second.
+struct CpuSettings {
+  Nanoseconds turn_ns = 5 * kMicrosecond;
+  Nanoseconds message_ns = 0;   // Per message received.
+  Nanoseconds kibibyte_ns = 0;  // Per 1,024 bytes received.
+  size_t max_input_count = 64;  // Per turn and traffic class.
+};
+
+// The process's event loop and clock. A turn and the flush of its output are separate events, so a
+// test can crash the process between them.
+class SimulatedHost final : public Clock {
+ public:
+  SimulatedHost(Scheduler& scheduler, NetworkFabric& fabric, const Peer& identity,
+                const CpuSettings& cpu = {});
+
+  // The host whose process is executing, or null.
+  static SimulatedHost* get_current_host();
+
+  NodeId get_node() const { return network_.get_node(); }
+  SimulatedNetwork& get_network() { return network_; }
+  Process* get_process() const { return process_.get(); }  // Null after a crash.
+
+  void start_process(const std::function<std::unique_ptr<Process>()>& make_process);
+  // Destroys the process with its unflushed output and its tasks. Not callable inside its turn.
+  void crash_process(CrashKind kind);
+  // As SIGSTOP and SIGCONT: connections stay open, and input accumulates.
+  void set_paused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
+  void shift_wall_clock(Nanoseconds offset_ns) { wall_offset_ns_ += offset_ns; }
+
+  // Runs `task` at the start of a turn after `delay_ns`, unless the process crashes first.
+  void post_task(Nanoseconds delay_ns, std::function<void()> task);
+
+  Nanoseconds get_monotonic_ns() const override { return get_simulated_ns() + uptime_offset_ns_; }
+  Nanoseconds get_wall_ns() const override { return get_simulated_ns() + wall_offset_ns_; }
+  Nanoseconds get_busy_ns() const override { return busy_ns_; }
+
+ private:
+  static constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
+
+  Nanoseconds get_simulated_ns() const { return std::max(scheduler_.get_now_ns(), busy_until_ns_); }
+  void request_turn();
+  void run_turn();
+  void set_timer();
+  void charge_cpu(Nanoseconds cost_ns);
+
+  Scheduler& scheduler_;
+  CpuSettings cpu_;
+  SimulatedNetwork network_;
+  Nanoseconds uptime_offset_ns_;  // Monotonic clocks of different hosts are unrelated.
+  Nanoseconds wall_offset_ns_ = 1'800'000'000 * kSecond;
+  uint64_t crash_count_ = 0;  // Invalidates the events of earlier processes.
+  bool is_paused_ = false;
+  bool is_turn_scheduled_ = false;
+  Nanoseconds busy_ns_ = 0;
+  Nanoseconds busy_until_ns_ = 0;
+  Nanoseconds deadline_ns_ = kNoDeadline;  // From Process::finish_turn, in simulated time.
+  Nanoseconds timer_ns_ = kNoDeadline;     // The earliest scheduled timer event.
+  std::vector<std::function<void()>> tasks_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace canopy::simulation

@@ -1,0 +1,83 @@
+// One host's end of the simulated network.
+#pragma once
+
+#include <tuple>
+
+#include "simulation/network_fabric.h"
+
+namespace canopy::simulation {
+
+// "server2", "controller0" or "client1".
+std::string format_node(NodeId node);
+
+enum class CrashKind : uint8_t {
+  kKill,       // Peers see their connections reset, and new ones are refused.
+  kPowerLoss,  // Peers see silence.
+};
+
+// Outlives the processes that use it.
+class SimulatedNetwork final : public Network {
+ public:
+  // Calls `request_turn` when input arrives.
+  SimulatedNetwork(NetworkFabric& fabric, const Peer& identity, std::function<void()> request_turn);
+
+  void set_address(NodeId node, const std::string& address) override;
+  void send(NodeId destination, TrafficClass traffic_class, std::string_view message) override;
+  void open_connection(NodeId node, TrafficClass traffic_class) override;
+  bool is_connected(NodeId node, TrafficClass traffic_class) const override;
+  size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const override;
+  void set_clients_paused(bool is_paused) override { are_clients_paused_ = is_paused; }
+
+  // Sets the addresses of the nodes of `kind` with indexes [0, count).
+  void set_addresses(NodeKind kind, uint32_t count);
+  // Resets each connection for whose peer `is_selected` returns true.
+  void reset_connections(const std::function<bool(NodeId)>& is_selected);
+
+  // For SimulatedHost.
+  void start_listening();
+  void close_all_sockets(CrashKind kind);
+  bool has_input() const;
+  // Passes up to `max_count` inputs of each traffic class to `process`. Calls `on_message` with the
+  // size of each message first.
+  void deliver_input(Process& process, size_t max_count,
+                     const std::function<void(size_t)>& on_message);
+  bool has_output() const { return !unflushed_sockets_.empty(); }
+  void flush_output();
+
+  // For NetworkFabric.
+  NodeId get_node() const { return identity_.node; }
+  bool has_power() const { return has_power_; }
+  void receive_packet(const SocketPointer& socket, Packet packet);
+  // Closes `socket`, and reports `cause` to both processes.
+  void reset_connection(const SocketPointer& socket, const std::string& cause);
+
+ private:
+  // The peer, the traffic class and Socket::is_initiator.
+  using SocketKey = std::tuple<NodeId, TrafficClass, bool>;
+  struct Input {
+    SocketPointer socket;
+    Packet packet;
+  };
+  // One queue for each traffic class, and a last one for input from clients.
+  static constexpr size_t kClientQueueIndex = static_cast<size_t>(TrafficClass::kClient) + 1;
+
+  static SocketKey get_key(const Socket& socket);
+  SocketPointer find_send_socket(NodeId node, TrafficClass traffic_class) const;
+  size_t get_readable_queue_count() const { return inputs_.size() - (are_clients_paused_ ? 1 : 0); }
+  void accept_connection(const SocketPointer& socket);
+  void close_socket(const SocketPointer& socket, std::string cause);
+  void enqueue_input(const SocketPointer& socket, Packet packet);
+
+  NetworkFabric& fabric_;
+  Peer identity_;
+  std::function<void()> request_turn_;
+  bool is_listening_ = false;
+  bool has_power_ = true;
+  bool are_clients_paused_ = false;
+  std::set<NodeId> addressed_nodes_;
+  std::map<SocketKey, SocketPointer> sockets_;
+  std::vector<SocketPointer> unflushed_sockets_;
+  std::array<std::deque<Input>, kClientQueueIndex + 1> inputs_;
+};
+
+}  // namespace canopy::simulation

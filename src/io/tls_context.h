@@ -10,6 +10,9 @@
 
 namespace canopy {
 
+// Throws ConfigurationError.
+void load_tls_files(SSL_CTX* context, const TlsFiles& files);
+
 // Immutable and thread-safe. Copies share their state, so load it once per process.
 class TlsContext {
  public:

@@ -1,10 +1,15 @@
 // Network over TCP with mutual TLS 1.3. See docs/security.md.
 #pragma once
 
-#include <memory>
-#include <string>
+#include <absl/container/flat_hash_map.h>
 
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/connection_set.h"
 #include "io/event_loop.h"
+#include "io/handshake_worker.h"
 #include "io/tls_context.h"
 #include "runtime/environment.h"
 
@@ -13,28 +18,104 @@ namespace canopy {
 // Returns a client's NodeId with a random index. Each TlsNetwork needs its own.
 NodeId make_client_node();
 
+// Returns the soft RLIMIT_NOFILE.
+size_t get_descriptor_limit();
+
+struct NetworkLimits {
+  // Clients are refused once connections use 3/4 of this. Handshakes may use 1/8, and the rest
+  // remains for files and for further connections with servers.
+  size_t descriptor_count = get_descriptor_limit();
+  // Applies to the TLS handshake, and again to the exchange of Hello frames.
+  Nanoseconds handshake_timeout_ns = 10 * kSecond;
+  // Sending to a node for which more than this is queued resets the connection.
+  size_t client_queue_bytes = 64 << 20;
+  size_t server_queue_bytes = 256 << 20;
+};
+
+// Two nodes share one connection per class, whichever of them opened it. Each side uses at most one
+// at a time and both switch in the same order, so no message overtakes another across a reconnect.
+//
 // Not thread-safe: call it from the loop's thread, or while the loop is not running. It calls the
-// Process only at the start of a turn, never from inside one of the methods below.
-class TlsNetwork final : public Network {
+// Process only at the start of a turn, never from inside one of the public methods.
+class TlsNetwork final : public Network, private EventSource, private ConnectionSet::Handler {
  public:
-  TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self);
+  TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self,
+             const NetworkLimits& limits = {});
   ~TlsNetwork() override;
 
   // Accepts connections of all classes on `address` and returns its port, which the kernel picks
   // if it is 0. Throws std::runtime_error.
   uint16_t listen_on(const std::string& address);
-  // Starts to connect to a server or a controller, unless a connection exists or is in progress.
-  void open_connection(NodeId node, TrafficClass traffic_class) override;
 
+  // Affects only later connection attempts.
   void set_address(NodeId node, const std::string& address) override;
+  // Drops a message to a node that has neither a connection nor an address.
   void send(NodeId destination, TrafficClass traffic_class, std::string_view message) override;
+  void open_connection(NodeId node, TrafficClass traffic_class) override;
   bool is_connected(NodeId node, TrafficClass traffic_class) const override;
   size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const override;
   void set_clients_paused(bool is_paused) override;
 
  private:
-  class Transport;
-  std::unique_ptr<Transport> transport_;
+  using Link = std::pair<NodeId, TrafficClass>;
+
+  // An attempt to connect, from the first request until it succeeds or fails.
+  struct Attempt {
+    uint64_t id = 0;
+    ByteQueue frames;                  // Sent once the link is established.
+    Connection* connection = nullptr;  // Set once the Hello has been sent.
+  };
+  struct Backoff {
+    Nanoseconds delay_ns = 0;
+    Nanoseconds end_ns = 0;
+  };
+  // A connection on which no Hello has been accepted.
+  struct PendingConnection {
+    Nanoseconds deadline_ns = 0;
+    std::optional<Link> link;  // Set on the initiator's side.
+  };
+
+  void deliver_input(std::span<const epoll_event> events, Process& process) override;
+  Nanoseconds flush_output() override;
+  void handle_input(Connection& connection) override;
+  void handle_failure(Connection& connection, const ConnectionError& error) override;
+
+  Link make_link(NodeId node, TrafficClass traffic_class) const;
+  Connection* find_connection(const Link& link) const;
+  Nanoseconds get_now_ns() const { return loop_.get_clock().get_monotonic_ns(); }
+  void handle_control_frame(Connection& connection, std::string_view body);
+  void close_with_notice(Connection& connection, const ConnectionError& error);
+  void deliver_failures();
+
+  // Connection establishment, in tls_network_setup.cc.
+  Attempt* request_attempt(const Link& link);
+  Attempt* find_attempt(const Link& link, uint64_t id);
+  void start_attempt(const Link& link, uint64_t id);
+  void fail_attempt(const Link& link, const ConnectionError& error);
+  Connection& add_pending_connection(SecureSocket socket, const std::optional<Link>& link);
+  void discard_pending_connection(Connection& connection);
+  void send_hello(Connection& connection, const Link& link);
+  void handle_hello(Connection& connection, const Hello& hello);
+  bool admit_connection(Connection& connection, const Hello& hello);
+  void establish_link(Connection& connection, const Hello& hello);
+
+  EventLoop& loop_;
+  const NodeId self_;
+  const NetworkLimits limits_;
+  const uint64_t incarnation_;
+  uint64_t next_sequence_ = 0;  // For Hello frames and attempt ids.
+  Process* process_ = nullptr;  // Set by deliver_input.
+
+  ConnectionSet connections_;
+  absl::flat_hash_map<NodeId, std::string> addresses_;
+  absl::flat_hash_map<Link, Connection*> established_links_;
+  absl::flat_hash_map<Link, Attempt> attempts_;  // Of links that are not established.
+  absl::flat_hash_map<Link, Backoff> backoffs_;
+  absl::flat_hash_map<Connection*, PendingConnection> pending_connections_;
+  std::multimap<Nanoseconds, std::function<void()>> timers_;
+  std::vector<std::pair<NodeId, ConnectionError>> failures_;  // Not yet reported to the Process.
+  std::vector<std::string> messages_to_self_;
+  HandshakeWorker handshake_worker_;
 };
 
 }  // namespace canopy

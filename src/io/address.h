@@ -1,0 +1,18 @@
+// Network addresses in text form.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace canopy {
+
+struct Address {
+  std::string host;  // A name, or an IP address without brackets.
+  uint16_t port = 0;
+};
+
+// Parses "host:port" or "[IPv6 address]:port". Throws std::invalid_argument.
+Address parse_address(std::string_view text);
+
+}  // namespace canopy

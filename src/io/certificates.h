@@ -1,0 +1,40 @@
+// Generation and interpretation of X.509 certificates. All keys are ECDSA P-256.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "io/configuration.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+// A certificate's subject is "O=<cluster id in hexadecimal>, OU=<role name>".
+struct Identity {
+  uint64_t cluster_id = 0;
+  Role role = Role::kClient;
+};
+
+// Returns "server", "administrator" or "client".
+std::string_view get_role_name(Role role);
+// Throws std::invalid_argument if the subject does not have the form above.
+Identity read_identity(const X509& certificate);
+
+// Returns the paths of ca.crt, <name>.crt and <name>.key in `directory`.
+TlsFiles get_key_files(const std::filesystem::path& directory, std::string_view name);
+
+// Each creates `directory` with a new certificate authority ("ca") and keys signed by it, durably
+// and with mode 0600. They throw std::runtime_error.
+
+// Picks a random cluster id, and writes one key per role name.
+void generate_cluster_keys(const std::filesystem::path& directory);
+// Writes the keys "etcd" (valid for 127.0.0.1) and "controller".
+void generate_etcd_keys(const std::filesystem::path& directory);
+
+// Describes the oldest error in the calling thread's OpenSSL error queue, and clears the queue.
+std::string take_openssl_error();
+
+}  // namespace canopy

@@ -1,0 +1,69 @@
+#include "io/configuration.h"
+
+#include "io/address.h"
+#include "io/toml_reader.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint32_t kMaxUserId = UINT32_MAX - 1;  // Linux reserves (uid_t) -1.
+
+TlsFiles read_tls_files(const TomlReader& parent) {
+  const TomlReader table = parent.read_table("tls", {"ca_file", "certificate_file", "key_file"});
+  return {table.read_path("ca_file"), table.read_path("certificate_file"),
+          table.read_path("key_file")};
+}
+
+std::string read_listen_address(const TomlReader& table, const std::string& default_address) {
+  return table.has_key("listen_address") ? table.read_address("listen_address") : default_address;
+}
+
+}  // namespace
+
+ClientConfiguration load_client_configuration(const std::filesystem::path& file) {
+  const TomlReader table(file, {"controllers", "servers", "tls"});
+  ClientConfiguration result;
+  result.controllers = table.read_addresses("controllers");
+  if (table.has_key("servers")) result.servers = table.read_addresses("servers");
+  result.tls = read_tls_files(table);
+  return result;
+}
+
+ServerConfiguration load_server_configuration(const std::filesystem::path& file) {
+  const TomlReader table(
+      file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
+             "balancer", "root_uid", "root_gid", "tls"});
+  ServerConfiguration result;
+  result.id = table.read_integer("id", 0, kMaxServerCount - 1);
+  result.address = table.read_address("address");
+  const std::string host = parse_address(result.address).host;
+  if (host == "0.0.0.0" || host == "::") {
+    table.reject_value("address", "peers cannot connect to a wildcard; use it in listen_address");
+  }
+  result.listen_address = read_listen_address(table, result.address);
+  result.failure_domain =
+      table.has_key("failure_domain") ? table.read_string("failure_domain") : host;
+  result.data_directory = table.read_path("data_directory");
+  result.controllers = table.read_addresses("controllers");
+  if (table.has_key("balancer")) result.is_balancer_enabled = table.read_boolean("balancer");
+  if (table.has_key("root_uid")) result.root_uid = table.read_integer("root_uid", 0, kMaxUserId);
+  if (table.has_key("root_gid")) result.root_gid = table.read_integer("root_gid", 0, kMaxUserId);
+  result.tls = read_tls_files(table);
+  return result;
+}
+
+ControllerConfiguration load_controller_configuration(const std::filesystem::path& file) {
+  const TomlReader table(file,
+                         {"id", "controllers", "listen_address", "server_count", "tls", "etcd"});
+  ControllerConfiguration result;
+  result.controllers = table.read_addresses("controllers");
+  result.id = table.read_integer("id", 0, result.controllers.size() - 1);
+  result.listen_address = read_listen_address(table, result.controllers[result.id]);
+  result.server_count = table.read_integer("server_count", kMinServerCount, kMaxServerCount);
+  result.tls = read_tls_files(table);
+  const TomlReader etcd = table.read_table("etcd", {"endpoints", "tls"});
+  result.etcd = {etcd.read_addresses("endpoints"), read_tls_files(etcd)};
+  return result;
+}
+
+}  // namespace canopy

@@ -1,0 +1,88 @@
+// Owns a process's connections, and decides which of them a turn reads and writes.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/frame_stream.h"
+
+namespace canopy {
+
+class Connection {
+ public:
+  explicit Connection(SecureSocket socket)
+      : peer{.role = socket.peer_role}, stream(std::move(socket)) {}
+
+  bool is_closed() const { return is_closed_; }
+
+  // `peer.node` and `traffic_class` take their values from `peer_hello` once that is accepted.
+  Peer peer;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  std::optional<Hello> peer_hello;
+  FrameStream stream;
+
+ private:
+  friend class ConnectionSet;
+
+  bool is_closed_ = false;
+  bool is_readable_ = false;  // Events are edge-triggered: set until the socket is drained.
+  bool has_hangup_ = false;
+  bool is_in_read_queue_ = false;
+  bool is_in_write_queue_ = false;
+};
+
+class ConnectionSet {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void handle_input(Connection& connection) = 0;
+    // Must close `connection`.
+    virtual void handle_failure(Connection& connection, const ConnectionError& error) = 0;
+  };
+
+  explicit ConnectionSet(EventLoop& loop);
+  ~ConnectionSet();
+
+  // The next call of read_connections visits the new connection.
+  Connection& add_connection(SecureSocket socket);
+  // The object stays valid until the end of write_connections.
+  void close_connection(Connection& connection);
+
+  void set_clients_paused(bool is_paused) { are_clients_paused_ = is_paused; }
+  // Call it after adding output to the stream.
+  void schedule_write(Connection& connection) {
+    if (std::exchange(connection.is_in_write_queue_, true)) return;
+    write_queues_[static_cast<size_t>(connection.traffic_class)].push_back(&connection);
+  }
+
+  // Reads the classes in order, each in round-robin order and within its own time budget.
+  void read_connections(std::span<const epoll_event> events, Handler& handler);
+  // Writes the classes in order. Returns whether input or output remains for an immediate turn.
+  bool write_connections();
+
+ private:
+  static constexpr size_t kClassCount = static_cast<size_t>(TrafficClass::kClient) + 1;
+
+  bool has_pending_input(size_t class_index) const;
+  void schedule_read(Connection& connection);
+  void read_class(size_t class_index, Handler& handler);
+  void read_connection(Connection& connection, size_t max_size, Handler& handler);
+  void destroy_closed_connections();
+
+  EventLoop& loop_;
+  absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
+  std::vector<Connection*> closed_connections_;
+  std::array<std::deque<Connection*>, kClassCount> read_queues_;
+  std::array<std::deque<Connection*>, kClassCount> write_queues_;
+  std::vector<char> receive_buffer_;
+  bool are_clients_paused_ = false;
+};
+
+}  // namespace canopy

@@ -1,0 +1,74 @@
+#include "io/frame_stream.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+namespace canopy {
+namespace {
+
+// Per connection and turn. Encrypting and sending this much takes a fraction of a millisecond.
+constexpr size_t kMaxSendSize = 512 << 10;
+
+}  // namespace
+
+size_t FrameStream::receive_input(std::span<char> buffer) {
+  const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (size < 0) {
+    if (errno == EAGAIN) return 0;
+    throw ConnectionError(std::generic_category().message(errno));
+  }
+  if (size == 0) {
+    throw ConnectionError(send_failure_.empty() ? "connection closed by the peer" : send_failure_);
+  }
+  socket_.session.decrypt(std::string_view(buffer.data(), size), socket_.plaintext, ciphertext_);
+  return size;
+}
+
+void FrameStream::consume_frames(FrameHandler handler) {
+  const size_t max_message_size =
+      socket_.peer_role == Role::kServer ? kMaxServerMessageSize : kMaxClientMessageSize;
+  std::string_view input = socket_.plaintext.get_bytes();
+  while (input.size() >= sizeof(FrameHeader)) {
+    FrameHeader header = 0;
+    std::memcpy(&header, input.data(), sizeof header);
+    const bool is_control = (header & kControlFlag) != 0;
+    const size_t size = header & ~kControlFlag;
+    if (const size_t limit = is_control ? kMaxControlFrameSize : max_message_size; size > limit) {
+      throw DecodeError(fmt::format("size of {} bytes exceeds the limit of {}", size, limit));
+    }
+    if (input.size() < sizeof header + size) break;
+    handler(is_control, input.substr(sizeof header, size));
+    input.remove_prefix(sizeof header + size);
+  }
+  socket_.plaintext.consume(socket_.plaintext.get_size() - input.size());
+}
+
+bool FrameStream::send_output() {
+  if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
+    const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
+    try {
+      socket_.session.encrypt(plaintext, ciphertext_);
+      output_.consume(plaintext.size());
+    } catch (const ConnectionError& error) {
+      abort_output(error.what());
+    }
+  }
+  const std::string_view bytes = ciphertext_.get_bytes();
+  if (bytes.empty()) return false;
+  const ssize_t size = send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size >= 0) {
+    ciphertext_.consume(size);
+  } else if (errno != EAGAIN) {
+    abort_output(std::generic_category().message(errno));
+  }
+  return ciphertext_.is_empty() && !output_.is_empty();
+}
+
+void FrameStream::abort_output(std::string cause) {
+  if (send_failure_.empty()) send_failure_ = std::move(cause);
+  output_ = ByteQueue();
+  ciphertext_ = ByteQueue();
+  shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
+}
+
+}  // namespace canopy

@@ -1,0 +1,291 @@
+#include "io/handshake_worker.h"
+
+#include <fmt/core.h>
+
+#include <asio/connect.hpp>
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+#include <deque>
+#include <optional>
+#include <thread>
+
+#include "io/address.h"
+
+namespace canopy {
+namespace {
+
+using asio::ip::tcp;
+
+// A new attempt replaces the kernel's exponential SYN backoff, so a healed partition is noticed.
+constexpr Nanoseconds kConnectTimeoutNs = kSecond;
+// The kernel resets a connection whose data stays unacknowledged, or unread with a full receive
+// buffer, for this long.
+constexpr int kUserTimeoutMs = 5000;
+// Keepalive only frees the idle connections of dead hosts.
+constexpr int kMinKeepaliveIdleSeconds = 300;
+constexpr std::chrono::milliseconds kAcceptRetryInterval(5);
+
+void configure_socket(tcp::socket& socket) {
+  const int descriptor = socket.native_handle();
+  const auto set_option = [&](int level, int name, int value) {
+    check_system_call(setsockopt(descriptor, level, name, &value, sizeof value), "setsockopt");
+  };
+  socket.non_blocking(true);
+  check_system_call(fcntl(descriptor, F_SETFD, FD_CLOEXEC), "fcntl");
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
+  // The offset spreads the probes of connections that were opened together.
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE,
+             kMinKeepaliveIdleSeconds + descriptor % kMinKeepaliveIdleSeconds);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+}  // namespace
+
+struct HandshakeWorker::State {
+  void run_handlers();
+  void accept_next();
+  void retry_accept();
+
+  EventLoop& loop;
+  const TlsContext context;
+  const Nanoseconds handshake_timeout_ns;
+  // Expires on destruction, which cancels the callbacks that were already posted to `loop`.
+  const std::shared_ptr<void> lifetime = std::make_shared<bool>();
+
+  size_t handshake_count = 0;
+  size_t max_handshake_count = 0;
+  Callback accept_callback{};
+
+  asio::io_context io{1};
+  tcp::resolver resolver{io};
+  tcp::acceptor acceptor{io};
+  asio::steady_timer accept_timer{io};
+  // Clients' handshakes that have not begun. They yield to all other work, so that a connection
+  // between servers never waits behind thousands of them.
+  std::deque<std::shared_ptr<Handshake>> deferred_handshakes{};
+  std::jthread thread{};
+};
+
+// One connection attempt. Its pending operations own it.
+class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake> {
+ public:
+  Handshake(State& state, tcp::socket socket, std::string peer_address, Callback callback)
+      : state_(state),
+        socket_(std::move(socket)),
+        timer_(state.io),
+        peer_address_(std::move(peer_address)),
+        callback_(std::move(callback)) {
+    ++state_.handshake_count;
+  }
+  ~Handshake() { --state_.handshake_count; }
+
+  void start_initiator() {
+    run_step([this] {
+      const Address address = parse_address(peer_address_);
+      std::error_code error;
+      const auto ip_address = asio::ip::make_address(address.host, error);
+      if (!error) return connect_to(std::vector{tcp::endpoint(ip_address, address.port)});
+      state_.resolver.async_resolve(
+          address.host, std::to_string(address.port),
+          make_handler([this](const auto& endpoints) { this->connect_to(endpoints); }));
+    });
+  }
+
+  void start_acceptor() {
+    run_step([this] {
+      begin_session(TlsSession::Side::kAcceptor);
+      receive_input([this] {
+        if (TlsSession::has_server_hint(input_)) return process_input();
+        state_.deferred_handshakes.push_back(shared_from_this());
+      });
+    });
+  }
+
+  void resume_deferred() {
+    run_step([this] { process_input(); });
+  }
+
+ private:
+  // Runs `step` unless the attempt has finished. An exception fails the attempt.
+  void run_step(const std::function<void()>& step) {
+    if (!callback_) return;
+    try {
+      step();
+    } catch (const ConnectionError& error) {
+      std::error_code ignored;
+      socket_.write_some(asio::buffer(output_.get_bytes()), ignored);  // The TLS alert.
+      report_failure(error.what(), error.get_kind());
+    } catch (const std::exception& error) {
+      report_failure(error.what(), FailureKind::kTransient);
+    }
+  }
+
+  // An Asio completion handler that passes the operation's result to `step`.
+  template <typename Step>
+  struct Handler {
+    void operator()(const std::error_code& error, const auto&... result) const {
+      handshake->run_step([&] {
+        if (error) return handshake->report_failure(error.message(), FailureKind::kTransient);
+        step(result...);
+      });
+    }
+
+    std::shared_ptr<Handshake> handshake;
+    Step step;
+  };
+
+  template <typename Step>
+  Handler<Step> make_handler(Step step) {
+    return {shared_from_this(), std::move(step)};
+  }
+
+  void set_timeout(Nanoseconds timeout_ns, const char* cause) {
+    timer_.expires_after(std::chrono::nanoseconds(timeout_ns));
+    timer_.async_wait([this, self = shared_from_this(), cause](const std::error_code& error) {
+      if (error || timer_.expiry() > std::chrono::steady_clock::now()) return;
+      run_step([&] { report_failure(cause, FailureKind::kTransient); });
+    });
+  }
+
+  template <typename Endpoints>
+  void connect_to(const Endpoints& endpoints) {
+    set_timeout(kConnectTimeoutNs, "connect timed out");
+    asio::async_connect(socket_, endpoints, make_handler([this](const tcp::endpoint& endpoint) {
+                          // TCP connects a socket to itself if the kernel picks the unused target
+                          // port as the source.
+                          if (socket_.local_endpoint() == endpoint)
+                            throw ConnectionError("Connection refused");
+                          begin_session(TlsSession::Side::kInitiator);
+                          process_input();
+                        }));
+  }
+
+  void begin_session(TlsSession::Side side) {
+    configure_socket(socket_);
+    session_.emplace(state_.context, side);
+    set_timeout(state_.handshake_timeout_ns, "TLS handshake timed out");
+  }
+
+  void receive_input(const std::function<void()>& continuation) {
+    socket_.async_read_some(asio::buffer(buffer_), make_handler([this, continuation](size_t size) {
+                              input_ = {buffer_.data(), size};
+                              continuation();
+                            }));
+  }
+
+  void process_input() {
+    session_->decrypt(input_, plaintext_, output_);
+    asio::async_write(socket_, asio::buffer(output_.get_bytes()), make_handler([this](size_t size) {
+                        output_.consume(size);
+                        if (session_->is_handshake_finished()) return report_success();
+                        receive_input([this] { process_input(); });
+                      }));
+  }
+
+  void report_success() {
+    const Identity peer = session_->get_peer_identity();
+    if (peer.cluster_id != state_.context.get_cluster_id()) {
+      throw ConnectionError(
+          fmt::format("the peer belongs to another cluster ({:016x}, not {:016x})", peer.cluster_id,
+                      state_.context.get_cluster_id()),
+          FailureKind::kRejection);
+    }
+    report_result(SecureSocket{FileDescriptor(socket_.release()), std::move(*session_),
+                               std::move(plaintext_), peer.role, peer_address_});
+  }
+
+  void report_failure(std::string_view cause, FailureKind kind) {
+    std::error_code ignored;
+    socket_.close(ignored);
+    report_result(ConnectionError(fmt::format("{}: {}", peer_address_, cause), kind));
+  }
+
+  void report_result(HandshakeResult result) {
+    timer_.cancel();
+    state_.loop.post([lifetime = std::weak_ptr(state_.lifetime),
+                      callback = std::exchange(callback_, nullptr),
+                      result = std::make_shared<HandshakeResult>(std::move(result))] {
+      if (!lifetime.expired()) callback(std::move(*result));
+    });
+  }
+
+  State& state_;
+  tcp::socket socket_;
+  asio::steady_timer timer_;
+  std::string peer_address_;
+  Callback callback_;  // Empty once the attempt has finished.
+  std::optional<TlsSession> session_;
+  std::array<char, 2048> buffer_{};
+  std::string_view input_;  // Points into `buffer_`.
+  ByteQueue plaintext_;
+  ByteQueue output_;
+};
+
+void HandshakeWorker::State::run_handlers() {
+  pthread_setname_np(pthread_self(), "tls-handshake");
+  const auto work_guard = asio::make_work_guard(io);
+  while (io.run_one() > 0) {
+    while (!deferred_handshakes.empty() && !io.stopped()) {
+      io.poll();
+      deferred_handshakes.front()->resume_deferred();
+      deferred_handshakes.pop_front();
+    }
+  }
+}
+
+void HandshakeWorker::State::accept_next() {
+  if (handshake_count >= max_handshake_count) return retry_accept();
+  acceptor.async_accept([this](std::error_code error, tcp::socket socket) {
+    if (error) return retry_accept();
+    const tcp::endpoint peer = socket.remote_endpoint(error);
+    if (!error) {
+      const std::string address = fmt::format("{}:{}", peer.address().to_string(), peer.port());
+      std::make_shared<Handshake>(*this, std::move(socket), address, accept_callback)
+          ->start_acceptor();
+    }
+    accept_next();
+  });
+}
+
+void HandshakeWorker::State::retry_accept() {
+  accept_timer.expires_after(kAcceptRetryInterval);
+  accept_timer.async_wait([this](const std::error_code&) { accept_next(); });
+}
+
+HandshakeWorker::HandshakeWorker(EventLoop& loop, const TlsContext& context,
+                                 Nanoseconds handshake_timeout_ns)
+    : state_(new State{loop, context, handshake_timeout_ns}) {
+  state_->thread = std::jthread(&State::run_handlers, state_.get());
+}
+
+HandshakeWorker::~HandshakeWorker() { state_->io.stop(); }
+
+uint16_t HandshakeWorker::listen_on(const std::string& address, size_t max_handshake_count,
+                                    Callback callback) {
+  try {
+    const auto [host, port] = parse_address(address);
+    const auto endpoints = tcp::resolver(state_->io).resolve(host, std::to_string(port));
+    state_->acceptor = tcp::acceptor(state_->io, endpoints.begin()->endpoint());
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot listen on " + address);
+  }
+  check_system_call(fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC), "fcntl");
+  const uint16_t bound_port = state_->acceptor.local_endpoint().port();
+  state_->max_handshake_count = max_handshake_count;
+  state_->accept_callback = std::move(callback);
+  asio::post(state_->io, [&state = *state_] { state.accept_next(); });
+  return bound_port;
+}
+
+void HandshakeWorker::connect_to(const std::string& address, Callback callback) {
+  asio::post(state_->io, [&state = *state_, address, callback = std::move(callback)] {
+    std::make_shared<Handshake>(state, tcp::socket(state.io), address, callback)->start_initiator();
+  });
+}
+
+}  // namespace canopy

@@ -1,0 +1,48 @@
+// Establishes TLS connections on a thread of its own: name resolution, connect or accept, and the
+// handshake, which costs as much CPU time as hundreds of requests.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "io/connection_error.h"
+#include "io/event_loop.h"
+#include "io/tls_session.h"
+
+namespace canopy {
+
+// A non-blocking socket whose peer has authenticated as a member of the same cluster.
+struct SecureSocket {
+  FileDescriptor descriptor;
+  TlsSession session;
+  ByteQueue plaintext;  // Arrived together with the end of the handshake.
+  Role peer_role;
+  std::string peer_address;
+};
+
+using HandshakeResult = std::variant<SecureSocket, ConnectionError>;
+
+// Call it from the loop's thread. Callbacks run there in a later turn, never after destruction.
+class HandshakeWorker {
+ public:
+  using Callback = std::function<void(HandshakeResult)>;
+
+  HandshakeWorker(EventLoop& loop, const TlsContext& context, Nanoseconds handshake_timeout_ns);
+  ~HandshakeWorker();
+
+  // Calls `callback` for each incoming connection. Connections beyond `max_handshake_count`
+  // concurrent handshakes wait in the kernel's backlog. Returns the bound port. Throws
+  // std::runtime_error. Call it at most once.
+  uint16_t listen_on(const std::string& address, size_t max_handshake_count, Callback callback);
+  // Calls `callback` once.
+  void connect_to(const std::string& address, Callback callback);
+
+ private:
+  class Handshake;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy

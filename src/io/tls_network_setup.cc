@@ -1,0 +1,157 @@
+// TlsNetwork: connection attempts, and the Hello exchange that makes a connection a link.
+#include <spdlog/spdlog.h>
+
+#include "io/tls_network.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kMinBackoffNs = 5 * kMillisecond;
+constexpr Nanoseconds kMaxBackoffNs = 50 * kMillisecond;
+// After an attempt that has cost the peer a TLS handshake.
+constexpr Nanoseconds kMaxHandshakeBackoffNs = kSecond;
+
+}  // namespace
+
+uint16_t TlsNetwork::listen_on(const std::string& address) {
+  const auto handle_result = [this](HandshakeResult result) {
+    if (auto* socket = std::get_if<SecureSocket>(&result)) {
+      add_pending_connection(std::move(*socket), std::nullopt);
+    } else if (const auto& error = std::get<ConnectionError>(result); error.is_rejection()) {
+      spdlog::warn("rejected a connection from {}", error.what());
+    }
+  };
+  return handshake_worker_.listen_on(address, limits_.descriptor_count / 8, handle_result);
+}
+
+// Returns nullptr if the node has no address.
+TlsNetwork::Attempt* TlsNetwork::request_attempt(const Link& link) {
+  if (!addresses_.contains(link.first)) return nullptr;
+  const auto [entry, is_new] = attempts_.try_emplace(link);
+  if (is_new) {
+    const uint64_t id = entry->second.id = next_sequence_++;
+    timers_.emplace(backoffs_[link].end_ns, [this, link, id] { start_attempt(link, id); });
+  }
+  return &entry->second;
+}
+
+// Returns nullptr if the attempt has failed, or an incoming connection has superseded it.
+TlsNetwork::Attempt* TlsNetwork::find_attempt(const Link& link, uint64_t id) {
+  const auto entry = attempts_.find(link);
+  return entry != attempts_.end() && entry->second.id == id ? &entry->second : nullptr;
+}
+
+void TlsNetwork::start_attempt(const Link& link, uint64_t id) {
+  if (find_attempt(link, id) == nullptr) return;
+  handshake_worker_.connect_to(addresses_.at(link.first), [this, link, id](HandshakeResult result) {
+    Attempt* attempt = find_attempt(link, id);
+    if (attempt == nullptr) return;
+    if (auto* error = std::get_if<ConnectionError>(&result)) return fail_attempt(link, *error);
+    attempt->connection = &add_pending_connection(std::get<SecureSocket>(std::move(result)), link);
+    send_hello(*attempt->connection, link);
+  });
+}
+
+void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {
+  Connection* connection = attempts_.extract(link).mapped().connection;
+  if (connection != nullptr) discard_pending_connection(*connection);
+  const bool has_cost_handshake = connection != nullptr || error.is_rejection();
+  Backoff& backoff = backoffs_[link];
+  backoff.delay_ns = std::clamp(2 * backoff.delay_ns, kMinBackoffNs,
+                                has_cost_handshake ? kMaxHandshakeBackoffNs : kMaxBackoffNs);
+  backoff.end_ns = get_now_ns() + backoff.delay_ns;
+  if (error.is_rejection() && self_.kind != NodeKind::kClient) {
+    spdlog::warn("cannot connect to {} at {}", format_node(link.first), error.what());
+  }
+  failures_.emplace_back(link.first, error);
+}
+
+Connection& TlsNetwork::add_pending_connection(SecureSocket socket,
+                                               const std::optional<Link>& link) {
+  Connection* connection = &connections_.add_connection(std::move(socket));
+  const Nanoseconds deadline_ns = get_now_ns() + limits_.handshake_timeout_ns;
+  pending_connections_[connection] = {deadline_ns, link};
+  timers_.emplace(deadline_ns, [this, connection] {
+    // A later connection may have the same address in memory; it has a later deadline.
+    const auto entry = pending_connections_.find(connection);
+    if (entry == pending_connections_.end() || entry->second.deadline_ns > get_now_ns()) return;
+    close_with_notice(*connection, ConnectionError("timed out waiting for a hello"));
+  });
+  return *connection;
+}
+
+void TlsNetwork::discard_pending_connection(Connection& connection) {
+  pending_connections_.erase(&connection);
+  connections_.close_connection(connection);
+}
+
+void TlsNetwork::send_hello(Connection& connection, const Link& link) {
+  const Hello hello{.source = self_,
+                    .destination = link.first,
+                    .traffic_class = link.second,
+                    .incarnation = incarnation_,
+                    .sequence = next_sequence_++};
+  append_frame(connection.stream.get_output(), encode(ControlFrame(hello)), kControlFlag);
+  connections_.schedule_write(connection);
+}
+
+void TlsNetwork::handle_hello(Connection& connection, const Hello& hello) {
+  if (connection.peer_hello) throw DecodeError("repeated hello");
+  validate_hello(hello, connection.peer.role, self_);
+  const Link link(hello.source, hello.traffic_class);
+  if (const std::optional<Link> requested_link = pending_connections_.at(&connection).link) {
+    if (link != requested_link) throw DecodeError("answer from another node or traffic class");
+  } else if (admit_connection(connection, hello)) {
+    send_hello(connection, link);
+  } else {
+    return;
+  }
+  establish_link(connection, hello);
+}
+
+// Decides whether an incoming connection becomes its link's connection.
+bool TlsNetwork::admit_connection(Connection& connection, const Hello& hello) {
+  const Link link(hello.source, hello.traffic_class);
+  if (Connection* previous = find_connection(link)) {
+    // Role lists the most privileged role first.
+    if (connection.peer.role > previous->peer.role) {
+      throw DecodeError("the client id is in use by a connection with a higher role");
+    }
+    const bool is_abandoned = hello.incarnation == previous->peer_hello->incarnation &&
+                              hello.sequence < previous->peer_hello->sequence;
+    if (!is_abandoned) handle_failure(*previous, ConnectionError("the peer reconnected"));
+    return !is_abandoned;
+  }
+  if (const size_t limit = limits_.descriptor_count / 4 * 3;
+      hello.source.kind == NodeKind::kClient && established_links_.size() >= limit) {
+    close_with_notice(connection,
+                      ConnectionError(fmt::format(
+                          "too many connections: the limit is {}, 3/4 of RLIMIT_NOFILE", limit)));
+    return false;
+  }
+  // If both sides have sent a Hello, the lower node's connection wins. The higher node closes its
+  // own when it accepts that one, so neither reports a failure or loses a message.
+  const auto attempt = attempts_.find(link);
+  return attempt == attempts_.end() || attempt->second.connection == nullptr ||
+         hello.source < self_;
+}
+
+void TlsNetwork::establish_link(Connection& connection, const Hello& hello) {
+  const Link link(hello.source, hello.traffic_class);
+  connection.peer.node = hello.source;
+  connection.traffic_class = hello.traffic_class;
+  connection.peer_hello = hello;
+  pending_connections_.erase(&connection);
+  established_links_[link] = &connection;
+  backoffs_.erase(link);
+  if (const auto entry = attempts_.extract(link)) {
+    const Attempt& attempt = entry.mapped();
+    if (attempt.connection != nullptr && attempt.connection != &connection) {
+      discard_pending_connection(*attempt.connection);
+    }
+    connection.stream.get_output().append(attempt.frames.get_bytes());
+    connections_.schedule_write(connection);
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,41 @@
+#include "io/wire_format.h"
+
+#include <fmt/core.h>
+
+#include "io/certificates.h"
+
+namespace canopy {
+
+ControlFrame decode_control_frame(std::string_view body) {
+  Decoder prefix(body);
+  const bool is_hello = prefix.read_varint() == ControlFrame(Hello()).index();
+  if (const uint64_t version = prefix.read_varint(); is_hello && version != kProtocolVersion) {
+    throw DecodeError(fmt::format("protocol version mismatch: the sender uses {}, the receiver {}",
+                                  version, kProtocolVersion));
+  }
+  return decode<ControlFrame>(body);
+}
+
+void validate_hello(const Hello& hello, Role peer_role, NodeId self) {
+  const bool is_client = hello.source.kind == NodeKind::kClient;
+  if (hello.source.kind > NodeKind::kClient || hello.traffic_class > TrafficClass::kClient ||
+      (is_client && hello.traffic_class != TrafficClass::kClient)) {
+    throw DecodeError("invalid node kind or traffic class");
+  }
+  if (!is_client && peer_role != Role::kServer) {
+    throw DecodeError(fmt::format("a key with the role '{}' cannot identify {}",
+                                  get_role_name(peer_role), format_node(hello.source)));
+  }
+  if (hello.destination != self) {
+    throw DecodeError(fmt::format("the address belongs to {}, not to {}", format_node(self),
+                                  format_node(hello.destination)));
+  }
+}
+
+std::string format_node(NodeId node) {
+  if (node.kind == NodeKind::kServer) return fmt::format("server {}", node.index);
+  if (node.kind == NodeKind::kController) return fmt::format("controller {}", node.index);
+  return fmt::format("client {:016x}", node.index);
+}
+
+}  // namespace canopy

@@ -22,12 +22,13 @@ EventLoop::EventLoop()
 void EventLoop::run(Process& process) {
   Nanoseconds deadline_ns = 0;
   do {
-    const auto events = wait_for_events(deadline_ns);
-    run_posted_tasks();
-    if (source_ != nullptr) source_->deliver_input(events, process);
-    deadline_ns = process.finish_turn();
-    if (source_ != nullptr) deadline_ns = std::min(deadline_ns, source_->flush_output());
+    deadline_ns = run_turn(process, deadline_ns);
   } while (!is_stop_requested_.exchange(false));
+}
+
+Nanoseconds EventLoop::poll_once(Process& process) {
+  const Nanoseconds deadline_ns = run_turn(process, 0);
+  return arm_wakeup() ? deadline_ns : 0;
 }
 
 void EventLoop::stop() {
@@ -52,14 +53,26 @@ void EventLoop::unwatch_descriptor(int descriptor) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
+Nanoseconds EventLoop::run_turn(Process& process, Nanoseconds deadline_ns) {
+  const auto events = wait_for_events(deadline_ns);
+  run_posted_tasks();
+  if (source_ == nullptr) return process.finish_turn();
+  source_->deliver_input(events, process);
+  const Nanoseconds next_deadline_ns = process.finish_turn();
+  return std::min(next_deadline_ns, source_->flush_output());
+}
+
+// Makes the next `post` trigger an event. Returns false if a task is already pending.
+bool EventLoop::arm_wakeup() {
+  const std::lock_guard lock(mutex_);
+  needs_wakeup_ = posted_tasks_.empty();
+  return needs_wakeup_;
+}
+
 std::span<const epoll_event> EventLoop::wait_for_events(Nanoseconds deadline_ns) {
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
-  Nanoseconds timeout_ns = 0;
-  if (deadline_ns > start_ns) {
-    const std::lock_guard lock(mutex_);
-    needs_wakeup_ = posted_tasks_.empty();
-    if (needs_wakeup_) timeout_ns = deadline_ns - start_ns;
-  }
+  const Nanoseconds timeout_ns =
+      deadline_ns > start_ns && arm_wakeup() ? deadline_ns - start_ns : 0;
   timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
   // Collects every pending event, so that a server's event never queues behind those of clients.
   size_t event_count = 0;

@@ -46,6 +46,11 @@ class EventLoop {
   // the order of their posting. Makes a system call only if the loop is waiting for events.
   void post(std::function<void()> task);
 
+  // For a thread that drives several loops instead of calling `run`: runs one turn without waiting.
+  // Call it again by the returned monotonic time, or once `get_descriptor` polls as readable.
+  Nanoseconds poll_once(Process& process);
+  int get_descriptor() const { return epoll_.get(); }
+
   // For TlsNetwork. A loop has at most one source; nullptr removes it.
   void set_source(EventSource* source) { source_ = source; }
   // Reports `events` with the non-null `tag` in data.ptr, until `unwatch_descriptor`.
@@ -53,7 +58,9 @@ class EventLoop {
   void unwatch_descriptor(int descriptor);
 
  private:
+  Nanoseconds run_turn(Process& process, Nanoseconds deadline_ns);
   std::span<const epoll_event> wait_for_events(Nanoseconds deadline_ns);
+  bool arm_wakeup();
   void run_posted_tasks();
 
   SystemClock clock_;

@@ -3,34 +3,18 @@
 
 #include <memory>
 #include <string_view>
-#include <vector>
 
+#include "balancer/balancer_host.h"
+#include "balancer/balancer_settings.h"
 #include "channel/shard_context.h"
-#include "model/range_map.h"
+#include "model/cluster_map.h"
 
 namespace canopy {
-
-struct BalancerSettings {
-  bool is_enabled = true;
-};
-
-// The balancer's access to the rest of its shard.
-class BalancerHost {
- public:
-  virtual ~BalancerHost() = default;
-  // Rows that name this shard are exact; the others are hints.
-  virtual const RangeMap& get_range_map() const = 0;
-  virtual const std::vector<Export>& get_exports() const = 0;
-  // Starts to export what the shard owns in `range`, replacing its other exports of that range.
-  // Requires is_valid_range(range). Does not check pins. Exports run concurrently.
-  virtual void start_export(const KeyRange& range, ShardId importer, MoveReason reason) = 0;
-  // Delivers `payload` to Balancer::handle_message on `shard`, at most once.
-  virtual void send_to_balancer(ShardId shard, std::string_view payload) = 0;
-};
 
 // Keeps only volatile state. Not thread-safe.
 class Balancer {
  public:
+  // `context` and `host` must outlive the balancer. Makes no call on `host`.
   Balancer(const ShardContext& context, const BalancerSettings& settings, BalancerHost& host);
   ~Balancer();
 
@@ -42,7 +26,10 @@ class Balancer {
                      uint64_t record_count);
   // An operator asked to move `range`; called on every shard, repeatedly until the move is done.
   void record_operator_move(const KeyRange& range);
+  // Throws DecodeError, with no effect.
   void handle_message(ShardId sender, std::string_view payload);
+  // Learns which shards are served by this process and by the servers of its backups.
+  void handle_cluster_map(const ClusterMap& cluster_map);
   // Called once per turn. Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 

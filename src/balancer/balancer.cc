@@ -1,0 +1,127 @@
+#include "balancer/balancer.h"
+
+#include <array>
+#include <limits>
+
+#include "balancer/heat_policy.h"
+#include "balancer/merge_policy.h"
+#include "balancer/size_policy.h"
+
+namespace canopy {
+namespace {
+
+constexpr int kTicksPerBurstWindow = 8;
+
+// Distinct across epochs and policies, so that a reply matches only its own round.
+uint64_t make_first_round_id(Epoch epoch, MoveReason reason) {
+  return epoch << 42 | static_cast<uint64_t>(reason) << 40;
+}
+
+}  // namespace
+
+struct Balancer::State {
+  State(const ShardContext& owner, const BalancerSettings& settings, BalancerHost& host)
+      : shard_context(owner), context(owner, settings, host) {}
+
+  OfferRound make_round(ExportPolicy& policy, MoveReason reason) {
+    return {context, gossip, policy, make_first_round_id(shard_context.epoch, reason)};
+  }
+
+  bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
+    if (!context.settings.is_enabled) return false;
+    if (const auto* heat = std::get_if<HeatOffer>(&offer))
+      return heat_policy.admit_offer(*heat, load, now_ns);
+    if (const auto* merge = std::get_if<MergeOffer>(&offer))
+      return merge_policy.admit_offer(*merge);
+    gossip.add_reservation({.record_count = std::get<SizeOffer>(offer).record_count}, now_ns);
+    return true;
+  }
+
+  void answer_offer(ShardId sender, const OfferRequest& request, Nanoseconds now_ns) {
+    // The burst window shows a burst that began too recently for the report window.
+    const LoadWindow burst = context.find_burst_window();
+    const LoadWindow recent = context.find_report_window();
+    const LoadReport load = gossip.make_report(
+        burst.get_access_rate() > recent.get_access_rate() ? burst : recent, now_ns);
+    gossip.send_message(
+        sender, {load, OfferReply{request.round_id, admit_offer(request.offer, load, now_ns)}});
+  }
+
+  void run_tick(Nanoseconds now_ns) {
+    context.loads.raise_shard_count(shard_context.shard_count);
+    context.meter.add_reading(context.take_reading(now_ns));
+    heat_policy.handle_reading();
+    deadline_ns = gossip.send_reports(now_ns);
+    for (OfferRound& round : rounds)
+      deadline_ns = std::min(deadline_ns, round.advance_round(now_ns));
+    // A survey follows each export, because there may be more to split or to merge.
+    if (!context.host.get_exports().empty())
+      survey_ns = now_ns + context.settings.survey_interval_ns;
+    if (survey_ns > now_ns) deadline_ns = std::min(deadline_ns, survey_ns);
+    next_tick_ns =
+        std::min(deadline_ns, now_ns + context.settings.burst_window_ns / kTicksPerBurstWindow);
+  }
+
+  const ShardContext& shard_context;
+  BalancerContext context;
+  LoadGossip gossip{context};
+  HeatPolicy heat_policy{context, gossip};
+  SizePolicy size_policy{context};
+  MergePolicy merge_policy{context};
+  std::array<OfferRound, 3> rounds = {make_round(heat_policy, MoveReason::kHeat),
+                                      make_round(size_policy, MoveReason::kSize),
+                                      make_round(merge_policy, MoveReason::kMerge)};
+  Nanoseconds next_tick_ns = 0;  // Turns before this time do nothing.
+  Nanoseconds deadline_ns = 0;   // A turn is needed by this time, even without input.
+  Nanoseconds survey_ns = 0;
+};
+
+Balancer::Balancer(const ShardContext& context, const BalancerSettings& settings,
+                   BalancerHost& host)
+    : state_(std::make_unique<State>(context, settings, host)) {}
+
+Balancer::~Balancer() = default;
+
+void Balancer::record_access(std::string_view key) {
+  if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
+}
+
+void Balancer::record_import(const KeyRange& range, ShardId /*exporter*/, MoveReason reason,
+                             uint64_t /*record_count*/) {
+  state_->context.holds.add_hold(range, reason, state_->context.clock.get_monotonic_ns());
+  if (reason == MoveReason::kHeat) state_->heat_policy.record_import();
+}
+
+void Balancer::record_operator_move(const KeyRange& range) {
+  state_->context.holds.add_hold(range, MoveReason::kOperator,
+                                 state_->context.clock.get_monotonic_ns());
+}
+
+void Balancer::handle_message(ShardId sender, std::string_view payload) {
+  const auto message = decode<BalancerMessage>(payload);
+  const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
+  state_->context.loads.record_report(sender, message.load);
+  if (const auto* request = std::get_if<OfferRequest>(&message.body)) {
+    state_->answer_offer(sender, *request, now_ns);
+  } else if (const auto* reply = std::get_if<OfferReply>(&message.body)) {
+    for (OfferRound& round : state_->rounds) round.handle_reply(sender, *reply, now_ns);
+    state_->next_tick_ns = 0;
+  }
+}
+
+void Balancer::handle_cluster_map(const ClusterMap& cluster_map) {
+  state_->context.loads.handle_cluster_map(cluster_map);
+}
+
+Nanoseconds Balancer::finish_turn(Nanoseconds now_ns) {
+  const BalancerSettings& settings = state_->context.settings;
+  if (!settings.is_enabled) return std::numeric_limits<Nanoseconds>::max();
+  if (now_ns < state_->next_tick_ns) {
+    // A later tick must account for this turn even if no more input arrives.
+    return std::min(state_->deadline_ns, state_->next_tick_ns + settings.gossip_interval_ns);
+  }
+  state_->run_tick(now_ns);
+  return state_->deadline_ns;
+}
+
+}  // namespace canopy

@@ -1,0 +1,42 @@
+#include "balancer/balancer_context.h"
+
+#include <algorithm>
+
+namespace canopy {
+namespace {
+
+constexpr double kMaxRowFractionOfShard = 1.0 / 32;
+
+}  // namespace
+
+BalancerContext::BalancerContext(const ShardContext& shard_context,
+                                 const BalancerSettings& balancer_settings,
+                                 BalancerHost& balancer_host)
+    : shard(shard_context.shard),
+      settings(balancer_settings),
+      clock(shard_context.clock),
+      state(shard_context.get_state()),
+      host(balancer_host),
+      sampler(settings.sample_stride, shard_context.random_seed),
+      meter(take_reading(clock.get_monotonic_ns()), 2 * settings.sustained_window_ns),
+      loads(shard, settings, shard_context.random_seed),
+      holds(settings, state, host) {
+  loads.raise_shard_count(shard_context.shard_count);
+}
+
+uint64_t BalancerContext::get_size_limit() const {
+  const size_t peer_count = loads.get_peers().size();
+  const double mean_record_count =
+      (loads.compute_mean_record_count() * peer_count + state.get_record_count(Table::kEntry)) /
+      (peer_count + 1);
+  return std::max<uint64_t>(settings.max_range_record_count,
+                            mean_record_count * kMaxRowFractionOfShard);
+}
+
+ShardId BalancerContext::find_previous_owner(std::string_view boundary) const {
+  const RangeMap& range_map = host.get_range_map();
+  const size_t radius = range_map.find_row(boundary).begin == boundary ? 1 : 0;
+  return range_map.list_rows_around(boundary, radius).front().ownership.shard;
+}
+
+}  // namespace canopy

@@ -1,0 +1,46 @@
+// What the components of one balancer share.
+#pragma once
+
+#include "balancer/access_sampler.h"
+#include "balancer/load_meter.h"
+#include "balancer/load_table.h"
+#include "balancer/range_holds.h"
+#include "channel/shard_context.h"
+
+namespace canopy {
+
+struct BalancerContext {
+  BalancerContext(const ShardContext& shard_context, const BalancerSettings& balancer_settings,
+                  BalancerHost& balancer_host);
+
+  LoadReading take_reading(Nanoseconds now_ns) const {
+    return {now_ns, sampler.get_access_count(), clock.get_busy_ns()};
+  }
+  bool is_saturated(const LoadWindow& window) const {
+    return window.get_busy_fraction() >= settings.saturated_busy_fraction;
+  }
+  LoadWindow find_burst_window() const {
+    return meter.find_window(settings.burst_window_ns, settings.burst_access_count);
+  }
+  LoadWindow find_report_window() const { return meter.find_window(settings.report_window_ns); }
+  // The record count above which a row is split. It is proportional to the mean shard's size in a
+  // large namespace, which bounds the number of rows per shard.
+  uint64_t get_size_limit() const;
+  uint64_t count_records(const KeyRange& range) const {
+    return state.skip_entries(range.begin, range.end, UINT64_MAX).record_count;
+  }
+  // The owner of the keys just below `boundary`, or of `boundary` if there are none.
+  ShardId find_previous_owner(std::string_view boundary) const;
+
+  const ShardId shard;
+  const BalancerSettings settings;
+  const Clock& clock;
+  const StateStore& state;
+  BalancerHost& host;
+  AccessSampler sampler;
+  LoadMeter meter;
+  LoadTable loads;
+  RangeHolds holds;
+};
+
+}  // namespace canopy

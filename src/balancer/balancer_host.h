@@ -1,0 +1,25 @@
+// The balancer's access to the rest of its shard.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "model/admin_messages.h"
+#include "model/range_map.h"
+
+namespace canopy {
+
+class BalancerHost {
+ public:
+  virtual ~BalancerHost() = default;
+  // Rows that name this shard are exact; the others are hints.
+  virtual const RangeMap& get_range_map() const = 0;
+  virtual const std::vector<Export>& get_exports() const = 0;
+  // Starts to export what the shard owns in `range`, replacing its other exports of that range.
+  // Requires is_valid_range(range). Does not check pins. Exports run concurrently.
+  virtual void start_export(const KeyRange& range, ShardId importer, MoveReason reason) = 0;
+  // Delivers `payload` to Balancer::handle_message on `shard`, at most once.
+  virtual void send_to_balancer(ShardId shard, std::string_view payload) = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,60 @@
+// Messages between the balancers of two shards. Any of them may be lost.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+// Rates are in accesses per second.
+struct LoadReport {
+  uint64_t shard_rate = 0;
+  uint64_t process_rate = 0;  // Of all shards that the sender's process serves.
+  uint64_t record_count = 0;  // Of Table::kEntry.
+};
+CANOPY_FIELDS(LoadReport, shard_rate, process_rate, record_count)
+
+// Admitted if the rate of the receiver's process is at most `max_process_rate`.
+struct HeatOffer {
+  uint64_t max_process_rate = 0;
+  uint64_t offered_rate = 0;
+};
+CANOPY_FIELDS(HeatOffer, max_process_rate, offered_rate)
+
+// Always admitted. The receiver counts the records in its next reports.
+struct SizeOffer {
+  uint64_t record_count = 0;
+};
+CANOPY_FIELDS(SizeOffer, record_count)
+
+// Admitted if the receiver owns the row that ends at `boundary`.
+struct MergeOffer {
+  std::string boundary;
+};
+CANOPY_FIELDS(MergeOffer, boundary)
+
+using Offer = std::variant<HeatOffer, SizeOffer, MergeOffer>;
+
+struct OfferRequest {
+  uint64_t round_id = 0;
+  Offer offer;
+};
+CANOPY_FIELDS(OfferRequest, round_id, offer)
+
+struct OfferReply {
+  uint64_t round_id = 0;
+  bool is_admitted = false;
+};
+CANOPY_FIELDS(OfferReply, round_id, is_admitted)
+
+struct BalancerMessage {
+  using Body = std::variant<std::monostate, OfferRequest, OfferReply>;
+
+  LoadReport load;  // The sender's, including the offers that it admitted earlier.
+  Body body;
+};
+CANOPY_FIELDS(BalancerMessage, load, body)
+
+}  // namespace canopy

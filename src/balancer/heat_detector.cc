@@ -1,0 +1,95 @@
+#include "balancer/heat_detector.h"
+
+#include <algorithm>
+
+namespace canopy {
+namespace {
+
+// Two samples of one distribution, of 128 and 384 slots, are about 0.12 apart.
+constexpr double kMinSampleDistance = 0.4;
+// A burst that saturates the process is assumed to be this many times the measured rate.
+constexpr double kSaturatedDemandFactor = 3;
+// Below this busy fraction, the shards of one process do not delay each other.
+constexpr double kContendedBusyFraction = 0.5;
+// The tolerated load has ended once the rate is below this fraction of it.
+constexpr double kEndedLoadFraction = 0.25;
+
+}  // namespace
+
+void HeatDetector::handle_reading() {
+  if (!context_.host.get_exports().empty()) discard_history();
+  const LoadWindow window = context_.find_report_window();
+  if (window.begin.time_ns >= tolerated_since_ns_ &&
+      window.get_access_rate() < kEndedLoadFraction * tolerated_rate_) {
+    tolerated_rate_ = 0;
+  }
+}
+
+void HeatDetector::tolerate_rate(double access_rate) {
+  tolerated_rate_ = access_rate;
+  tolerated_since_ns_ = context_.meter.get_last_reading().time_ns;
+}
+
+double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
+  return window.get_busy_fraction() >= kContendedBusyFraction ? context_.loads.sum_colocated_rates()
+                                                              : 0;
+}
+
+double HeatDetector::get_hot_ratio(const LoadWindow& window) const {
+  return context_.is_saturated(window) || get_colocated_rate(window) > 0
+             ? context_.settings.saturated_hot_ratio
+             : context_.settings.hot_ratio;
+}
+
+double HeatDetector::compute_threshold(const LoadWindow& window) const {
+  const double mean_rate = context_.loads.compute_mean_rate();
+  const double normal_rate =
+      context_.is_saturated(window) ? mean_rate : std::max(mean_rate, tolerated_rate_);
+  return std::max(context_.settings.min_hot_rate,
+                  get_hot_ratio(window) * normal_rate - get_colocated_rate(window));
+}
+
+bool HeatDetector::is_rate_high() const {
+  const LoadWindow window = context_.find_burst_window();
+  if (window.get_access_rate() <= context_.settings.min_hot_rate) return false;
+  const double threshold = compute_threshold(window);
+  // A hot preceding window shows that all of `window` lies after the onset.
+  return window.get_access_rate() > threshold &&
+         context_.meter.find_preceding_window(window).get_access_rate() > threshold;
+}
+
+bool HeatDetector::has_new_distribution(const LoadWindow& window) const {
+  const uint64_t first_access = window.begin.access_count;
+  return compute_sample_distance(context_.sampler.list_samples(0, first_access),
+                                 context_.sampler.list_samples(first_access)) >= kMinSampleDistance;
+}
+
+std::optional<HotSpot> HeatDetector::find_hot_spot() const {
+  const LoadWindow burst = context_.find_burst_window();
+  // The backlog after a stall has the rate of a burst, but the keys of the earlier load.
+  if (has_new_distribution(burst)) return make_hot_spot(burst, true);
+
+  LoadWindow sustained = context_.meter.find_window(context_.settings.sustained_window_ns);
+  sustained.begin.access_count =
+      std::max(sustained.begin.access_count, history_begin_.access_count);
+  if (sustained.get_access_rate() <= compute_threshold(sustained)) return std::nullopt;
+  if (sustained.begin.time_ns < history_begin_.time_ns) sustained.begin = history_begin_;
+  const bool is_burst =
+      burst.get_access_rate() > context_.settings.saturated_hot_ratio * sustained.get_access_rate();
+  return make_hot_spot(is_burst ? burst : sustained, is_burst);
+}
+
+HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_burst) const {
+  HotSpot hot_spot{window, Urgency::kImbalance, window.get_access_rate(),
+                   get_colocated_rate(window), compute_threshold(window)};
+  hot_spot.max_importer_rate =
+      (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
+  if (context_.is_saturated(window)) {
+    hot_spot.urgency = context_.is_saturated(context_.find_report_window()) ? Urgency::kOverload
+                                                                            : Urgency::kSaturation;
+    if (is_burst) hot_spot.demand_rate *= kSaturatedDemandFactor;
+  }
+  return hot_spot;
+}
+
+}  // namespace canopy

@@ -1,0 +1,159 @@
+#include "balancer/heat_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// A split adds importers until each is within this multiple of the mean rate.
+constexpr double kLevelRatio = 1.25;
+// A split that would shed less than this fraction of the load is not worth its cuts.
+constexpr double kMinShedFraction = 0.15;
+// Unless the process is saturated, a segment of more than this many size limits stays.
+constexpr uint64_t kMaxSegmentSizeFactor = 2;
+// A slot with a larger fraction of the load would only make its importer hot.
+constexpr double kMaxSlotFraction = 0.6;
+constexpr size_t kMinSegmentSampleCount = 8;
+
+}  // namespace
+
+std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
+  if (now_ns < next_attempt_ns_ || !detector_.is_rate_high()) return {};
+  next_attempt_ns_ = now_ns + 2 * context_.settings.burst_window_ns;
+  const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
+  if (!hot_spot) return {};
+  hot_spot_ = *hot_spot;
+
+  std::vector<ShardId> importers = context_.loads.list_available_peers(now_ns);
+  std::erase_if(importers, [&](ShardId peer) {
+    return context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
+           absl::c_linear_search(context_.loads.get_colocated_shards(), peer);
+  });
+  const Plan plan = make_plan(std::move(importers), now_ns);
+  std::vector<Proposal> proposals;
+  for (const PlannedExport& planned : plan.exports) {
+    if (proposals.empty() || proposals.back().importer != planned.importer) {
+      proposals.push_back(
+          {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});
+    }
+    std::get<HeatOffer>(proposals.back().offer).offered_rate +=
+        planned.sample_count * plan.sample_rate;
+  }
+  return proposals;
+}
+
+void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
+  const Plan plan = make_plan(std::move(importers), now_ns);
+  if (plan.exports.empty()) return;
+  mark_trace_point("balancer.split_by_heat");
+  for (const PlannedExport& planned : plan.exports) {
+    context_.host.start_export(planned.range, planned.importer, MoveReason::kHeat);
+  }
+  detector_.discard_history();
+  // Load that stayed for lack of importers or because of a hold remains a reason to split.
+  const double share_rate =
+      hot_spot_.window.get_access_rate() / (context_.settings.max_importer_count + 1);
+  detector_.tolerate_rate(std::min(plan.retained_rate, 2 * share_rate));
+  next_attempt_ns_ = now_ns + context_.settings.burst_window_ns;
+}
+
+bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load, Nanoseconds now_ns) {
+  if (load.process_rate > offer.max_process_rate) return false;
+  gossip_.add_reservation({.access_rate = offer.offered_rate}, now_ns);
+  admitted_rate_ = load.shard_rate + offer.offered_rate;
+  return true;
+}
+
+HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const {
+  std::vector<std::string_view> samples =
+      context_.sampler.list_samples(hot_spot_.window.begin.access_count);
+  const size_t total_count = samples.size();
+  erase_departed_samples(samples);
+  if (samples.empty()) return {};
+  const double sample_rate = hot_spot_.window.get_access_rate() / total_count;
+  if (sample_rate * samples.size() <= hot_spot_.threshold_rate) return {};
+  const double demand_rate = hot_spot_.demand_rate * samples.size() / total_count;
+  const std::vector<ImporterShare> shares = compute_shares(std::move(importers), demand_rate);
+  if (shares.empty()) return {};
+
+  double shed_rate = 0;
+  for (const ImporterShare& share : shares) shed_rate += share.access_rate;
+  const auto shed_count = static_cast<size_t>(samples.size() * shed_rate / demand_rate);
+  const HotRangeLimits limits{
+      .sample_count = shed_count,
+      .segment_sample_count = std::max(kMinSegmentSampleCount, shed_count / shares.size()),
+      .max_slot_sample_count = static_cast<size_t>(kMaxSlotFraction * samples.size()),
+      .cheap_record_count = context_.settings.cheap_record_count,
+      .max_segment_record_count = hot_spot_.urgency == Urgency::kImbalance
+                                      ? kMaxSegmentSizeFactor * context_.get_size_limit()
+                                      : context_.state.get_record_count(Table::kEntry)};
+  const std::vector<SampledRange> ranges =
+      select_hot_ranges(list_movable_ranges(samples, now_ns), limits, context_.state);
+  size_t selected_count = 0;
+  for (const SampledRange& range : ranges) selected_count += range.samples.size();
+  if (selected_count < kMinShedFraction * samples.size()) return {};
+  return {divide_ranges(ranges, shares), sample_rate,
+          sample_rate * (samples.size() - selected_count)};
+}
+
+std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> importers,
+                                                      double demand_rate) const {
+  const LoadTable& loads = context_.loads;
+  const BalancerSettings& settings = context_.settings;
+  const auto get_rate = [&](ShardId shard) { return loads.get_report(shard).process_rate; };
+  absl::c_stable_sort(importers, [&](ShardId left, ShardId right) {
+    return std::pair(loads.is_on_backup_server(left), get_rate(left)) <
+           std::pair(loads.is_on_backup_server(right), get_rate(right));
+  });
+  const size_t max_count = hot_spot_.urgency == Urgency::kImbalance
+                               ? settings.max_importer_count
+                               : settings.max_saturated_importer_count;
+  const size_t peer_count = loads.get_peers().size();
+  const double mean_rate =
+      (loads.compute_mean_rate() * peer_count + demand_rate) / (peer_count + 1);
+  const double sufficient_level = std::max(kLevelRatio * mean_rate, settings.min_hot_rate / 2);
+
+  // Water-filling: `level` is the rate of this process and of each importer after the exports.
+  const double process_rate = demand_rate + hot_spot_.colocated_rate;
+  double level = process_rate;
+  std::vector<ImporterShare> shares;
+  for (const ShardId importer : importers) {
+    if (shares.size() == max_count || (!shares.empty() && level <= sufficient_level)) break;
+    if (get_rate(importer) >= level) continue;
+    shares.push_back({importer});
+    level = (level * shares.size() + get_rate(importer)) / (shares.size() + 1);
+  }
+  // The other shards of the process shed their own parts.
+  for (ImporterShare& share : shares) {
+    share.access_rate = (level - get_rate(share.importer)) * demand_rate / process_rate;
+  }
+  std::erase_if(shares, [](const ImporterShare& share) { return share.access_rate <= 0; });
+  return shares;
+}
+
+void HeatPolicy::erase_departed_samples(std::vector<std::string_view>& samples) const {
+  std::erase_if(samples, [&](std::string_view slot) {
+    return context_.host.get_range_map().find_owner(slot).shard != context_.shard ||
+           absl::c_any_of(context_.host.get_exports(),
+                          [&](const Export& migration) { return migration.range.contains(slot); });
+  });
+}
+
+std::vector<SampledRange> HeatPolicy::list_movable_ranges(SampleSpan samples,
+                                                          Nanoseconds now_ns) const {
+  const RangeSet blocked = context_.holds.collect_blocked_ranges(hot_spot_.urgency, now_ns);
+  std::vector<SampledRange> ranges;
+  while (!samples.empty()) {
+    const KeyRange row = context_.host.get_range_map().find_row(samples.front()).copy_row().range;
+    for (KeyRange& part : blocked.subtract_from(row)) {
+      const SampleSpan part_samples = find_samples(samples, part.begin, part.end);
+      ranges.push_back({std::move(part), part_samples});
+    }
+    samples = find_samples(samples, row.end, kKeySpaceEnd);
+  }
+  return ranges;
+}
+
+}  // namespace canopy

@@ -1,0 +1,63 @@
+#include "balancer/load_table.h"
+
+#include <absl/algorithm/container.h>
+
+namespace canopy {
+
+void LoadTable::raise_shard_count(size_t shard_count) {
+  if (shard_count <= entries_.size()) return;
+  entries_.resize(shard_count);
+  std::vector<size_t> offsets(shard_count / 2);
+  absl::c_iota(offsets, 1);
+  absl::c_shuffle(offsets, std::minstd_rand(shard_count));  // The same on every shard.
+  offsets.resize(std::min<size_t>(offsets.size(), (settings_.max_peer_count + 1) / 2));
+  peers_.clear();
+  for (const size_t offset : offsets) {
+    peers_.push_back((shard_ + offset) % shard_count);
+    if (2 * offset != shard_count) peers_.push_back((shard_ + shard_count - offset) % shard_count);
+  }
+  absl::c_shuffle(peers_, random_);
+}
+
+void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
+  raise_shard_count(cluster_map.shards.size());
+  const ShardEntry& own = cluster_map.shards.at(shard_);
+  colocated_shards_.clear();
+  for (ShardId shard = 0; shard < cluster_map.shards.size(); ++shard) {
+    const ShardEntry& other = cluster_map.shards[shard];
+    if (shard == shard_ || other.epoch == 0) continue;
+    entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
+    if (other.primary == own.primary) colocated_shards_.push_back(shard);
+  }
+}
+
+void LoadTable::record_report(ShardId shard, const LoadReport& report) {
+  raise_shard_count(size_t{shard} + 1);
+  entries_[shard].report = report;
+  entries_[shard].unavailable_until_ns = 0;
+}
+
+void LoadTable::record_timeout(ShardId shard, Nanoseconds now_ns) {
+  raise_shard_count(size_t{shard} + 1);
+  entries_[shard].unavailable_until_ns = now_ns + settings_.idle_interval_ns;
+}
+
+std::vector<ShardId> LoadTable::list_available_peers(Nanoseconds now_ns) const {
+  std::vector<ShardId> peers = peers_;
+  std::erase_if(peers, [&](ShardId peer) { return now_ns < entries_[peer].unavailable_until_ns; });
+  return peers;
+}
+
+uint64_t LoadTable::sum_colocated_rates() const {
+  uint64_t rate = 0;
+  for (const ShardId shard : colocated_shards_) rate += entries_[shard].report.shard_rate;
+  return rate;
+}
+
+double LoadTable::compute_mean(uint64_t LoadReport::*field) const {
+  double sum = 0;
+  for (const ShardId peer : peers_) sum += entries_[peer].report.*field;
+  return peers_.empty() ? 0 : sum / peers_.size();
+}
+
+}  // namespace canopy

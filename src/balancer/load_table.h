@@ -1,0 +1,58 @@
+// The shards that one shard exchanges load reports with, and their last reports.
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "balancer/balancer_messages.h"
+#include "balancer/balancer_settings.h"
+#include "model/cluster_map.h"
+
+namespace canopy {
+
+// The peers form a circulant graph: symmetric, of bounded degree, and complete in a small cluster.
+class LoadTable {
+ public:
+  LoadTable(ShardId shard, const BalancerSettings& settings, uint64_t random_seed)
+      : shard_(shard), settings_(settings), random_(random_seed) {}
+
+  // Ignores a `shard_count` that is not above the current one.
+  void raise_shard_count(size_t shard_count);
+  void handle_cluster_map(const ClusterMap& cluster_map);
+
+  void record_report(ShardId shard, const LoadReport& report);
+  // Makes `shard` unavailable for BalancerSettings::idle_interval_ns or until its next report.
+  void record_timeout(ShardId shard, Nanoseconds now_ns);
+
+  const LoadReport& get_report(ShardId shard) const { return entries_[shard].report; }
+  // Whether the server of `shard` holds a backup of this shard.
+  bool is_on_backup_server(ShardId shard) const { return entries_[shard].is_on_backup_server; }
+  // In an order that is random but fixed, so that different shards break ties differently.
+  const std::vector<ShardId>& get_peers() const { return peers_; }
+  // The other shards that this process serves.
+  const std::vector<ShardId>& get_colocated_shards() const { return colocated_shards_; }
+  std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
+
+  uint64_t sum_colocated_rates() const;
+  // Means over the peers; 0 if there is none.
+  double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
+  double compute_mean_record_count() const { return compute_mean(&LoadReport::record_count); }
+
+ private:
+  struct Entry {
+    LoadReport report;
+    Nanoseconds unavailable_until_ns = 0;
+    bool is_on_backup_server = false;
+  };
+
+  double compute_mean(uint64_t LoadReport::*field) const;
+
+  ShardId shard_;
+  const BalancerSettings& settings_;
+  std::minstd_rand random_;
+  std::vector<Entry> entries_;  // Indexed by ShardId.
+  std::vector<ShardId> peers_;
+  std::vector<ShardId> colocated_shards_;
+};
+
+}  // namespace canopy

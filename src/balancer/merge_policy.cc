@@ -1,0 +1,83 @@
+#include "balancer/merge_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// A fragment is smaller than any piece of a split by size.
+constexpr uint64_t kFragmentsPerSizeLimit = 8;
+constexpr double kColdFractionOfHotRate = 0.01;
+constexpr size_t kFragmentsPerRound = 8;
+
+}  // namespace
+
+std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
+  std::vector<KeyRange> rows;
+  context_.host.get_range_map().visit_rows("", kKeySpaceEnd, [&](const RangeRowView& row) {
+    if (row.ownership.shard == context_.shard) rows.push_back(row.copy_row().range);
+    return true;
+  });
+  if (rows.size() <= context_.settings.merge_row_count) return {};
+
+  const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);
+  const LoadWindow window = context_.meter.find_window(context_.settings.sustained_window_ns);
+  const std::vector<std::string_view> samples =
+      context_.sampler.list_samples(window.begin.access_count);
+  const double sample_rate = window.get_access_rate() / std::max<size_t>(samples.size(), 1);
+  const uint64_t max_record_count = context_.get_size_limit() / kFragmentsPerSizeLimit;
+  std::vector<std::pair<uint64_t, size_t>> candidates;  // Record count and index in `rows`.
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const KeyRange& row = rows[index];
+    const uint64_t record_count = context_.count_records(row);
+    const double access_rate = sample_rate * find_samples(samples, row.begin, row.end).size();
+    if (!row.begin.empty() && record_count <= max_record_count && !blocked.overlaps(row) &&
+        access_rate <= kColdFractionOfHotRate * context_.settings.min_hot_rate) {
+      candidates.emplace_back(record_count, index);
+    }
+  }
+  absl::c_sort(candidates);
+  std::vector<KeyRange> fragments(
+      std::min(candidates.size(), rows.size() - context_.settings.merge_row_count));
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    fragments[index] = std::move(rows[candidates[index].second]);
+  }
+  return fragments;
+}
+
+std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
+  if (now_ns < next_survey_ns_) return {};
+  next_survey_ns_ = now_ns + context_.settings.idle_interval_ns;
+  offered_fragments_.clear();
+  std::vector<Proposal> proposals;
+  for (const KeyRange& fragment : list_fragments(now_ns)) {
+    const ShardId neighbor = context_.find_previous_owner(fragment.begin);
+    if (proposals.size() < kFragmentsPerRound && neighbor != context_.shard &&
+        offered_fragments_.emplace(neighbor, fragment).second) {
+      proposals.push_back({neighbor, MergeOffer{fragment.begin}});
+    }
+  }
+  return proposals;
+}
+
+void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
+  const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);
+  for (const ShardId importer : importers) {
+    const KeyRange& fragment = offered_fragments_.at(importer);
+    const RangeRow row = context_.host.get_range_map().find_row(fragment.begin).copy_row();
+    if (row.range != fragment || row.ownership.shard != context_.shard ||
+        blocked.overlaps(fragment))
+      continue;
+    mark_trace_point("balancer.merge");
+    context_.host.start_export(fragment, importer, MoveReason::kMerge);
+    next_survey_ns_ = now_ns + context_.settings.survey_interval_ns;
+  }
+}
+
+bool MergePolicy::admit_offer(const MergeOffer& offer) const {
+  return context_.find_previous_owner(offer.boundary) == context_.shard;
+}
+
+}  // namespace canopy

@@ -1,0 +1,32 @@
+// Bounds the range map by giving small cold rows to their neighbors.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "balancer/offer_round.h"
+
+namespace canopy {
+
+// Acts only while the shard owns more than BalancerSettings::merge_row_count rows, so that a small
+// namespace stays spread for the next load. A row always goes to the owner of the previous row, so
+// two neighbors never exchange their rows.
+class MergePolicy : public ExportPolicy {
+ public:
+  explicit MergePolicy(const BalancerContext& context) : context_(context) {}
+
+  std::vector<Proposal> make_proposals(Nanoseconds now_ns) override;
+  void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
+
+  // Decides on another shard's offer.
+  bool admit_offer(const MergeOffer& offer) const;
+
+ private:
+  // The rows to give away, smallest first.
+  std::vector<KeyRange> list_fragments(Nanoseconds now_ns) const;
+
+  const BalancerContext& context_;
+  absl::btree_map<ShardId, KeyRange> offered_fragments_;
+  Nanoseconds next_survey_ns_ = 0;
+};
+
+}  // namespace canopy

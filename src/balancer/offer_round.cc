@@ -1,0 +1,50 @@
+#include "balancer/offer_round.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace canopy {
+
+void OfferRound::handle_reply(ShardId sender, const OfferReply& reply, Nanoseconds now_ns) {
+  if (reply.round_id != round_id_ || std::erase(pending_shards_, sender) == 0) return;
+  if (reply.is_admitted) admitting_shards_.push_back(sender);
+  if (pending_shards_.empty()) {
+    deadline_ns_ = now_ns;
+  } else if (admitting_shards_.size() >= pending_shards_.size()) {
+    // A slow or failed minority must not delay the exports.
+    deadline_ns_ = std::min(deadline_ns_, now_ns + context_.settings.burst_window_ns / 2);
+  }
+}
+
+Nanoseconds OfferRound::advance_round(Nanoseconds now_ns) {
+  if (!is_open()) {
+    start_round(now_ns);
+  } else if (now_ns >= deadline_ns_) {
+    finish_round(now_ns);
+  }
+  return is_open() ? deadline_ns_ : std::numeric_limits<Nanoseconds>::max();
+}
+
+void OfferRound::start_round(Nanoseconds now_ns) {
+  std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
+  if (proposals.empty()) return;
+  ++round_id_;
+  deadline_ns_ = now_ns + context_.settings.offer_timeout_ns;
+  const LoadReport report = gossip_.make_report(context_.find_report_window(), now_ns);
+  for (Proposal& proposal : proposals) {
+    pending_shards_.push_back(proposal.importer);
+    gossip_.send_message(proposal.importer,
+                         {report, OfferRequest{round_id_, std::move(proposal.offer)}});
+  }
+}
+
+void OfferRound::finish_round(Nanoseconds now_ns) {
+  for (const ShardId shard : std::exchange(pending_shards_, {})) {
+    context_.loads.record_timeout(shard, now_ns);
+  }
+  if (!admitting_shards_.empty())
+    policy_.start_exports(std::exchange(admitting_shards_, {}), now_ns);
+}
+
+}  // namespace canopy

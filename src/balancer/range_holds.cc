@@ -1,0 +1,90 @@
+#include "balancer/range_holds.h"
+
+#include <absl/algorithm/container.h>
+
+#include <span>
+
+namespace canopy {
+namespace {
+
+// The handoffs of one migration extend one hold if it is among this many most recent ones.
+constexpr size_t kExtensibleHoldCount = 64;
+
+}  // namespace
+
+RangeSet::RangeSet(std::vector<KeyRange> ranges) {
+  absl::c_sort(ranges,
+               [](const auto& left, const auto& right) { return left.begin < right.begin; });
+  for (KeyRange& range : ranges) {
+    if (ranges_.empty() || ranges_.back().end < range.begin) {
+      ranges_.push_back(std::move(range));
+    } else if (ranges_.back().end < range.end) {
+      ranges_.back().end = std::move(range.end);
+    }
+  }
+}
+
+std::vector<KeyRange>::const_iterator RangeSet::find_first_ending_after(
+    std::string_view key) const {
+  return absl::c_partition_point(ranges_, [&](const KeyRange& range) { return range.end <= key; });
+}
+
+std::vector<KeyRange> RangeSet::subtract_from(KeyRange range) const {
+  std::vector<KeyRange> parts;
+  for (auto member = find_first_ending_after(range.begin);
+       member != ranges_.end() && member->begin < range.end; ++member) {
+    if (range.begin < member->begin) parts.push_back({range.begin, member->begin});
+    range.begin = member->end;
+  }
+  if (range.begin < range.end) parts.push_back(std::move(range));
+  return parts;
+}
+
+bool RangeSet::overlaps(const KeyRange& range) const {
+  const auto member = find_first_ending_after(range.begin);
+  return member != ranges_.end() && member->begin < range.end;
+}
+
+void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns) {
+  if (now_ns >= next_expiry_ns_) {
+    std::erase_if(holds_,
+                  [&](const Hold& hold) { return !is_binding(hold, Urgency::kMerge, now_ns); });
+    next_expiry_ns_ = now_ns + settings_.idle_interval_ns;
+  }
+  for (Hold& hold : std::span(holds_).last(std::min(holds_.size(), kExtensibleHoldCount))) {
+    if (hold.reason == reason && hold.range.begin <= range.begin && range.begin <= hold.range.end) {
+      hold.range.end = std::max(hold.range.end, range.end);
+      hold.started_ns = now_ns;
+      return;
+    }
+  }
+  holds_.push_back({range, reason, now_ns});
+}
+
+bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_ns) const {
+  const Nanoseconds age_ns = now_ns - hold.started_ns;
+  if (hold.reason == MoveReason::kOperator) {
+    return age_ns < (urgency == Urgency::kOverload ? settings_.overloaded_operator_hold_ns
+                                                   : settings_.operator_hold_ns);
+  }
+  if (urgency == Urgency::kMerge && hold.reason == MoveReason::kHeat &&
+      age_ns < settings_.merge_hold_ns) {
+    return true;
+  }
+  return urgency < Urgency::kSaturation && age_ns < settings_.import_hold_ns;
+}
+
+RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {
+  std::vector<KeyRange> ranges;
+  for (const Hold& hold : holds_) {
+    if (is_binding(hold, urgency, now_ns)) ranges.push_back(hold.range);
+  }
+  for (const Export& migration : host_.get_exports()) ranges.push_back(migration.range);
+  state_.scan_table(Table::kPin, "", [&](std::string_view /*key*/, std::string_view value) {
+    ranges.push_back(decode<Pin>(value).range);
+    return true;
+  });
+  return RangeSet(std::move(ranges));
+}
+
+}  // namespace canopy

@@ -1,0 +1,106 @@
+#include "balancer/size_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include "balancer/cut_point.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint64_t kPiecesPerSizeLimit = 4;
+constexpr size_t kPiecesPerRound = 6;
+
+struct Recipient {
+  ShardId shard = 0;
+  uint64_t record_count = 0;
+};
+
+uint64_t get_piece_record_count(const BalancerContext& context) {
+  return std::max<uint64_t>(context.get_size_limit() / kPiecesPerSizeLimit, 2);
+}
+
+}  // namespace
+
+std::vector<Proposal> SizePolicy::make_proposals(Nanoseconds now_ns) {
+  if (now_ns < next_survey_ns_) return {};
+  next_survey_ns_ = now_ns + context_.settings.survey_interval_ns;
+  if (!context_.host.get_exports().empty() || !find_oversized_range(now_ns)) return {};
+
+  std::vector<ShardId> peers = context_.loads.list_available_peers(now_ns);
+  absl::c_stable_sort(peers, [&](ShardId left, ShardId right) {
+    return context_.loads.get_report(left).record_count <
+           context_.loads.get_report(right).record_count;
+  });
+  std::vector<Proposal> proposals(std::min(peers.size(), kPiecesPerRound));
+  for (size_t index = 0; index < proposals.size(); ++index) {
+    proposals[index] = {peers[index], SizeOffer{get_piece_record_count(context_)}};
+  }
+  return proposals;
+}
+
+void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
+  std::optional<KeyRange> rest = find_oversized_range(now_ns);
+  if (!rest) return;
+  mark_trace_point("balancer.split_by_size");
+  std::vector<Recipient> recipients = {
+      {context_.shard,
+       context_.state.get_record_count(Table::kEntry) - context_.count_records(*rest)}};
+  for (const ShardId importer : importers) {
+    recipients.push_back({importer, context_.loads.get_report(importer).record_count});
+  }
+  ShardId previous_owner = context_.find_previous_owner(rest->begin);
+  for (size_t index = 0; index < kPiecesPerRound && rest->begin < rest->end; ++index) {
+    const KeyRange piece = cut_first_piece(*rest);
+    const ShardId next_owner = context_.host.get_range_map().find_owner(piece.end).shard;
+    const auto get_cost = [&](const Recipient& recipient) {
+      const bool is_adjacent =
+          recipient.shard == context_.shard
+              ? index > 0 && previous_owner == context_.shard
+              : recipient.shard == previous_owner || recipient.shard == next_owner;
+      return std::tuple(is_adjacent, is_adjacent && recipient.shard != context_.shard,
+                        recipient.record_count);
+    };
+    Recipient& recipient = *absl::c_min_element(
+        recipients,
+        [&](const auto& left, const auto& right) { return get_cost(left) < get_cost(right); });
+    recipient.record_count += context_.count_records(piece);
+    if (recipient.shard != context_.shard)
+      context_.host.start_export(piece, recipient.shard, MoveReason::kSize);
+    previous_owner = recipient.shard;
+    rest->begin = piece.end;
+  }
+}
+
+std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) const {
+  const uint64_t size_limit = context_.get_size_limit();
+  std::optional<RangeSet> blocked;
+  // A row above the limit cannot lie between two probes that are `size_limit` records apart.
+  for (std::string cursor;;) {
+    const std::string key = context_.state.skip_entries(cursor, kKeySpaceEnd, size_limit).next_key;
+    if (key == kKeySpaceEnd) return std::nullopt;
+    const KeyRange row = context_.host.get_range_map().find_row(key).copy_row().range;
+    cursor = row.end;
+    if (context_.count_records(row) <= size_limit) continue;
+    if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
+    for (const KeyRange& part : blocked->subtract_from(row)) {
+      if (context_.count_records(part) > size_limit && cut_first_piece(part) != part) return part;
+    }
+  }
+}
+
+KeyRange SizePolicy::cut_first_piece(const KeyRange& range) const {
+  const uint64_t piece_count = get_piece_record_count(context_);
+  const auto find_slot = [&](uint64_t rank) {
+    return std::string(
+        round_down_to_boundary(context_.state.skip_entries(range.begin, range.end, rank).next_key));
+  };
+  if (context_.count_records(range) < 2 * piece_count) return range;
+  const std::string first_slot = find_slot(piece_count * 3 / 4);
+  const std::string last_slot = find_slot(piece_count * 5 / 4);
+  return {range.begin, first_slot == last_slot
+                           ? std::min(get_prefix_range(last_slot).end, range.end)
+                           : make_cut(first_slot, last_slot)};
+}
+
+}  // namespace canopy

@@ -9,3 +9,9 @@ target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller c
 
 add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtest_main)
+target_compile_definitions(simulation_test
+                           PRIVATE CANOPY_SIMULATOR_PATH="$<TARGET_FILE:canopy_simulator>")
+add_dependencies(simulation_test canopy_simulator)
+
+add_executable(canopy_simulator EXCLUDE_FROM_ALL simulator_main.cc)
+target_link_libraries(canopy_simulator canopy_simulation)

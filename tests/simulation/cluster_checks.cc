@@ -75,20 +75,6 @@ std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard
   return {};
 }
 
-std::string describe_activity(SimulatedCluster& cluster) {
-  if (!cluster.is_healthy()) return "the cluster is not healthy" + describe_replicas(cluster);
-  const ClusterMap map = cluster.get_cluster_map();
-  std::string problem;
-  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
-    const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
-    problem = describe_transient_records(state, shard);
-  }
-  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
-    problem = describe_replica_difference(cluster, shard, map.shards[shard]);
-  }
-  return problem;
-}
-
 void run_fsck(SimulatedCluster& cluster) {
   std::vector<ShardSnapshot> snapshots;
   for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
@@ -144,6 +130,20 @@ void check_linearizability(const SimulatedCluster& cluster) {
 }
 
 }  // namespace
+
+std::string describe_activity(SimulatedCluster& cluster) {
+  if (!cluster.is_healthy()) return "the cluster is not healthy" + describe_replicas(cluster);
+  const ClusterMap map = cluster.get_cluster_map();
+  std::string problem;
+  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
+    const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
+    problem = describe_transient_records(state, shard);
+  }
+  for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
+    problem = describe_replica_difference(cluster, shard, map.shards[shard]);
+  }
+  return problem;
+}
 
 void wait_until_quiescent(SimulatedCluster& cluster) {
   const Nanoseconds start_ns = cluster.get_now_ns();

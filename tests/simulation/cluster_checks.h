@@ -1,9 +1,12 @@
-// The checks that end a simulation. Each runs the simulation and throws SimulationFailure.
+// The checks that end a simulation. A failed one throws SimulationFailure.
 #pragma once
 
 #include "simulation/simulated_cluster.h"
 
 namespace canopy::simulation {
+
+// Why the cluster is not quiescent, or an empty string. Does not run the simulation.
+std::string describe_activity(SimulatedCluster& cluster);
 
 // Runs until the cluster is healthy, no lock, parked transaction, outbox record or export remains,
 // and the replicas of each shard are identical in all tables. Every member of a shard must be

@@ -1,0 +1,77 @@
+// Random faults within the fault model.
+#pragma once
+
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+// Each instance enables a random subset of the fault kinds. At most one disk is bad at a time, and
+// no server crashes while a lost server is still a member of a shard.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, uint64_t seed);
+  ~FaultInjector();
+
+  // Schedules faults at random times within `duration_ns`, and at the next trace points.
+  void start_round(Nanoseconds duration_ns);
+  // Repairs everything but a lost server and shifted clocks, and injects no further fault.
+  void stop_faults();
+
+  const TracePointCounts& get_fault_counts() const { return fault_counts_; }
+
+ private:
+  // Returns false if the fault is not applicable now. `node` is ignored by cluster-wide faults.
+  using InjectFunction = bool (FaultInjector::*)(NodeId node);
+  struct FaultKind {
+    const char* name;
+    InjectFunction inject;
+    uint32_t weight;
+  };
+
+  void inject_fault(NodeId node);
+  void handle_trace_point(NodeId node, std::string_view name);
+  NodeId draw_node();
+  CrashKind draw_crash_kind();
+  // Runs `repair` after a random delay, or in `stop_faults`.
+  void schedule_repair(std::function<void()> repair);
+  bool can_crash_servers() const;
+  bool can_damage_disk(NodeId node);
+  // Crashes the server, applies `damage` to its disk and schedules its restart.
+  bool damage_disk(NodeId node, const std::function<void(SimulatedDisk&)>& damage);
+
+  bool crash_node(NodeId node);
+  bool pause_node(NodeId node);
+  bool isolate_node(NodeId node);
+  bool block_random_links(NodeId node);
+  bool split_network(NodeId node);
+  bool reset_connections(NodeId node);
+  bool delay_connection(NodeId node);
+  bool stall_disk(NodeId node);
+  bool fill_disk(NodeId node);
+  bool corrupt_disk(NodeId node);
+  bool wipe_disk(NodeId node);
+  bool roll_back_disk(NodeId node);
+  bool lose_server(NodeId node);
+  bool add_server(NodeId node);
+  bool cut_all_power(NodeId node);
+  bool shift_wall_clock(NodeId node);
+  bool crash_all_controllers(NodeId node);
+  bool disrupt_etcd(NodeId node);
+
+  SimulatedCluster& cluster_;
+  Random random_;
+  int64_t max_fault_count_;  // Per round.
+  Nanoseconds max_repair_delay_ns_;
+  std::vector<FaultKind> weighted_kinds_;
+  bool is_stopped_ = false;
+  uint32_t armed_count_ = 0;  // Faults that wait for a trace point.
+  std::map<uint64_t, std::function<void()>> pending_repairs_;
+  uint64_t next_repair_id_ = 0;
+  std::map<ServerId, SimulatedDisk::Snapshot> disk_snapshots_;
+  std::optional<ServerId> damaged_server_;  // Until it has caught up.
+  std::optional<ServerId> lost_server_;
+  uint32_t full_disk_count_ = 0;
+  TracePointCounts fault_counts_;
+};
+
+}  // namespace canopy::simulation

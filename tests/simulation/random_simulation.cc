@@ -1,0 +1,97 @@
+#include "simulation/random_simulation.h"
+
+#include "simulation/cluster_checks.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_options.h"
+#include "simulation/random_workload.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr uint64_t kMaxSettledForwardCount = 2;
+
+void wait_for_workload(SimulatedCluster& cluster, const RandomWorkload& workload) {
+  if (cluster.run_until([&] { return workload.is_idle(); })) return;
+  std::string details;
+  for (const checker::Call& call : cluster.get_history()) {
+    if (call.end_time == 0) details += "\n" + checker::format_call(call);
+  }
+  throw SimulationFailure(fmt::format("requests did not finish after the faults stopped: {}{}",
+                                      describe_activity(cluster), details));
+}
+
+// Clients outlast every fault of a run, so only the expiry of a retry record can hide an outcome.
+void check_outcomes(const SimulatedCluster& cluster, TracePointCounts& counts) {
+  const bool can_expire =
+      cluster.get_options().server.shard.retry_retention_ns < ShardSettings().retry_retention_ns;
+  for (const checker::Call& call : cluster.get_history()) {
+    if (call.response.error == kOutcomeUnknown) {
+      if (!can_expire) throw SimulationFailure("unknown outcome: " + checker::format_call(call));
+      ++counts["call.unknown_outcome"];
+    } else if (call.response.error != 0) {
+      ++counts["call.error"];
+    } else {
+      ++counts[is_mutation(call.request.operation) ? "call.mutation" : "call.read"];
+    }
+  }
+}
+
+// Each forward of a request names a higher generation than the previous one.
+void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
+  uint64_t max_generation = 0;
+  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
+    for (const RangeRow& row : cluster.fetch_shard_status(shard).owned_rows) {
+      max_generation = std::max(max_generation, row.ownership.generation);
+    }
+  }
+  for (const NodeId node : cluster.list_nodes()) {
+    if (node.kind != NodeKind::kClient) continue;
+    const uint64_t count = cluster.get_client(node.index).get_counters().max_forward_count;
+    if (count <= max_generation) continue;
+    throw SimulationFailure(
+        fmt::format("forwarding loop: forward_count={} max_generation={}", count, max_generation));
+  }
+  if (const uint64_t count = workload.measure_max_forward_count();
+      count > kMaxSettledForwardCount) {
+    throw SimulationFailure(fmt::format("forward_count={} after all moves settled", count));
+  }
+}
+
+}  // namespace
+
+SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
+  Random random(seed);
+  std::string description;
+  ClusterOptions options = draw_cluster_options(random, description);
+  options.is_verbose = is_verbose;
+  if (is_verbose) fmt::print(stderr, "settings: {}\n", description);
+  SimulatedCluster cluster(options);
+  for (ServerId server = 0; server < options.server_count; ++server) {
+    const Nanoseconds skew_ns = random.draw_element<Nanoseconds>({0, kMillisecond, 5 * kSecond});
+    cluster.get_host(make_server_node(server))
+        .shift_wall_clock(random.draw_between(-skew_ns, skew_ns));
+    if (random.draw_percent(15)) cluster.get_disk(server).set_latency(0, 10 * kMillisecond);
+  }
+
+  RandomWorkload workload(cluster, random.draw_seed());
+  FaultInjector faults(cluster, random.draw_seed());
+  for (int64_t round_count = random.draw_between(2, 12); round_count > 0; --round_count) {
+    const Nanoseconds duration_ns = random.draw_log_uniform(20 * kMillisecond, 1280 * kMillisecond);
+    workload.start_round(duration_ns);
+    faults.start_round(duration_ns);
+    cluster.run_for(duration_ns);
+  }
+  faults.stop_faults();
+  wait_for_workload(cluster, workload);
+  wait_until_quiescent(cluster);
+  check_forward_counts(cluster, workload);
+  verify_cluster(cluster);
+
+  SimulationResult result{cluster.get_network().get_traffic_digest(),
+                          cluster.get_trace_point_counts()};
+  result.counts.insert(faults.get_fault_counts().begin(), faults.get_fault_counts().end());
+  check_outcomes(cluster, result.counts);
+  return result;
+}
+
+}  // namespace canopy::simulation

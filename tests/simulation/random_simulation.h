@@ -1,0 +1,17 @@
+// One random run: settings, workload and faults from a seed, followed by all checks.
+#pragma once
+
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+struct SimulationResult {
+  uint64_t traffic_digest = 0;  // Equal for two runs of one seed and one build.
+  // Of trace points, of injected faults ("fault.*") and of calls ("call.*").
+  TracePointCounts counts;
+};
+
+// Throws SimulationFailure. A violated invariant of the production code aborts the process.
+SimulationResult run_random_simulation(uint64_t seed, bool is_verbose = false);
+
+}  // namespace canopy::simulation

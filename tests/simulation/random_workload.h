@@ -1,0 +1,53 @@
+// The clients and the operator of a random simulation.
+#pragma once
+
+#include <deque>
+
+#include "simulation/request_generator.h"
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+class RandomWorkload {
+ public:
+  // Adds client processes and builds the initial tree. Runs the simulation.
+  RandomWorkload(SimulatedCluster& cluster, uint64_t seed);
+
+  // Starts a burst of requests and of moves, some of them spread over `duration_ns`.
+  void start_round(Nanoseconds duration_ns);
+  // Whether every request, MoveRange included, has returned.
+  bool is_idle() const;
+  // Reads through each logical client's location cache as the rounds left it. Returns the highest
+  // number of forwards of one request. Runs the simulation.
+  uint64_t measure_max_forward_count();
+
+ private:
+  // A logical client. Has one request outstanding while `remaining_count` > 0.
+  struct Worker {
+    uint32_t index = 0;
+    SimulatedClient* client = nullptr;
+    // Empty for a worker that uses the RequestGenerator. Otherwise it writes and renames new files
+    // in this directory, and purges the files that it lists there.
+    std::string bulk_directory;
+    int64_t remaining_count = 0;
+    Nanoseconds max_think_time_ns = 0;
+    std::deque<Request> planned_requests;
+  };
+
+  void schedule_request(Worker& worker);
+  void plan_bulk_requests(Worker& worker);
+  void handle_response(Worker& worker, const Request& request, const Response& response);
+  KeyRange draw_range();
+  void start_move();
+
+  SimulatedCluster& cluster_;
+  Random random_;
+  RequestGenerator generator_;
+  int64_t max_move_count_;  // Per round.
+  std::deque<Worker> workers_;
+  std::vector<std::string> placements_{""};
+  uint64_t bulk_file_count_ = 0;
+  uint64_t outstanding_admin_count_ = 0;
+};
+
+}  // namespace canopy::simulation

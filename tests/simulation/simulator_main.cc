@@ -1,0 +1,68 @@
+// canopy_simulator: replays one random simulation, or runs a range of seeds.
+#include <CLI/CLI.hpp>
+#include <regex>
+#include <thread>
+
+#include "simulation/seed_runner.h"
+
+namespace canopy::simulation {
+namespace {
+
+SeedRange parse_seed_range(const std::string& text) {
+  std::smatch match;
+  if (std::regex_match(text, match, std::regex(R"((\d{1,18})\.\.(\d{1,18}))"))) {
+    const SeedRange range{std::stoull(match[1]), std::stoull(match[2])};
+    if (range.first <= range.last) return range;
+  }
+  throw std::invalid_argument("--seeds: expected FIRST..LAST with FIRST <= LAST, got " + text);
+}
+
+void print_counts(const TracePointCounts& counts) {
+  for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
+}
+
+int replay_seed(uint64_t seed, bool is_verbose) {
+  const SimulationResult result = run_random_simulation(seed, is_verbose);
+  print_counts(result.counts);
+  fmt::print("seed {} passed, digest {:016x}\n", seed, result.traffic_digest);
+  return 0;
+}
+
+int run_seed_range(SeedRange seeds, uint32_t job_count) {
+  const SeedReport report =
+      run_seeds(seeds, job_count, [](uint64_t seed) { return run_random_simulation(seed); });
+  print_counts(report.counts);
+  fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
+  if (report.failures.empty()) return 0;
+  fmt::print("replay: canopy_simulator --seed {} --verbose\n", report.failures.begin()->first);
+  return 1;
+}
+
+}  // namespace
+}  // namespace canopy::simulation
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs a Canopy cluster under random load and faults, and checks the result.");
+  uint64_t seed = 0;
+  std::string seeds;
+  uint32_t job_count = std::thread::hardware_concurrency();
+  bool is_verbose = false;
+  CLI::App* mode = app.add_option_group("mode")->require_option(1);
+  CLI::Option* seed_option = mode->add_option("--seed", seed, "Replay one seed");
+  CLI::Option* seeds_option = mode->add_option("--seeds", seeds, "Run the seeds FIRST..LAST");
+  app.add_flag("--verbose", is_verbose, "Print settings, faults, calls and trace points")
+      ->needs(seed_option);
+  app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")
+      ->check(CLI::Range(1, 1024))
+      ->needs(seeds_option);
+  CLI11_PARSE(app, argc, argv);
+
+  namespace simulation = canopy::simulation;
+  try {
+    if (*seed_option) return simulation::replay_seed(seed, is_verbose);
+    return simulation::run_seed_range(simulation::parse_seed_range(seeds), job_count);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

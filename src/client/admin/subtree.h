@@ -31,6 +31,7 @@ void move_ranges(BlockingClient& client, std::vector<KeyRange> ranges, ShardId i
 SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
                         std::optional<ShardId> importer);
 // `path` is the directory's current path, or the one that it was pinned under.
-void unpin_subtree(BlockingClient& client, const std::string& path);
+// Returns false if it was not pinned.
+bool unpin_subtree(BlockingClient& client, const std::string& path);
 
 }  // namespace canopy

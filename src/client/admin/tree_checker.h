@@ -1,10 +1,13 @@
 // Checks that a set of records forms one directory tree. Performs no I/O.
 #pragma once
 
-#include <memory>
+#include <absl/container/btree_map.h>
+
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "client/admin/directory_graph.h"
 #include "client/admin/fsck_problem.h"
 #include "model/table.h"
 
@@ -19,18 +22,51 @@ struct TreeCounts {
 // Keeps 16 bytes per inline file, and the key of every other record.
 class TreeChecker {
  public:
-  TreeChecker();
-  ~TreeChecker();
+  TreeChecker() = default;
+  TreeChecker(const TreeChecker&) = delete;
 
   // Adds a record of kEntry, kInode or kLock. The order is irrelevant; the bytes may be invalid.
   void add_record(Table table, std::string_view key, std::string_view value);
   // Call once, after the last record.
   std::vector<FsckProblem> find_problems();
-  const TreeCounts& get_counts() const;
+  const TreeCounts& get_counts() const { return counts_; }
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  struct InodeSummary {
+    uint64_t inode_number = 0;
+    uint32_t directory_index = 0;  // Of the placement in its key.
+    uint32_t version = 0;
+  };
+
+  struct Link {
+    std::string entry_key;
+    uint64_t inode_number = 0;
+    uint32_t file_type = 0;
+  };
+
+  // An inode key, and the entries that refer to it.
+  struct LinkTarget {
+    uint64_t inode_number = 0;  // 0 if there is no inode at the key.
+    uint32_t file_type = 0;
+    uint32_t link_count = 0;
+    uint64_t version = 0;  // Covers the inode and the links.
+    std::optional<uint32_t> directory_index;
+    std::vector<Link> links;
+  };
+
+  void add_decoded_record(std::string_view key, const Record& record, uint64_t version);
+  void add_inode(std::string_view key, const Inode& inode, uint64_t version);
+  void check_links(const std::string& inode_key, const LinkTarget& target);
+  void check_duplicates();
+  // `find_problems` prefixes the description with the record's path.
+  void add_problem(ProblemKind kind, std::string_view key, uint64_t version, std::string detail);
+
+  std::vector<FsckProblem> problems_;
+  std::vector<FsckProblem> record_problems_;
+  DirectoryGraph directories_{problems_};
+  std::vector<InodeSummary> inodes_;
+  absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
+  TreeCounts counts_;
 };
 
 }  // namespace canopy

@@ -1,0 +1,72 @@
+#include "client/admin/cluster_health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/admin/replica_checker.h"
+
+namespace canopy {
+namespace {
+
+using Statuses = std::vector<std::optional<ServerStatus>>;
+
+void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& statuses,
+                  std::vector<HealthFinding>& findings) {
+  const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
+  if (primary != nullptr && primary->state == ReplicaState::kServing) return;
+  std::vector<ServerId> silent_members;
+  for (const ServerId server : entry.members.empty() ? entry.preferred_members : entry.members) {
+    if (server >= statuses.size() || !statuses[server]) silent_members.push_back(server);
+  }
+  const std::string cause = primary != nullptr && !primary->problem.empty()
+                                ? primary->problem
+                                : fmt::format("its primary, server {}, is {}", entry.primary,
+                                              primary == nullptr ? "not reachable" : "recovering");
+  findings.push_back(
+      {Health::kUnavailable, fmt::format("shard {} does not serve: {}", shard, cause),
+       silent_members.size() > 1
+           ? fmt::format("restart servers {}", fmt::join(silent_members, ", "))
+           : "a failover takes under a second; if this persists, check the controllers and etcd"});
+}
+
+void assess_server(ServerId server, const ServerEntry& entry,
+                   const std::optional<ServerStatus>& status,
+                   std::vector<HealthFinding>& findings) {
+  const auto add_finding = [&](const std::string& cause, std::string next_step) {
+    findings.push_back(
+        {Health::kDegraded, fmt::format("server {} {}", server, cause), std::move(next_step)});
+  };
+  if (!status) {
+    return add_finding(
+        fmt::format("({}) {}", entry.address, entry.is_up ? "does not answer" : "is down"),
+        fmt::format("check its log and its network, and restart it (in a local cluster: "
+                    "canopy cluster start DIR --server {})",
+                    server));
+  }
+  if (!status->problem.empty()) add_finding("cannot join: " + status->problem, "read its log");
+  for (const ReplicaStatus& replica : status->replicas) {
+    if (!replica.problem.empty() && replica.state != ReplicaState::kRecovering) {
+      add_finding(fmt::format("reports for shard {}: {}", replica.shard, replica.problem),
+                  "read its log");
+    } else if (replica.state == ReplicaState::kCatchingUp) {
+      add_finding(fmt::format("is catching up on shard {}", replica.shard),
+                  "wait, and stop no other member of that shard meanwhile");
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& statuses) {
+  std::vector<HealthFinding> findings;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    assess_shard(shard, map.shards[shard], statuses, findings);
+  }
+  for (ServerId server = 0; server < statuses.size(); ++server) {
+    assess_server(server, map.servers[server], statuses[server], findings);
+  }
+  return findings;
+}
+
+}  // namespace canopy

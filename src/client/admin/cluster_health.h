@@ -1,0 +1,30 @@
+// Derives the cluster's health from the cluster map and the servers' reports. Performs no I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/cluster_map.h"
+#include "model/server_status.h"
+
+namespace canopy {
+
+enum class Health : uint8_t {
+  kHealthy,
+  kDegraded,     // Every shard serves, with reduced redundancy.
+  kUnavailable,  // A shard does not serve.
+};
+
+struct HealthFinding {
+  Health severity = Health::kDegraded;
+  std::string cause;
+  std::string next_step;
+};
+
+// `statuses` is indexed by server. The result is sorted by descending severity; it is empty for a
+// healthy cluster.
+std::vector<HealthFinding> assess_health(const ClusterMap& map,
+                                         const std::vector<std::optional<ServerStatus>>& statuses);
+
+}  // namespace canopy

@@ -1,0 +1,19 @@
+#include "client/admin/fsck_problem.h"
+
+#include <array>
+
+namespace canopy {
+
+std::string_view get_problem_name(ProblemKind kind) {
+  static constexpr std::array kNames = {
+      "unowned_range",      "multiple_owners",      "misplaced_record",
+      "invalid_record",     "missing_root",         "orphan",
+      "dangling_reference", "duplicate_inode",      "wrong_link_count",
+      "wrong_parent",       "wrong_placement",      "cycle",
+      "leftover_lock",      "leftover_transaction", "replica_mismatch",
+      "lagging_replica"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kLaggingReplica) + 1);
+  return kNames[static_cast<size_t>(kind)];
+}
+
+}  // namespace canopy

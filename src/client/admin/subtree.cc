@@ -1,0 +1,193 @@
+#include "client/admin/subtree.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "client/admin/subtree_ranges.h"
+#include "client/path.h"
+
+namespace canopy {
+namespace {
+
+using PinMap = std::map<std::string, Pin>;  // Keyed like Table::kPin.
+
+PinMap fetch_pins(BlockingClient& client) {
+  PinMap pins;
+  for (const ShardStatus& status : client.call_all_shards(GetShardStatus{})) {
+    for (const Pin& pin : status.pins) pins.emplace(pin.range.begin, pin);
+  }
+  return pins;
+}
+
+// Every shard holds every pin, so that a pin applies wherever an operator moves its range.
+void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
+  std::vector<ShardCall> calls;
+  const size_t shard_count = client.wait_for_cluster_map().shards.size();
+  for (const SetPin& update : updates) {
+    for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, update});
+  }
+  client.call_shards(calls);
+}
+
+// Removes from `pins`, and returns, those made under `path` or for the directory at `placement`.
+PinMap extract_pins(PinMap& pins, const std::string& path,
+                    const std::optional<std::string>& placement) {
+  std::set<std::string> paths = {normalize_path(path)};
+  if (placement && pins.contains(*placement)) paths.insert(pins[*placement].path);
+  PinMap extracted;
+  for (auto& entry : std::exchange(pins, {})) {
+    (paths.contains(entry.second.path) ? extracted : pins).insert(std::move(entry));
+  }
+  return extracted;
+}
+
+void check_shard_exists(BlockingClient& client, ShardId shard) {
+  const size_t shard_count = client.wait_for_cluster_map().shards.size();
+  if (shard >= shard_count) {
+    throw std::invalid_argument(
+        fmt::format("shard {} does not exist: the IDs are 0 to {}", shard, shard_count - 1));
+  }
+}
+
+SubtreeMove move_unpinned_ranges(BlockingClient& client, const std::string& placement,
+                                 const KeyRangeSet& subtree, ShardId importer) {
+  const PinMap pins = fetch_pins(client);
+  std::set<std::string> enclosing_paths;
+  for (const auto& [begin, pin] : pins) {
+    if (pin.range.contains(placement)) enclosing_paths.insert(pin.path);
+  }
+  KeyRangeSet unpinned = subtree;
+  std::set<std::string> skipped_paths;
+  for (const auto& [begin, pin] : pins) {
+    if (enclosing_paths.contains(pin.path) || subtree.list_ranges(pin.range).empty()) continue;
+    unpinned.remove_range(pin.range);
+    skipped_paths.insert(pin.path);
+  }
+  const std::vector<KeyRange> ranges = unpinned.list_ranges();
+  move_ranges(client, ranges, importer);
+  return {ranges.size(), {skipped_paths.begin(), skipped_paths.end()}};
+}
+
+// The parts of `range` that `shard` has yet to export or, if it is the importer, to import.
+std::vector<KeyRange> list_unfinished_parts(const KeyRange& range, const ShardStatus& status,
+                                            bool is_importer) {
+  std::vector<KeyRange> parts;
+  if (is_importer) parts = KeyRangeSet(status.owned_rows).list_gaps(range);
+  for (const Export& running : status.exports) {
+    KeyRange remainder{running.cursor, running.range.end};
+    if (remainder.overlaps(range)) parts.push_back(std::move(remainder));
+  }
+  return parts;
+}
+
+}  // namespace
+
+SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& path) {
+  const std::vector<KeyRange> ranges =
+      find_subtree_ranges(client, find_directory_placement(client, path)).list_ranges();
+  KeyRangeSet unknown_keys;
+  for (const KeyRange& range : ranges) unknown_keys.add_range(range);
+  std::set<ShardId> shards;
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  while (true) {  // Keys inside a handoff have no owner until it arrives.
+    for (const RangeRow& row : list_owned_rows(client.call_all_shards(GetShardStatus{}))) {
+      if (!unknown_keys.list_ranges(row.range).empty()) shards.insert(row.ownership.shard);
+      unknown_keys.remove_range(row.range);
+    }
+    if (unknown_keys.list_ranges().empty()) break;
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError("a part of the subtree has no owner; run `canopy fsck`");
+    }
+    client.wait_poll_interval(start_ns);
+  }
+  std::set<ServerId> servers;
+  for (const ShardId shard : shards) {
+    servers.insert(client.wait_for_cluster_map().shards[shard].primary);
+  }
+  return {{shards.begin(), shards.end()}, {servers.begin(), servers.end()}};
+}
+
+void move_ranges(BlockingClient& client, std::vector<KeyRange> ranges, ShardId importer) {
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  Nanoseconds progress_ns = start_ns;
+  std::vector<KeyRange> previous_parts;
+  // Repeated, because a handoff in flight can bring keys to a shard whose export has finished.
+  while (true) {
+    const size_t shard_count = client.wait_for_cluster_map().shards.size();
+    std::vector<ShardCall> calls;
+    for (const KeyRange& range : std::exchange(ranges, {})) {
+      for (ShardId shard = 0; shard < shard_count; ++shard) {
+        calls.push_back({shard, MoveRange{range, importer}});
+      }
+    }
+    const std::vector<AdminReply> replies = client.call_shards(calls);
+    std::vector<KeyRange> parts;
+    uint64_t record_count = 0;
+    for (size_t index = 0; index < calls.size(); ++index) {
+      const KeyRange& range = std::get<MoveRange>(calls[index].request).range;
+      const auto& status = std::get<ShardStatus>(replies[index]);
+      for (KeyRange& part : list_unfinished_parts(range, status, calls[index].shard == importer)) {
+        if (ranges.empty() || ranges.back() != range) ranges.push_back(range);
+        parts.push_back(std::move(part));
+      }
+      for (const Export& running : status.exports) {
+        if (running.range.overlaps(range)) record_count += running.record_count;
+      }
+    }
+    if (ranges.empty()) return;
+    if (parts != previous_parts) progress_ns = client.get_monotonic_ns();
+    previous_parts = std::move(parts);
+    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError("the move makes no progress; run `canopy status`");
+    }
+    client.report_progress(fmt::format("moving {} key ranges to shard {}: {} records handed off",
+                                       ranges.size(), importer, record_count));
+    client.wait_poll_interval(start_ns);
+  }
+}
+
+SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer) {
+  check_shard_exists(client, importer);
+  const std::string placement = find_directory_placement(client, path);
+  return move_unpinned_ranges(client, placement, find_subtree_ranges(client, placement), importer);
+}
+
+SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
+                        std::optional<ShardId> importer) {
+  if (importer) check_shard_exists(client, *importer);
+  const std::string placement = find_directory_placement(client, path);
+  const KeyRangeSet subtree = find_subtree_ranges(client, placement);
+  PinMap other_pins = fetch_pins(client);
+  PinMap obsolete_pins = extract_pins(other_pins, path, placement);
+  std::vector<SetPin> updates;
+  for (KeyRange& range : subtree.list_ranges()) {
+    // Nested pins can have ranges that begin after the same excluded directory. No record key lies
+    // between such a boundary and its extension, which has its own row in Table::kPin.
+    while (other_pins.contains(range.begin)) range.begin.push_back('\0');
+    obsolete_pins.erase(range.begin);
+    updates.push_back({{std::move(range), normalize_path(path)}, true});
+  }
+  const size_t range_count = updates.size();
+  for (const auto& [begin, pin] : obsolete_pins) updates.push_back({pin, false});
+  update_pins(client, updates);
+  if (!importer) return {range_count};
+  return move_unpinned_ranges(client, placement, subtree, *importer);
+}
+
+bool unpin_subtree(BlockingClient& client, const std::string& path) {
+  PinMap pins = fetch_pins(client);
+  PinMap removed_pins = extract_pins(pins, path, std::nullopt);
+  if (removed_pins.empty()) {
+    removed_pins = extract_pins(pins, path, find_directory_placement(client, path));
+  }
+  std::vector<SetPin> updates;
+  for (const auto& [begin, pin] : removed_pins) updates.push_back({pin, false});
+  update_pins(client, updates);
+  return !updates.empty();
+}
+
+}  // namespace canopy

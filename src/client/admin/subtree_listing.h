@@ -1,0 +1,41 @@
+// The partition of the namespace, as an operator sees it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+// Where a key range is in the tree.
+struct RangePath {
+  // The deepest directory whose keys include the range and that has never been renamed.
+  std::string path;
+  bool is_whole_subtree = false;  // The range is exactly that directory's.
+};
+
+struct SubtreeListing {
+  struct OwnedRange {
+    RangeRow row;
+    RangePath location;
+  };
+  struct RunningMove {
+    ShardId exporter = 0;
+    Export state;
+    RangePath location;
+  };
+  struct PinnedSubtree {
+    std::string path;             // As given to `pin_subtree`.
+    std::vector<ShardId> shards;  // The owners.
+  };
+
+  std::vector<OwnedRange> ranges;  // In key order. Adjacent rows of one shard are joined.
+  std::vector<RunningMove> moves;
+  std::vector<PinnedSubtree> pins;  // Sorted by path.
+};
+
+// Throws UnavailableError.
+SubtreeListing list_subtrees(BlockingClient& client);
+
+}  // namespace canopy

@@ -1,0 +1,18 @@
+// Translates a directory to the key ranges of its subtree.
+#pragma once
+
+#include <string>
+
+#include "client/admin/key_range_set.h"
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+// Follows a final symlink. Throws std::system_error if `path` does not name a directory.
+std::string find_directory_placement(BlockingClient& client, const std::string& path);
+
+// The range of `placement`, plus the subtrees renamed into it and minus those renamed out of it,
+// recursively. A rename during the call may or may not be reflected. Throws UnavailableError.
+KeyRangeSet find_subtree_ranges(BlockingClient& client, const std::string& placement);
+
+}  // namespace canopy

@@ -1,0 +1,27 @@
+// Pipelined traversal and removal of a directory tree.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+struct TreeObserver {
+  // `file_type` holds the S_IFMT bits.
+  std::function<void(const std::string& path, uint32_t file_type)> on_entry;
+  // The traversal continues with the rest of the tree.
+  std::function<void(const std::string& path, int error)> on_error;
+};
+
+// Reports `path` and everything below it, each directory before its contents, without following
+// symlinks. An entry that exists throughout the call is reported once; one that is removed
+// concurrently is not an error. Uses handles, so paths may exceed kMaxPathSize.
+void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
+               const TreeObserver& observer);
+// Like `walk_tree`, and removes everything that it reports.
+void remove_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
+                 const TreeObserver& observer);
+
+}  // namespace canopy

@@ -1,6 +1,6 @@
 // libcanopy, the client library. See docs/client-api.md.
 //
-//   canopy::Connection connection("client.toml");
+//   canopy::ClusterConnection connection("client.toml");
 //   canopy::Client client = connection.make_client();
 //   if (int error = client.make_directory("/run42").error) ...
 //   client.bind_callback([](canopy::Response response) { ... }).create_file("/run42/reads.bam");
@@ -62,7 +62,7 @@ class Client : public Operations<Response> {
   Client bind_credentials(Credentials credentials) const;
 
  private:
-  friend class Connection;
+  friend class ClusterConnection;
   Client(ClientThread& thread, std::shared_ptr<LocationCache> cache, Credentials credentials);
   std::vector<Response> execute_requests(std::vector<Request> requests);
 
@@ -89,14 +89,14 @@ struct ConnectionOptions {
 };
 
 // The TLS connections to a cluster, and the thread that serves them. Thread-safe.
-class Connection {
+class ClusterConnection {
  public:
   // Blocks until the cluster answers. Throws std::runtime_error, with the cause, for an invalid
   // configuration, a rejected key or a timeout.
-  explicit Connection(const std::filesystem::path& configuration_file,
-                      const ConnectionOptions& options = {});
+  explicit ClusterConnection(const std::filesystem::path& configuration_file,
+                             const ConnectionOptions& options = {});
   // Waits for outstanding requests and their callbacks. No client may be used afterwards.
-  ~Connection();
+  ~ClusterConnection();
 
   // Involves no server. One connection can host tens of thousands of clients.
   Client make_client(Credentials credentials = get_process_credentials());

@@ -76,18 +76,20 @@ void CallbackClient::issue_request(Request request) {
   client_.submit_request(std::move(request), callback_);
 }
 
-Connection::Connection(const std::filesystem::path& configuration_file,
-                       const ConnectionOptions& options)
+ClusterConnection::ClusterConnection(const std::filesystem::path& configuration_file,
+                                     const ConnectionOptions& options)
     : thread_(std::make_unique<ClientThread>(
           load_client_configuration(configuration_file),
           std::chrono::nanoseconds(std::min(options.timeout, kMaxTimeout)).count())) {}
 
-Connection::~Connection() = default;
+ClusterConnection::~ClusterConnection() = default;
 
-Client Connection::make_client(Credentials credentials) {
+Client ClusterConnection::make_client(Credentials credentials) {
   return {*thread_, make_location_cache(), std::move(credentials)};
 }
 
-std::string Connection::get_last_network_error() { return thread_->get_last_network_error(); }
+std::string ClusterConnection::get_last_network_error() {
+  return thread_->get_last_network_error();
+}
 
 }  // namespace canopy

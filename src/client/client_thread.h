@@ -1,4 +1,4 @@
-// The thread behind a Connection.
+// The thread behind a ClusterConnection.
 #pragma once
 
 #include <functional>

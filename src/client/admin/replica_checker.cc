@@ -42,7 +42,7 @@ bool ReplicaChecker::add_sample(const ClusterMap& map,
         history.has_matched = true;
         ++report_.matching_replica_count;
       } else if (!is_comparable || !compare_backup(name, primary_history, history)) {
-        const bool is_server_down = replica == nullptr && !map.servers[server].is_up;
+        const bool is_server_down = server >= statuses.size() || !statuses[server];
         is_complete &= check_stalled_replica(name, is_server_down, history);
       }
     }
@@ -82,7 +82,7 @@ bool ReplicaChecker::compare_backup(const std::string& name, const PrimaryHistor
 bool ReplicaChecker::check_stalled_replica(const std::string& name, bool is_server_down,
                                            const ReplicaHistory& history) {
   const Nanoseconds stalled_ns = now_ns_ - *history.progress_ns;
-  // A server that was just restarted is still reported as down.
+  // A server that was just restarted does not answer yet.
   if (stalled_ns < (is_server_down ? kSettleDuration : BlockingClient::kProgressTimeout)) {
     return false;
   }

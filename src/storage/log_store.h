@@ -28,8 +28,10 @@ CANOPY_FIELDS(LogPosition, epoch, index)
 struct LogStoreSettings {
   // A checkpoint is due when the log exceeds both this and the total size of the checkpoints.
   uint64_t checkpoint_log_bytes = 256 << 20;
-  uint64_t checkpoint_slice_bytes = 64 << 10;  // Copied by one call of advance_checkpoint.
+  uint64_t checkpoint_slice_bytes = 256 << 10;  // Copied by one call of advance_checkpoint.
   uint64_t segment_bytes = 16 << 20;
+  // The least time between the starts of two log syncs. Raise it when servers share a disk.
+  Nanoseconds sync_interval_ns = 250 * kMicrosecond;
 };
 
 struct RecoveredEntry {
@@ -55,7 +57,7 @@ using LogSequence = uint64_t;
 class LogStore {
  public:
   LogStore(const LogStoreSettings& settings, const Clock& clock, Disk& disk);
-  ~LogStore();
+  ~LogStore();  // No completion of `disk` may run afterwards.
 
   // Call once, first. Blocks. Initializes an empty directory. Returns the replicas in shard order;
   // all that is returned is durable. Damage never yields a state or a log that the replica did not
@@ -63,6 +65,8 @@ class LogStore {
   // and the damaged files are kept under other names. Throws DiskError, with nothing changed, if
   // the directory belongs to another cluster, another server or a newer format.
   std::vector<RecoveredReplica> recover_replicas(uint64_t cluster_id, ServerId server);
+  // Describes, for the operator, the damage that recover_replicas found. Empty if there was none.
+  const std::string& get_damage_report() const { return damage_report_; }
 
   // Records.
 
@@ -101,7 +105,7 @@ class LogStore {
   };
   // Copies one slice of `state`, which may change between the calls (a fuzzy checkpoint).
   CheckpointProgress advance_checkpoint(ShardId shard, const StateStore& state);
-  void abort_checkpoint(ShardId shard);
+  void abort_checkpoint(ShardId shard);  // Does nothing if none is running.
 
   // Frees `state` in slices during later turns, so that a large one does not stall the event loop.
   void dispose_state(StateStore state);
@@ -116,7 +120,12 @@ class LogStore {
 
  private:
   struct State;
-  std::unique_ptr<State> state_;
+
+  LogStoreSettings settings_;
+  const Clock& clock_;
+  Disk& disk_;
+  std::string damage_report_;
+  std::unique_ptr<State> state_;  // Created by recover_replicas.
 };
 
 }  // namespace canopy

@@ -1,0 +1,37 @@
+// A checkpoint file: frames whose payloads are mutation batches.
+#pragma once
+
+#include <memory>
+
+#include "storage/log_records.h"
+#include "storage/state_scanner.h"
+
+namespace canopy {
+
+// Writes one checkpoint on DiskQueue::kBackground, with a bounded number of frames in memory.
+class CheckpointWriter {
+ public:
+  CheckpointWriter(const DataDirectory& directory, uint64_t file_number, LogPosition start)
+      : directory_(directory), reference_{file_number, 0, start} {}
+
+  // The file exists once `file_size` is positive.
+  const CheckpointReference& get_reference() const { return reference_; }
+  bool is_durable() const { return scanner_.is_finished() && *pending_frame_count_ == 0; }
+  LogStore::CheckpointProgress copy_slice(const StateStore& state, size_t slice_bytes);
+
+ private:
+  void write_frame();
+
+  const DataDirectory& directory_;
+  CheckpointReference reference_;
+  StateScanner scanner_;
+  DiskFrameBuilder frame_;
+  uint64_t frame_count_ = 0;
+  // Shared with the completions, which outlive an aborted checkpoint.
+  std::shared_ptr<size_t> pending_frame_count_ = std::make_shared<size_t>();
+};
+
+// Thread-safe. Throws DamageError.
+StateStore load_checkpoint(const DataDirectory& directory, const CheckpointReference& checkpoint);
+
+}  // namespace canopy

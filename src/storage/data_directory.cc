@@ -1,0 +1,105 @@
+#include "storage/data_directory.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "storage/byte_strings.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+constexpr const char* kIdentityName = "identity";
+constexpr const char* kTemporaryIdentityName = "identity.tmp";
+
+// The decimal number after the first `label` in `text`, or 0.
+uint64_t parse_number_after(std::string_view text, std::string_view label) {
+  uint64_t number = 0;
+  if (const size_t offset = text.find(label); offset != std::string_view::npos) {
+    std::from_chars(text.data() + offset + label.size(), text.data() + text.size(), number);
+  }
+  return number;
+}
+
+std::string format_identity(const DirectoryIdentity& identity) {
+  const std::string fields =
+      fmt::format("canopy_format_version={}\ncluster_id={}\nserver_id={}\ncreated_ns={}\n",
+                  kFormatVersion, identity.cluster_id, identity.server, identity.created_ns);
+  return fmt::format("{}checksum={}\n", fields, compute_checksum(fields, 0));
+}
+
+}  // namespace
+
+std::string make_file_name(DataFileKind kind, uint64_t number) {
+  return fmt::format("{}-{:012}", kind == DataFileKind::kSegment ? "log" : "checkpoint", number);
+}
+
+DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
+    : disk_(disk), new_identity_(identity), file_sizes_(disk.list_files()) {
+  if (!file_sizes_.contains(kIdentityName)) return;
+  const std::string text = disk.read_file(kIdentityName, 0, kDiskBlockSize);
+  const uint64_t version = parse_number_after(text, "canopy_format_version=");
+  if (version > kFormatVersion) {
+    throw DiskError(fmt::format(
+        "data directory {} has format version {}, but this program reads only version {}; run a "
+        "newer release",
+        disk.get_path(), version, kFormatVersion));
+  }
+  const DirectoryIdentity stored = {parse_number_after(text, "cluster_id="),
+                                    static_cast<ServerId>(parse_number_after(text, "server_id=")),
+                                    parse_number_after(text, "created_ns=")};
+  if (!text.starts_with(format_identity(stored))) return;
+  if (stored.cluster_id != identity.cluster_id) {
+    throw DiskError(
+        fmt::format("data directory {} belongs to another cluster: cluster_id={}, expected {}",
+                    disk.get_path(), stored.cluster_id, identity.cluster_id));
+  }
+  if (stored.server != identity.server) {
+    throw DiskError(
+        fmt::format("data directory {} belongs to another server: server_id={}, expected {}",
+                    disk.get_path(), stored.server, identity.server));
+  }
+  stored_identity_ = stored;
+}
+
+std::map<uint64_t, uint64_t> DataDirectory::list_files(DataFileKind kind) const {
+  std::map<uint64_t, uint64_t> sizes;
+  for (const auto& [name, size] : file_sizes_) {
+    const uint64_t number = parse_number_after(name, "-");
+    if (name == make_file_name(kind, number)) sizes[number] = size;
+  }
+  return sizes;
+}
+
+uint64_t DataDirectory::get_file_seed(DataFileKind kind, uint64_t number) const {
+  return compute_checksum(encode(stored_identity_.value(), kind, number), 0);
+}
+
+DiskFrameReader DataDirectory::open_file(DataFileKind kind, uint64_t number) const {
+  return {disk_, make_file_name(kind, number), get_file_seed(kind, number)};
+}
+
+void DataDirectory::quarantine_file(const std::string& name) {
+  if (file_sizes_.erase(name) == 0) return;
+  disk_.rename_file(DiskQueue::kLog, name,
+                    fmt::format("damaged-{}-{}", new_identity_.created_ns, name));
+  disk_.sync_directory(DiskQueue::kLog);
+}
+
+void DataDirectory::initialize_directory() {
+  // The identity goes first: after a crash, the remaining segments must not pass as a whole log.
+  quarantine_file(kIdentityName);
+  for (const DataFileKind kind : {DataFileKind::kSegment, DataFileKind::kCheckpoint}) {
+    for (const auto& [number, size] : list_files(kind))
+      quarantine_file(make_file_name(kind, number));
+  }
+  stored_identity_ = new_identity_;
+  disk_.write_file(DiskQueue::kLog, kTemporaryIdentityName, 0,
+                   fmt::format("{:{}}\n", format_identity(new_identity_), kDiskBlockSize - 1));
+  disk_.sync_file(DiskQueue::kLog, kTemporaryIdentityName);
+  disk_.rename_file(DiskQueue::kLog, kTemporaryIdentityName, kIdentityName);
+  disk_.sync_directory(DiskQueue::kLog);
+}
+
+}  // namespace canopy

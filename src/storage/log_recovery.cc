@@ -1,0 +1,116 @@
+#include "storage/log_recovery.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "storage/checkpoint_file.h"
+#include "storage/log_scan.h"
+
+namespace canopy {
+namespace {
+
+// Loads one replica's checkpoint and replays its entries.
+struct ReplicaLoader {
+  explicit ReplicaLoader(const ScannedReplica& replica)
+      : scanned(replica),
+        stored(replica.row.shard, replica.row.is_intact, replica.row.checkpoint) {}
+
+  void load_replica(const DataDirectory& directory, const LogLayout& layout) {
+    const CatalogRow& row = scanned.row;
+    try {
+      recovered = {row.shard, row.is_intact, load_checkpoint(directory, row.checkpoint),
+                   row.checkpoint.start};
+    } catch (const DamageError& error) {
+      damage = error.what();
+      return;
+    }
+    replay_entries(directory, layout);
+    stored.commit_entries(row.committed_index);
+  }
+
+  void replay_entries(const DataDirectory& directory, const LogLayout& layout) {
+    std::unique_ptr<DiskFrameReader> reader;
+    const LogSegment* segment = nullptr;
+    uint64_t next_index = scanned.first_index;
+    for (const EntryLocation& entry : scanned.entries) {
+      const LogPosition position = {entry.epoch, next_index++};
+      if (position.index <= scanned.row.checkpoint.start.index) continue;
+      if (segment != &layout.used[entry.segment_index]) {
+        segment = &layout.used[entry.segment_index];
+        reader = std::make_unique<DiskFrameReader>(
+            directory.open_file(DataFileKind::kSegment, segment->number));
+      }
+      const std::string_view redo = reader->read_bytes(entry.redo_offset, entry.redo_size);
+      if (compute_checksum(redo, 0) != entry.redo_checksum) {
+        throw DiskError(fmt::format("two reads of {} in {} returned different data at offset {}",
+                                    make_file_name(DataFileKind::kSegment, segment->number),
+                                    directory.get_disk().get_path(), entry.redo_offset));
+      }
+      replay_entry(position, redo, segment->start);
+    }
+  }
+
+  void replay_entry(LogPosition position, std::string_view redo, LogOffset segment_start) {
+    stored.add_entry({recovered.shard, position, recovered.committed.index, redo}, segment_start);
+    if (position.index <= scanned.row.committed_index) {
+      recovered.state.apply_batch(redo);
+      recovered.committed = position;
+    } else {
+      recovered.entries.push_back({position.epoch, std::string(redo)});
+    }
+  }
+
+  const ScannedReplica& scanned;
+  StoredReplica stored;
+  RecoveredReplica recovered;
+  std::string damage;
+};
+
+std::vector<ReplicaLoader> load_replicas(const DataDirectory& directory, const LogScan& scan) {
+  std::vector<ReplicaLoader> loaders;
+  std::vector<std::function<void()>> tasks;
+  for (const auto& [shard, replica] : scan.replicas) {
+    tasks.emplace_back(
+        [&, index = loaders.size()] { loaders[index].load_replica(directory, scan.layout); });
+    loaders.emplace_back(replica);
+  }
+  directory.get_disk().run_load_tasks(tasks);
+  return loaders;
+}
+
+}  // namespace
+
+RecoveredLog recover_log(DataDirectory& directory) {
+  LogScan scan;
+  std::vector<std::string> damages;
+  try {
+    scan = scan_log(directory);
+  } catch (const DamageError& error) {
+    damages.push_back(fmt::format("{} (all replicas discarded)", error.what()));
+  }
+  if (!damages.empty() || !directory.has_identity()) directory.initialize_directory();
+
+  RecoveredLog log = {scan.layout, scan.last_checkpoint_number};
+  for (ReplicaLoader& loader : load_replicas(directory, scan)) {
+    const CatalogRow& row = loader.scanned.row;
+    if (loader.damage.empty()) {
+      log.replicas.push_back(std::move(loader.recovered));
+      log.stored_replicas.emplace(row.shard, std::move(loader.stored));
+    } else {
+      damages.push_back(
+          fmt::format("{} (replica of shard {} discarded)", loader.damage, row.shard));
+      log.damaged_shards.push_back(row.shard);
+      directory.quarantine_file(
+          make_file_name(DataFileKind::kCheckpoint, row.checkpoint.file_number));
+    }
+  }
+  if (!damages.empty()) {
+    log.damage_report = fmt::format(
+        "data directory {} is damaged: {}. The affected files are kept as damaged-*; delete them "
+        "once this server has caught up from the other replicas",
+        directory.get_disk().get_path(), fmt::join(damages, "; "));
+  }
+  return log;
+}
+
+}  // namespace canopy

@@ -1,0 +1,25 @@
+// Rebuilds the replicas of a data directory at start-up.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "storage/stored_replica.h"
+
+namespace canopy {
+
+struct RecoveredLog {
+  LogLayout layout;
+  uint64_t last_checkpoint_number = 0;  // The highest in any catalog.
+  std::vector<RecoveredReplica> replicas;
+  std::map<ShardId, StoredReplica> stored_replicas;
+  std::vector<ShardId> damaged_shards;  // Omitted above; the caller must log their removal.
+  std::string damage_report;
+};
+
+// Loads the replicas in parallel. Quarantines damaged files, and initializes a directory that is
+// empty or has a damaged log.
+RecoveredLog recover_log(DataDirectory& directory);
+
+}  // namespace canopy

@@ -1,0 +1,104 @@
+#include "storage/log_segments.h"
+
+#include "runtime/trace_point.h"
+#include "storage/byte_strings.h"
+
+namespace canopy {
+namespace {
+
+// Capacities double from this, so an idle server uses little space.
+constexpr uint64_t kInitialCapacity = 1 << 20;
+constexpr uint64_t kFillWriteSize = 256 << 10;
+constexpr const char* kTemporarySegmentName = "log.tmp";
+
+std::string get_name(const LogSegment& segment) {
+  return make_file_name(DataFileKind::kSegment, segment.number);
+}
+
+}  // namespace
+
+LogSegments::LogSegments(const DataDirectory& directory, LogLayout layout, uint64_t segment_bytes,
+                         uint64_t max_spare_bytes)
+    : directory_(directory),
+      disk_(directory.get_disk()),
+      layout_(std::move(layout)),
+      segment_bytes_(round_up(segment_bytes, kDiskBlockSize)),
+      max_spare_bytes_(max_spare_bytes) {
+  if (layout_.used.empty()) layout_.used.push_back({.number = kFirstFileNumber});
+  last_number_ = (layout_.spares.empty() ? layout_.used : layout_.spares).back().number;
+}
+
+uint64_t LogSegments::get_file_bytes() const {
+  uint64_t bytes = 0;
+  for (const LogSegment& segment : layout_.used) bytes += segment.file_size;
+  for (const LogSegment& segment : layout_.spares) bytes += segment.file_size;
+  return bytes;
+}
+
+void LogSegments::write_frame(DiskFrameBuilder& builder) {
+  LogSegment& segment = layout_.used.back();
+  const std::string name = get_name(segment);
+  const uint64_t file_offset = layout_.end - segment.start;
+  std::string frame = builder.take_frame(
+      directory_.get_file_seed(DataFileKind::kSegment, segment.number), file_offset, layout_.end);
+  const uint64_t frame_size = frame.size();
+  disk_.write_file(DiskQueue::kLog, name, file_offset, std::move(frame));
+  disk_.sync_file(DiskQueue::kLog, name);
+  if (segment.file_size == 0) disk_.sync_directory(DiskQueue::kLog);
+  segment.file_size = std::max(segment.file_size, file_offset + frame_size);
+  layout_.end += frame_size;
+
+  const bool has_space_for_equal_frame = file_offset + 2 * frame_size <= segment.capacity;
+  if (has_space_for_equal_frame || layout_.spares.empty()) return;
+  layout_.used.emplace_back(layout_.spares.front()).start = layout_.end;
+  layout_.spares.pop_front();
+}
+
+void LogSegments::prepare_spare() {
+  if (!layout_.spares.empty() || pending_spare_count_ > 0) return;
+  ++pending_spare_count_;
+  const uint64_t capacity =
+      std::min(segment_bytes_, std::max(kInitialCapacity, 2 * layout_.used.back().capacity));
+  fill_spare({.capacity = capacity}, capacity);
+}
+
+void LogSegments::release_segments(LogOffset offset) {
+  for (; layout_.used.size() > 1 && layout_.used[1].start <= offset; layout_.used.pop_front()) {
+    const LogSegment& segment = layout_.used.front();
+    const uint64_t spare_bytes = (layout_.spares.size() + pending_spare_count_) * segment_bytes_;
+    mark_trace_point("storage.segment_released");
+    if (spare_bytes < max_spare_bytes_ && segment.file_size > segment_bytes_ / 2 &&
+        segment.file_size <= 2 * segment_bytes_) {
+      ++pending_spare_count_;
+      publish_spare(get_name(segment),
+                    {.file_size = segment.file_size, .capacity = segment_bytes_});
+    } else {
+      disk_.remove_file(DiskQueue::kBackground, get_name(segment));
+    }
+  }
+}
+
+void LogSegments::fill_spare(LogSegment segment, uint64_t target_size) {
+  if (segment.file_size == target_size) {
+    disk_.sync_file(DiskQueue::kBackground, kTemporarySegmentName);
+    return publish_spare(kTemporarySegmentName, segment);
+  }
+  const uint64_t size = std::min(kFillWriteSize, target_size - segment.file_size);
+  disk_.write_file(DiskQueue::kBackground, kTemporarySegmentName, segment.file_size,
+                   std::string(size, '\0'));
+  segment.file_size += size;
+  disk_.add_completion(DiskQueue::kBackground,
+                       [this, segment, target_size] { fill_spare(segment, target_size); });
+}
+
+void LogSegments::publish_spare(const std::string& name, LogSegment segment) {
+  segment.number = ++last_number_;
+  disk_.rename_file(DiskQueue::kBackground, name, get_name(segment));
+  disk_.sync_directory(DiskQueue::kBackground);
+  disk_.add_completion(DiskQueue::kBackground, [this, segment] {
+    --pending_spare_count_;
+    layout_.spares.push_back(segment);
+  });
+}
+
+}  // namespace canopy

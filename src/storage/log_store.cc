@@ -1,0 +1,211 @@
+#include "storage/log_store.h"
+
+#include "base/check.h"
+#include "runtime/trace_point.h"
+#include "storage/checkpoint_file.h"
+#include "storage/log_recovery.h"
+#include "storage/log_writer.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint64_t kDisposedRecordsPerTurn = 4096;
+
+}  // namespace
+
+struct LogStore::State {
+  State(const LogStoreSettings& store_settings, const Clock& clock, DataDirectory data_directory,
+        RecoveredLog& log)
+      : settings(store_settings),
+        directory(std::move(data_directory)),
+        segments(directory, std::move(log.layout), settings.segment_bytes,
+                 settings.checkpoint_log_bytes),
+        writer(clock, directory.get_disk(), segments, settings.sync_interval_ns),
+        replicas(std::move(log.stored_replicas)) {
+    auto unreferenced = directory.list_files(DataFileKind::kCheckpoint);
+    last_checkpoint_number = std::max(log.last_checkpoint_number,
+                                      unreferenced.empty() ? 0 : unreferenced.rbegin()->first);
+    for (const auto& [shard, replica] : replicas) {
+      unreferenced.erase(replica.get_row().checkpoint.file_number);
+    }
+    for (const auto& [number, size] : unreferenced) remove_checkpoint_file({number, size});
+  }
+
+  StoredReplica& get_replica(ShardId shard) {
+    return replicas.try_emplace(shard, shard, false, CheckpointReference()).first->second;
+  }
+
+  uint64_t get_log_limit() const {
+    uint64_t checkpoint_bytes = 0;
+    for (const auto& [shard, replica] : replicas) {
+      checkpoint_bytes += replica.get_row().checkpoint.file_size;
+    }
+    return std::max(settings.checkpoint_log_bytes, checkpoint_bytes);
+  }
+
+  void remove_checkpoint_file(const CheckpointReference& checkpoint) const {
+    if (checkpoint.file_size == 0) return;
+    directory.get_disk().remove_file(
+        DiskQueue::kBackground, make_file_name(DataFileKind::kCheckpoint, checkpoint.file_number));
+  }
+
+  CheckpointReference take_finished_checkpoint(ShardId shard) {
+    const auto node = checkpoints.extract(shard);
+    CHECK_INVARIANT(node && node.mapped().is_durable(), "shard={} has no finished checkpoint",
+                    shard);
+    return node.mapped().get_reference();
+  }
+
+  LogSequence add_entry(const EntryRecord& entry) {
+    get_replica(entry.shard).add_entry(entry, segments.get_current_start());
+    return writer.add_record(entry);
+  }
+
+  // Once the catalog is durable, deletes `obsolete_checkpoint` and truncates the log.
+  LogSequence add_catalog(std::optional<ShardId> cleared_shard,
+                          const CheckpointReference& obsolete_checkpoint) {
+    CatalogRecord catalog = {segments.get_current_start(), cleared_shard};
+    for (const auto& [shard, replica] : replicas) {
+      const CatalogRow& row = catalog.rows.emplace_back(replica.get_row());
+      catalog.log_start =
+          std::min(catalog.log_start, replica.find_replay_start(row.checkpoint.start.index));
+    }
+    const LogSequence sequence = writer.add_record(catalog);
+    writer.run_when_durable([this, obsolete_checkpoint, log_start = catalog.log_start] {
+      segments.release_segments(log_start);
+      remove_checkpoint_file(obsolete_checkpoint);
+    });
+    return sequence;
+  }
+
+  // Copies entries that remain uncommitted in an old segment to the end of the log. The age limit
+  // exceeds what the copies add, so they cannot cause further copies.
+  void rewrite_old_uncommitted_entries() {
+    const LogOffset current_start = segments.get_current_start();
+    if (std::exchange(checked_segment_start, current_start) == current_start) return;
+    uint64_t max_age_bytes = get_log_limit() + 2 * settings.segment_bytes;
+    for (const auto& [shard, replica] : replicas) {
+      for (const RecoveredEntry& entry : replica.get_uncommitted_entries()) {
+        max_age_bytes += 2 * (entry.redo.size() + kDiskBlockSize);
+      }
+    }
+    if (current_start < max_age_bytes) return;
+    for (const auto& [shard, replica] : replicas) {
+      const uint64_t committed_index = replica.get_row().committed_index;
+      if (replica.find_replay_start(committed_index) >= current_start - max_age_bytes) continue;
+      mark_trace_point("storage.uncommitted_entries_rewritten");
+      uint64_t index = committed_index;
+      for (const RecoveredEntry& entry : std::deque(replica.get_uncommitted_entries())) {
+        add_entry({shard, {entry.epoch, ++index}, committed_index, entry.redo});
+      }
+    }
+  }
+
+  const LogStoreSettings& settings;
+  DataDirectory directory;
+  LogSegments segments;
+  LogWriter writer;
+  std::map<ShardId, StoredReplica> replicas;
+  std::map<ShardId, CheckpointWriter> checkpoints;
+  uint64_t last_checkpoint_number = 0;
+  LogOffset checked_segment_start = 0;
+  std::vector<StateStore> disposed_states;
+};
+
+LogStore::LogStore(const LogStoreSettings& settings, const Clock& clock, Disk& disk)
+    : settings_(settings), clock_(clock), disk_(disk) {}
+
+LogStore::~LogStore() = default;
+
+std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, ServerId server) {
+  DataDirectory directory(disk_, {cluster_id, server, static_cast<uint64_t>(clock_.get_wall_ns())});
+  RecoveredLog log = recover_log(directory);
+  damage_report_ = log.damage_report;
+  state_ = std::make_unique<State>(settings_, clock_, std::move(directory), log);
+  for (const ShardId shard : log.damaged_shards) state_->add_catalog(shard, {});
+  state_->writer.start_sync();  // Replaces a torn frame.
+  return std::move(log.replicas);
+}
+
+LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
+                                   std::string_view redo) {
+  return state_->add_entry({shard, position, committed_index, redo});
+}
+
+LogSequence LogStore::mark_intact(ShardId shard) {
+  state_->get_replica(shard).mark_intact();
+  return state_->add_catalog(std::nullopt, {});
+}
+
+LogSequence LogStore::remove_replica(ShardId shard) {
+  abort_checkpoint(shard);
+  const CatalogRow old_row = state_->get_replica(shard).get_row();
+  state_->replicas.erase(shard);
+  return state_->add_catalog(shard, old_row.checkpoint);
+}
+
+LogSequence LogStore::commit_checkpoint(ShardId shard, uint64_t committed_index) {
+  mark_trace_point("storage.checkpoint_committed");
+  StoredReplica& replica = state_->get_replica(shard);
+  const CatalogRow old_row = replica.get_row();
+  replica.commit_entries(committed_index);
+  replica.set_checkpoint(state_->take_finished_checkpoint(shard));
+  return state_->add_catalog(std::nullopt, old_row.checkpoint);
+}
+
+LogSequence LogStore::install_checkpoint(ShardId shard) {
+  StoredReplica& replica = state_->get_replica(shard);
+  const CatalogRow old_row = replica.get_row();
+  replica = StoredReplica(shard, old_row.is_intact, state_->take_finished_checkpoint(shard));
+  return state_->add_catalog(shard, old_row.checkpoint);
+}
+
+LogSequence LogStore::get_durable_sequence() const { return state_->writer.get_durable_sequence(); }
+
+bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index) const {
+  const auto found = state_->replicas.find(shard);
+  if (!state_->checkpoints.empty() || found == state_->replicas.end()) return false;
+  const StoredReplica& replica = found->second;
+  const LogOffset replay_start =
+      replica.find_replay_start(replica.get_row().checkpoint.start.index);
+  return replica.find_replay_start(committed_index) > replay_start &&
+         replay_start < state_->segments.get_current_start() &&
+         state_->segments.get_end() - replay_start > state_->get_log_limit();
+}
+
+void LogStore::begin_checkpoint(ShardId shard, LogPosition start) {
+  CHECK_INVARIANT(!state_->checkpoints.contains(shard), "shard={} has a running checkpoint", shard);
+  state_->checkpoints.try_emplace(shard, state_->directory, ++state_->last_checkpoint_number,
+                                  start);
+}
+
+LogStore::CheckpointProgress LogStore::advance_checkpoint(ShardId shard, const StateStore& state) {
+  if (!state_->writer.is_ready()) return CheckpointProgress::kWaiting;
+  return state_->checkpoints.at(shard).copy_slice(state, settings_.checkpoint_slice_bytes);
+}
+
+void LogStore::abort_checkpoint(ShardId shard) {
+  if (const auto node = state_->checkpoints.extract(shard)) {
+    state_->remove_checkpoint_file(node.mapped().get_reference());
+  }
+}
+
+void LogStore::dispose_state(StateStore state) {
+  state_->disposed_states.push_back(std::move(state));
+}
+
+Nanoseconds LogStore::finish_turn() {
+  state_->rewrite_old_uncommitted_entries();
+  const Nanoseconds sync_deadline_ns = state_->writer.finish_turn();
+  std::vector<StateStore>& disposed = state_->disposed_states;
+  if (!disposed.empty() && disposed.back().discard_records(kDisposedRecordsPerTurn)) {
+    disposed.pop_back();
+  }
+  return disposed.empty() ? sync_deadline_ns : clock_.get_monotonic_ns();
+}
+
+uint64_t LogStore::get_unsynced_bytes() const { return state_->writer.get_unsynced_bytes(); }
+uint64_t LogStore::get_log_bytes() const { return state_->segments.get_file_bytes(); }
+uint64_t LogStore::get_sync_count() const { return state_->writer.get_sync_count(); }
+
+}  // namespace canopy

@@ -1,0 +1,155 @@
+#include <gmock/gmock.h>
+
+#include "unit/storage/log_store_harness.h"
+
+namespace canopy {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class LogStoreTest : public testing::Test, public LogStoreHarness {
+ protected:
+  LogStoreTest() : LogStoreHarness(1) {
+    crash_and_recover();
+    run_until_idle();
+  }
+
+  static std::string make_redo(uint64_t index) {
+    MutationBatch batch;
+    batch.add_put(Table::kCounters, "index", std::to_string(index));
+    return batch.take_bytes();
+  }
+
+  LogSequence append_entry(ShardId shard, uint64_t index) {
+    return log->append_entry(shard, {1, index}, index - 1, make_redo(index));
+  }
+
+  void commit_checkpoint(ShardId shard, uint64_t index) {
+    StateStore state;
+    state.apply_batch(make_redo(index));
+    write_checkpoint(shard, {1, index}, state);
+    log->commit_checkpoint(shard, index);
+  }
+
+  void edit_files(const std::function<void(SimulatedDisk::Snapshot&)>& edit) {
+    run_until_idle();
+    SimulatedDisk::Snapshot files = disk.take_snapshot();
+    edit(files);
+    disk.restore_snapshot(files);
+  }
+
+  bool has_quarantined_file(const std::string& name) const {
+    const auto files = disk.list_files();
+    return std::any_of(files.begin(), files.end(), [&](const auto& file) {
+      return file.first.starts_with("damaged-") && file.first.ends_with(name);
+    });
+  }
+};
+
+TEST_F(LogStoreTest, RefusesDirectoryOfAnotherClusterOrServer) {
+  const SimulatedDisk::Snapshot expected = disk.take_snapshot();
+  EXPECT_THAT([&] { crash_and_recover(kClusterId + 1, kServer); },
+              ThrowsMessage<DiskError>(HasSubstr("another cluster: cluster_id=77, expected 78")));
+  EXPECT_THAT([&] { crash_and_recover(kClusterId, kServer + 1); },
+              ThrowsMessage<DiskError>(HasSubstr("another server: server_id=5, expected 6")));
+  EXPECT_TRUE(disk.take_snapshot() == expected);
+}
+
+TEST_F(LogStoreTest, RefusesNewerFormat) {
+  edit_files([](auto& files) { files.at("identity") = "canopy_format_version=2\n"; });
+  EXPECT_THAT([&] { crash_and_recover(); },
+              ThrowsMessage<DiskError>(HasSubstr("format version 2")));
+}
+
+TEST_F(LogStoreTest, TruncatesLogDespiteIdleReplicaWithUncommittedEntry) {
+  log->mark_intact(0);
+  append_entry(0, 1);
+  append_entry(0, 2);
+  for (uint64_t index = 1; index <= 1000; ++index) {
+    wait_until_durable(append_entry(1, index));
+    if (log->is_checkpoint_due(0, 1)) commit_checkpoint(0, 1);
+    if (log->is_checkpoint_due(1, index)) commit_checkpoint(1, index);
+    ASSERT_LT(log->get_log_bytes(), 5 * settings.checkpoint_log_bytes);
+  }
+  const std::vector<RecoveredReplica> replicas = crash_and_recover();
+  ASSERT_EQ(replicas.size(), 2);
+  EXPECT_TRUE(replicas[0].is_intact);
+  EXPECT_EQ(replicas[0].state.find_value(Table::kCounters, "index"), "1");
+  ASSERT_EQ(replicas[0].entries.size(), 1);
+  EXPECT_EQ(replicas[0].entries[0].redo, make_redo(2));
+}
+
+TEST_F(LogStoreTest, ReportsMissingSegmentAndKeepsOtherFiles) {
+  for (uint64_t index = 1; index <= 20; ++index) wait_until_durable(append_entry(0, index));
+  edit_files([](auto& files) { files.erase("log-000000000002"); });
+  EXPECT_TRUE(crash_and_recover().empty());
+  EXPECT_THAT(log->get_damage_report(), HasSubstr("before offset 0 of log-000000000003"));
+  run_until_idle();
+  EXPECT_TRUE(has_quarantined_file("log-000000000003"));
+}
+
+TEST_F(LogStoreTest, CorruptCheckpointDiscardsOnlyItsReplica) {
+  for (const ShardId shard : {0, 1}) {
+    append_entry(shard, 1);
+    commit_checkpoint(shard, 1);
+  }
+  edit_files([](auto& files) { files.at("checkpoint-000000000001")[35] ^= 1; });
+  const std::vector<RecoveredReplica> replicas = crash_and_recover();
+  ASSERT_EQ(replicas.size(), 1);
+  EXPECT_EQ(replicas[0].shard, 1);
+  EXPECT_THAT(log->get_damage_report(), HasSubstr("checkpoint-000000000001 is corrupt"));
+  run_until_idle();
+  EXPECT_TRUE(has_quarantined_file("checkpoint-000000000001"));
+  EXPECT_EQ(crash_and_recover().size(), 1);
+  EXPECT_EQ(log->get_damage_report(), "");
+}
+
+TEST_F(LogStoreTest, RemovesSupersededAbortedAndUncommittedCheckpoints) {
+  append_entry(0, 1);
+  commit_checkpoint(0, 1);
+  commit_checkpoint(0, 1);
+  write_checkpoint(0, {1, 1}, StateStore());
+  log->abort_checkpoint(0);
+  write_checkpoint(0, {1, 1}, StateStore());
+  const auto list_checkpoints = [this] {
+    run_until_idle();
+    disk.sync_directory(DiskQueue::kBackground);
+    run_until_idle();
+    std::vector<int> numbers;
+    for (const auto& [name, size] : disk.list_files()) {
+      if (name.starts_with("checkpoint-")) numbers.push_back(name.back() - '0');
+    }
+    return numbers;
+  };
+  EXPECT_THAT(list_checkpoints(), testing::ElementsAre(2, 4));
+  crash_and_recover();
+  EXPECT_THAT(list_checkpoints(), testing::ElementsAre(2));
+}
+
+TEST_F(LogStoreTest, PacesSyncsAndSharesEachAmongReplicas) {
+  settings.sync_interval_ns = 20 * kMillisecond;
+  crash_and_recover();
+  const Nanoseconds start_ns = get_monotonic_ns();
+  run_until_idle();
+  const uint64_t initial_sync_count = log->get_sync_count();
+  for (uint64_t index = 1; index <= 10; ++index) {
+    append_entry(0, index);
+    EXPECT_GT(log->get_unsynced_bytes(), 0);
+    wait_until_durable(append_entry(1, index));
+    EXPECT_EQ(log->get_unsynced_bytes(), 0);
+  }
+  EXPECT_EQ(log->get_sync_count() - initial_sync_count, 10);
+  EXPECT_EQ((get_monotonic_ns() - start_ns) / settings.sync_interval_ns, 10);
+}
+
+TEST_F(LogStoreTest, FailedWriteIsNeverReportedAsDurable) {
+  disk.set_full(true);
+  const LogSequence sequence = log->append_entry(0, {1, 1}, 0, std::string(1 << 20, 'x'));
+  EXPECT_THROW(run_until_idle(), DiskError);
+  run_until_idle();
+  EXPECT_LT(log->get_durable_sequence(), sequence);
+}
+
+}  // namespace
+}  // namespace canopy

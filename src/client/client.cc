@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <iterator>
 
 #include "client/client_thread.h"
+#include "client/tree_walker.h"
 #include "io/file_descriptor.h"
 
 namespace canopy {
@@ -40,14 +40,9 @@ Response Client::list_directory(const PathArgument& path, uint32_t flags) {
   // By handle, so that all pages come from one directory even if it is renamed.
   const Response directory = get_attributes(path, kFollowSymlink | kSkipDirectoryTimes);
   if (directory.error != 0) return {.error = directory.error};
-  Response listing;
-  do {
-    Response page = read_directory_page({directory.handle, ""}, listing.next_cookie, flags);
-    if (page.error != 0) return page;
-    std::move(page.entries.begin(), page.entries.end(), std::back_inserter(listing.entries));
-    listing.next_cookie = page.next_cookie;
-  } while (listing.next_cookie != 0);
-  return listing;
+  return read_all_pages([&](uint64_t cookie) {
+    return read_directory_page({directory.handle, ""}, cookie, flags);
+  });
 }
 
 std::vector<Response> Client::execute_batch(const Batch& batch) {

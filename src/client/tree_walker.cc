@@ -141,6 +141,17 @@ class TreeWalker {
 
 }  // namespace
 
+Response read_all_pages(const std::function<Response(uint64_t cookie)>& read_page) {
+  Response listing;
+  do {
+    Response page = read_page(listing.next_cookie);
+    if (page.error != 0) return page;
+    for (DirectoryEntry& entry : page.entries) listing.entries.push_back(std::move(entry));
+    listing.next_cookie = page.next_cookie;
+  } while (listing.next_cookie != 0);
+  return listing;
+}
+
 void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
                const TreeObserver& observer) {
   TreeWalker(client, credentials, observer, false).traverse_tree(path);

@@ -1,4 +1,4 @@
-// An operator's commands on subtrees. Each throws UnavailableError, or std::system_error if `path`
+// An operator's commands on subtrees. Each throws UnavailableError, or filesystem_error if `path`
 // does not name a directory. A subtree includes the directories that were renamed into it, and
 // excludes those renamed out of it as well as its own entry and inode.
 #pragma once

@@ -47,6 +47,7 @@ RangePath resolve_range(const DirectoryNames& names, const KeyRange& range) {
       if (subtree.end < range.end || name == names.end()) break;
       location.path = join_path(location.path, name->second);
     }
+    location.placement = placement;
     location.is_whole_subtree = subtree == range;
   }
   return location;

@@ -12,6 +12,7 @@ namespace canopy {
 struct RangePath {
   // The deepest directory whose keys include the range and that has never been renamed.
   std::string path;
+  std::string placement;
   bool is_whole_subtree = false;  // The range is exactly that directory's.
 };
 

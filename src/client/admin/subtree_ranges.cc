@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include <system_error>
+#include <filesystem>
 #include <utility>
 
 #include "client/admin/record_scanner.h"
@@ -109,8 +109,8 @@ std::string find_directory_placement(BlockingClient& client, const std::string& 
   const Response response = client.execute_request(
       {.location = {{}, path}, .flags = kFollowSymlink | kSkipDirectoryTimes});
   if (response.error != 0 || !S_ISDIR(response.attributes.mode)) {
-    throw std::system_error(response.error != 0 ? response.error : ENOTDIR, std::generic_category(),
-                            path);
+    const int error = response.error != 0 ? response.error : ENOTDIR;
+    throw std::filesystem::filesystem_error("stat", path, {error, std::generic_category()});
   }
   return std::string(get_handle_placement(response.handle));
 }

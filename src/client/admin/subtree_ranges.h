@@ -8,7 +8,7 @@
 
 namespace canopy {
 
-// Follows a final symlink. Throws std::system_error if `path` does not name a directory.
+// Follows a final symlink. Throws filesystem_error if `path` does not name a directory.
 std::string find_directory_placement(BlockingClient& client, const std::string& path);
 
 // The range of `placement`, plus the subtrees renamed into it and minus those renamed out of it,

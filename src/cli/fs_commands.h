@@ -1,0 +1,43 @@
+// The `canopy fs` commands.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/client_session.h"
+
+namespace canopy {
+
+// Each command sets the fields that it has options for.
+struct FsArguments {
+  std::vector<std::string> paths;
+  std::string path;
+  std::string destination;
+  std::string name;
+  std::string value;
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  uint64_t size = 0;
+  uint32_t flags = 0;  // RequestFlag bits.
+  bool creates_parents = false;
+  bool is_symbolic = false;
+  bool is_recursive = false;
+  bool is_forced = false;
+  bool is_long = false;
+  bool is_json = false;
+  bool is_tsv = false;
+};
+
+using FsCommands = SessionCommands<FsArguments>;
+
+// Adds an option that sets `flag` in `arguments.flags`.
+CLI::Option* add_request_flag(CLI::App& command, FsArguments& arguments, const std::string& names,
+                              RequestFlag flag, const std::string& description);
+
+void add_fs_read_commands(const FsCommands& commands);
+void add_fs_write_commands(const FsCommands& commands);
+void add_fs_xattr_commands(const FsCommands& commands);
+
+}  // namespace canopy

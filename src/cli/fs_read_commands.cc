@@ -1,0 +1,197 @@
+// canopy fs stat | ls | find | readlink.
+#include <fmt/chrono.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "bench/trace_format.h"
+#include "cli/fs_commands.h"
+#include "client/tree_walker.h"
+
+namespace canopy {
+namespace {
+
+struct FileTypeName {
+  const char* word;
+  char letter;  // As in `ls -l`.
+};
+
+FileTypeName get_file_type_name(uint32_t mode) {
+  if (S_ISDIR(mode)) return {"directory", 'd'};
+  if (S_ISLNK(mode)) return {"symlink", 'l'};
+  if (S_ISFIFO(mode)) return {"fifo", 'p'};
+  if (S_ISSOCK(mode)) return {"socket", 's'};
+  if (S_ISCHR(mode)) return {"character_device", 'c'};
+  if (S_ISBLK(mode)) return {"block_device", 'b'};
+  return {"file", '-'};
+}
+
+std::string format_mode(uint32_t mode) {
+  std::string text = get_file_type_name(mode).letter + std::string("rwxrwxrwx");
+  for (size_t bit = 0; bit < 9; ++bit) {
+    if ((mode & (1U << bit)) == 0) text[9 - bit] = '-';
+  }
+  if ((mode & S_ISUID) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
+  if ((mode & S_ISGID) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
+  if ((mode & S_ISVTX) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
+  return text;
+}
+
+std::string format_timestamp(int64_t time_ns) {
+  const int64_t remainder_ns = time_ns % kSecond;
+  const std::time_t seconds = time_ns / kSecond - (remainder_ns < 0 ? 1 : 0);
+  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(seconds), (remainder_ns + kSecond) % kSecond);
+}
+
+ReportJson make_attributes_json(const std::string& name_field, const std::string& name,
+                                const Attributes& attributes) {
+  ReportJson object;
+  set_bytes_field(object, name_field, name);
+  object.update({{"type", get_file_type_name(attributes.mode).word},
+                 {"inode", attributes.inode_number},
+                 {"mode", fmt::format("{:04o}", attributes.mode & ALLPERMS)},
+                 {"nlink", attributes.link_count},
+                 {"uid", attributes.uid},
+                 {"gid", attributes.gid},
+                 {"size", attributes.size},
+                 {"device", attributes.device},
+                 {"atime_ns", attributes.atime_ns},
+                 {"mtime_ns", attributes.mtime_ns},
+                 {"ctime_ns", attributes.ctime_ns}});
+  return object;
+}
+
+std::string format_attributes(const std::string& path, const Attributes& attributes) {
+  return fmt::format(
+      "path:  {}\ntype:  {}\ninode: {}\nmode:  {:04o} ({})\nnlink: {}\nuid:   {}\ngid:   {}\n"
+      "size:  {}\natime: {}\nmtime: {}\nctime: {}",
+      format_name(path), get_file_type_name(attributes.mode).word, attributes.inode_number,
+      attributes.mode & ALLPERMS, format_mode(attributes.mode), attributes.link_count,
+      attributes.uid, attributes.gid, attributes.size, format_timestamp(attributes.atime_ns),
+      format_timestamp(attributes.mtime_ns), format_timestamp(attributes.ctime_ns));
+}
+
+std::string format_long_entry(const std::string& name, const Attributes& attributes) {
+  return fmt::format("{} {:3} {:5} {:5} {:10} {} {}", format_mode(attributes.mode),
+                     attributes.link_count, attributes.uid, attributes.gid, attributes.size,
+                     format_timestamp(attributes.mtime_ns), format_name(name));
+}
+
+void run_stat(ClientSession& session, const FsArguments& arguments) {
+  for (const std::string& path : arguments.paths) {
+    const Response stat =
+        session.execute_and_report({.location = {{}, path}, .flags = arguments.flags});
+    if (stat.error != 0) continue;
+    session.print_line(arguments.is_json
+                           ? format_json(make_attributes_json("path", path, stat.attributes))
+                           : format_attributes(path, stat.attributes));
+  }
+}
+
+// The entries of the directory `path`, sorted by name, or the one entry of any other file.
+Response read_listing(ClientSession& session, const std::string& path, bool with_attributes) {
+  const Location location{{}, path};
+  const Response own =
+      session.execute_request({.location = location, .flags = kSkipDirectoryTimes});
+  if (own.error != 0) return {.error = own.error};
+  const Response target =
+      S_ISLNK(own.attributes.mode) && !with_attributes
+          ? session.execute_request(
+                {.location = location, .flags = kSkipDirectoryTimes | kFollowSymlink})
+          : own;
+  if (!S_ISDIR(target.attributes.mode))
+    return {.entries = {{.name = path, .attributes = own.attributes}}};
+  Response listing = read_all_pages([&](uint64_t cookie) {
+    return session.execute_request({.operation = Operation::kReaddir,
+                                    .location = {target.handle, {}},
+                                    .flags = with_attributes ? kWithAttributes : 0U,
+                                    .cookie = cookie});
+  });
+  std::sort(listing.entries.begin(), listing.entries.end(),
+            [](const auto& left, const auto& right) { return left.name < right.name; });
+  return listing;
+}
+
+ReportJson make_listing_json(const std::string& path, const Response& listing) {
+  ReportJson object;
+  set_bytes_field(object, "path", path);
+  ReportJson& entries = object["entries"] = ReportJson::array();
+  for (const DirectoryEntry& entry : listing.entries) {
+    entries.push_back(make_attributes_json("name", entry.name, *entry.attributes));
+  }
+  return object;
+}
+
+void run_ls(ClientSession& session, const FsArguments& arguments) {
+  for (const std::string& path :
+       arguments.paths.empty() ? std::vector<std::string>{"/"} : arguments.paths) {
+    const Response listing = read_listing(session, path, arguments.is_long || arguments.is_json);
+    if (listing.error != 0) {
+      session.report_error(path, listing.error);
+    } else if (arguments.is_json) {
+      session.print_json(make_listing_json(path, listing));
+    } else {
+      if (arguments.paths.size() > 1) session.print_line(format_name(path) + ":");
+      for (const DirectoryEntry& entry : listing.entries) {
+        session.print_line(arguments.is_long ? format_long_entry(entry.name, *entry.attributes)
+                                             : format_name(entry.name));
+      }
+    }
+  }
+}
+
+void run_find(ClientSession& session, const FsArguments& arguments) {
+  size_t entry_count = 0;
+  std::string line;
+  const auto print_entry = [&](const std::string& path, uint32_t file_type) {
+    line.clear();
+    if (arguments.is_tsv) {
+      if (path != "/") append_tree_line(line, {get_type_letter(file_type), path});
+    } else if (arguments.is_json) {
+      ReportJson object = {{"type", get_file_type_name(file_type).word}};
+      set_bytes_field(object, "path", path);
+      line = (entry_count == 0 ? "[" : ",") + format_json(object) + "\n";
+    } else {
+      line = format_name(path) + "\n";
+    }
+    session.print_text(line);
+    session.show_entry_count("listed", ++entry_count);
+  };
+  walk_tree(session.get_client(), session.get_credentials(), arguments.path,
+            {print_entry, std::bind_front(&ClientSession::report_error, &session)});
+  if (arguments.is_json) session.print_line(entry_count == 0 ? "[]" : "]");
+}
+
+void run_readlink(ClientSession& session, const FsArguments& arguments) {
+  for (const std::string& path : arguments.paths) {
+    const Response link = session.execute_and_report({Operation::kReadlink, {{}, path}});
+    if (link.error != 0) continue;
+    ReportJson object;
+    set_bytes_field(object, "path", path);
+    set_bytes_field(object, "target", link.value);
+    session.print_line(arguments.is_json ? format_json(object) : format_name(link.value));
+  }
+}
+
+}  // namespace
+
+void add_fs_read_commands(const FsCommands& commands) {
+  FsArguments& arguments = *commands.arguments;
+  CLI::App* stat = commands.add_report("stat", "Show attributes", run_stat);
+  stat->add_option("PATH", arguments.paths)->required();
+  add_request_flag(*stat, arguments, "-L,--dereference", kFollowSymlink, "Follow a final symlink");
+
+  CLI::App* ls = commands.add_report("ls", "List directories, sorted by name", run_ls);
+  ls->add_option("PATH", arguments.paths, "Default: /");
+  ls->add_flag("-l,--long", arguments.is_long, "Show attributes");
+
+  CLI::App* find = commands.add_report("find", "List a path and everything below it", run_find);
+  find->add_option("PATH", arguments.path)->required();
+  find->add_flag("--tsv", arguments.is_tsv, "Print type and path, as in final.tsv")
+      ->excludes("--json");
+
+  CLI::App* readlink = commands.add_report("readlink", "Show symlink targets", run_readlink);
+  readlink->add_option("PATH", arguments.paths)->required();
+}
+
+}  // namespace canopy

@@ -1,0 +1,154 @@
+// canopy subtree list | owner | move | pin | unpin.
+#include <fmt/format.h>
+
+#include "cli/client_session.h"
+#include "client/admin/subtree.h"
+#include "client/admin/subtree_listing.h"
+
+namespace canopy {
+namespace {
+
+struct SubtreeArguments {
+  std::string path;
+  std::optional<ShardId> shard;
+  bool is_json = false;
+};
+
+void print_result(ClientSession& session, const SubtreeArguments& arguments, ReportJson fields,
+                  std::string_view summary) {
+  set_bytes_field(fields, "path", arguments.path);
+  session.print_line(arguments.is_json
+                         ? format_json(fields)
+                         : fmt::format("{}: {}", format_name(arguments.path), summary));
+}
+
+void run_owner(ClientSession& session, const SubtreeArguments& arguments) {
+  const SubtreeOwners owners = find_subtree_owners(session.get_client(), arguments.path);
+  print_result(session, arguments, {{"servers", owners.servers}, {"shards", owners.shards}},
+               fmt::format("servers {} (shards {})", fmt::join(owners.servers, ", "),
+                           fmt::join(owners.shards, ", ")));
+}
+
+void print_move(ClientSession& session, const SubtreeArguments& arguments, const SubtreeMove& move,
+                Nanoseconds start_ns, std::string summary) {
+  const double elapsed_ms =
+      static_cast<double>(session.get_client().get_monotonic_ns() - start_ns) / kMillisecond;
+  ReportJson fields = {{"range_count", move.range_count},
+                       {"elapsed_ms", elapsed_ms},
+                       {"skipped_pins", ReportJson::array()}};
+  if (arguments.shard) {
+    fields["shard"] = *arguments.shard;
+    summary += fmt::format(" to shard {} in {:.0f} ms", *arguments.shard, elapsed_ms);
+  }
+  for (const std::string& path : move.skipped_pins) {
+    set_bytes_field(fields["skipped_pins"].emplace_back(), "path", path);
+    summary += fmt::format("\n{}: not moved, because it is pinned", format_name(path));
+  }
+  print_result(session, arguments, std::move(fields), summary);
+}
+
+void run_move(ClientSession& session, const SubtreeArguments& arguments) {
+  const Nanoseconds start_ns = session.get_client().get_monotonic_ns();
+  const SubtreeMove move =
+      move_subtree(session.get_client(), arguments.path, arguments.shard.value());
+  print_move(session, arguments, move, start_ns, "moved");
+}
+
+void run_pin(ClientSession& session, const SubtreeArguments& arguments) {
+  const Nanoseconds start_ns = session.get_client().get_monotonic_ns();
+  const SubtreeMove move = pin_subtree(session.get_client(), arguments.path, arguments.shard);
+  print_move(session, arguments, move, start_ns, "pinned");
+}
+
+void run_unpin(ClientSession& session, const SubtreeArguments& arguments) {
+  const bool was_pinned = unpin_subtree(session.get_client(), arguments.path);
+  print_result(session, arguments, {{"was_pinned", was_pinned}},
+               was_pinned ? "unpinned" : "was not pinned");
+}
+
+ReportJson make_range_json(const KeyRange& range, const RangePath& location, ReportJson fields) {
+  set_bytes_field(fields, "path", location.path);
+  fields.update({{"is_whole_subtree", location.is_whole_subtree},
+                 {"begin", format_key(range.begin)},
+                 {"end", format_key(range.end)}});
+  return fields;
+}
+
+// A part of a directory is shown as its interval of the 32-bit name hashes.
+std::string format_range(const KeyRange& range, const RangePath& location) {
+  if (location.is_whole_subtree) return format_name(location.path);
+  return fmt::format("{} [{:08x}, {:08x})", format_name(location.path),
+                     find_first_slot(location.placement, range.begin),
+                     find_first_slot(location.placement, range.end));
+}
+
+const char* get_reason_name(MoveReason reason) {
+  return std::array{"operator", "heat", "size", "merge"}.at(static_cast<size_t>(reason));
+}
+
+ReportJson make_listing_json(const SubtreeListing& listing, const ClusterMap& map) {
+  ReportJson report;
+  for (const char* field : {"ranges", "moves", "pins"}) report[field] = ReportJson::array();
+  for (const auto& [row, location] : listing.ranges) {
+    const ShardId shard = row.ownership.shard;
+    report["ranges"].push_back(make_range_json(
+        row.range, location, {{"shard", shard}, {"server", map.shards[shard].primary}}));
+  }
+  for (const auto& [exporter, state, location] : listing.moves) {
+    report["moves"].push_back(make_range_json(state.range, location,
+                                              {{"exporter", exporter},
+                                               {"importer", state.importer},
+                                               {"reason", get_reason_name(state.reason)},
+                                               {"record_count", state.record_count}}));
+  }
+  for (const auto& [path, shards] : listing.pins) {
+    set_bytes_field(report["pins"].emplace_back(ReportJson{{"shards", shards}}), "path", path);
+  }
+  return report;
+}
+
+void run_list(ClientSession& session, const SubtreeArguments& arguments) {
+  const SubtreeListing listing = list_subtrees(session.get_client());
+  const ClusterMap& map = session.get_client().wait_for_cluster_map();
+  if (arguments.is_json) return session.print_json(make_listing_json(listing, map));
+  session.print_line("SHARD  SERVER  SUBTREE [NAME HASHES]");
+  for (const auto& [row, location] : listing.ranges) {
+    const ShardId shard = row.ownership.shard;
+    session.print_line(fmt::format("{:5}  {:6}  {}", shard, map.shards[shard].primary,
+                                   format_range(row.range, location)));
+  }
+  for (const auto& [exporter, state, location] : listing.moves) {
+    session.print_line(fmt::format("moving from shard {} to shard {} ({}, {} records so far): {}",
+                                   exporter, state.importer, get_reason_name(state.reason),
+                                   state.record_count, format_range(state.range, location)));
+  }
+  for (const auto& [path, shards] : listing.pins) {
+    session.print_line(
+        fmt::format("pinned on shards {}: {}", fmt::join(shards, ", "), format_name(path)));
+  }
+}
+
+void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options) {
+  const auto commands = SessionCommands<SubtreeArguments>{&program, &global_options}.add_group(
+      "subtree", "Show and change which servers own which subtrees");
+  SubtreeArguments& arguments = *commands.arguments;
+  commands.add_report("list", "List the owned ranges, the moves in flight and the pins", run_list);
+  CLI::App* owner = commands.add_report("owner", "Show who owns a directory's contents", run_owner);
+  CLI::App* move = commands.add_report("move", "Move a subtree and wait for completion", run_move);
+  CLI::App* pin = commands.add_report("pin", "Stop the balancer from moving a subtree", run_pin);
+  CLI::App* unpin = commands.add_report("unpin", "Remove a pin", run_unpin);
+  for (CLI::App* command : {owner, move, pin, unpin}) {
+    command->add_option("PATH", arguments.path, "A directory")->required();
+  }
+  for (CLI::App* command : {move, pin}) {
+    command->add_option("--to", arguments.shard, "Move to this shard, normally served by server ID")
+        ->type_name("ID")
+        ->check(CLI::Number.description(""))
+        ->required(command == move);
+  }
+}
+
+const CommandGroup kSubtreeCommands(add_subtree_commands);
+
+}  // namespace
+}  // namespace canopy

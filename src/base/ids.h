@@ -17,6 +17,7 @@ using Nanoseconds = int64_t;
 inline constexpr Nanoseconds kMicrosecond = 1000;
 inline constexpr Nanoseconds kMillisecond = 1000 * kMicrosecond;
 inline constexpr Nanoseconds kSecond = 1000 * kMillisecond;
+inline constexpr Nanoseconds kNoDeadline = INT64_MAX;
 
 enum class NodeKind : uint8_t { kServer, kController, kClient };
 

@@ -52,14 +52,15 @@ CANOPY_FIELDS(ShardCounters, operation_count, mutation_count, cross_shard_count,
 struct GetShardStatus {};  // Returns ShardStatus.
 
 // Durably starts to export what the shard owns in `range`, replacing its other exports of that
-// range. On `importer` itself, this only cancels those exports. Returns ShardStatus.
+// range. On `importer` itself, this only cancels those exports. Returns a ShardStatus with only the
+// rows and exports that overlap `range`.
 struct MoveRange {
   KeyRange range;
   ShardId importer = 0;
 };
 CANOPY_FIELDS(MoveRange, range, importer)
 
-// Adds or removes a pin on the addressed shard. Returns ShardStatus.
+// Adds or removes a pin on the addressed shard. Returns what MoveRange does.
 struct SetPin {
   Pin pin;
   bool is_pinned = false;

@@ -126,6 +126,7 @@ std::string_view round_down_to_boundary(std::string_view key) {
 
 bool is_valid_range(const KeyRange& range) {
   return range.begin < range.end && range.end <= kKeySpaceEnd &&
+         range.begin.size() <= kMaxKeySize && range.end.size() <= kMaxKeySize &&
          round_down_to_boundary(range.begin) == range.begin &&
          round_down_to_boundary(range.end) == range.end;
 }

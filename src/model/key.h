@@ -25,6 +25,7 @@ namespace canopy {
 inline constexpr size_t kStepSize = 5;
 inline constexpr size_t kUniqueStepSize = 13;
 inline constexpr size_t kMaxPlacementSize = 32 * kStepSize + kUniqueStepSize;
+inline constexpr size_t kMaxKeySize = 512;                 // Of a record key or a range boundary.
 inline constexpr uint64_t kSlotCount = uint64_t{1} << 32;  // Per directory.
 inline constexpr std::string_view kKeySpaceEnd = "\xff\xff\xff\xff\xff";
 

@@ -6,6 +6,7 @@
 
 #include "balancer/balancer.h"
 #include "channel/shard_context.h"
+#include "model/cluster_map.h"
 
 namespace canopy {
 
@@ -26,6 +27,8 @@ class Shard {
   void handle_shard_messages(std::string_view payload);
   // The cluster map shows a new epoch for `shard`, which may be a shard that was just added.
   void handle_epoch_change(ShardId shard);
+  // Call after construction and with each new version.
+  void handle_cluster_map(const ClusterMap& map);
 
   // Runs timers and a slice of each migration, and emits batched messages. The caller then appends
   // LoggedStore::take_changes to the log as one entry; it must take changes at no other time.

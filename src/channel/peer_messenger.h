@@ -1,0 +1,69 @@
+// At-most-once messages between the primaries of two shards.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+
+#include "channel/shard_clocks.h"
+
+namespace canopy {
+
+// A message struct names its type in `kType`. The numbers of the first two are in the disk format.
+enum class PeerMessageType : uint8_t {
+  kKeyed,
+  kHandoff,
+  kChannelBatch,
+  kChannelQuery,
+  kChannelAck,
+  kRangeHints,
+  kGrantReply,
+  kRevocation,
+  kProbeReply,
+  kBalancer,
+};
+
+// Starts each payload. A sequence of (PeerMessageType, message) follows.
+struct PeerHeader {
+  ShardId sender = 0;
+  Nanoseconds hybrid_time_ns = 0;
+  uint64_t logical_time_ms = 0;
+};
+CANOPY_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms)
+
+// Combines a turn's messages into one payload per destination.
+class PeerMessenger {
+ public:
+  PeerMessenger(ShardContext& context, const ShardClocks& clocks)
+      : context_(context), clocks_(clocks) {}
+
+  template <typename Message>
+  void send_message(ShardId destination, const Message& message) {
+    std::string& messages = pending_[destination];
+    append_encoded(messages, Message::kType, message);
+    if (messages.size() >= kPayloadSizeThreshold) send_payload(destination, messages);
+  }
+
+  void flush_messages() {
+    for (auto& [destination, messages] : pending_) {
+      if (!messages.empty()) send_payload(destination, messages);
+    }
+    pending_.clear();
+  }
+
+ private:
+  static constexpr size_t kPayloadSizeThreshold = 1 << 20;
+
+  void send_payload(ShardId destination, std::string& messages) {
+    messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
+                                         clocks_.get_logical_time_ms()}));
+    context_.output.send_to_shard(destination, messages);
+    messages.clear();
+  }
+
+  ShardContext& context_;
+  const ShardClocks& clocks_;
+  absl::btree_map<ShardId, std::string> pending_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,87 @@
+#include "channel/range_ownership.h"
+
+#include <algorithm>
+
+namespace canopy {
+
+RangeOwnership::RangeOwnership(ShardContext& context) : context_(context), map_(Ownership{0, 1}) {
+  context.get_state().scan_table(
+      Table::kRange, {}, [&](std::string_view begin, std::string_view value) {
+        map_.assign_row(RangeRowView{begin, kKeySpaceEnd, decode<Ownership>(value)}.copy_row());
+        return true;
+      });
+}
+
+bool RangeOwnership::owns_key(std::string_view key) const {
+  if (last_owned_row_.begin <= key && key < last_owned_row_.end) return true;
+  const RangeRowView row = map_.find_row(key);
+  if (row.ownership.shard != context_.shard) return false;
+  last_owned_row_ = row;
+  return true;
+}
+
+bool RangeOwnership::owns_part_of(const KeyRange& range) const {
+  return find_owned_part(range.begin, range.end).has_value();
+}
+
+std::optional<RangeRow> RangeOwnership::find_owned_part(std::string_view begin,
+                                                        std::string_view end) const {
+  std::optional<RangeRow> part;
+  if (begin >= end) return part;
+  map_.visit_rows(begin, end, [&](const RangeRowView& row) {
+    if (row.ownership.shard != context_.shard) return true;
+    part =
+        RangeRowView{std::max(row.begin, begin), std::min(row.end, end), row.ownership}.copy_row();
+    return false;
+  });
+  return part;
+}
+
+uint64_t RangeOwnership::find_segment_end(std::string_view placement, uint64_t first_slot,
+                                          uint64_t end_slot) const {
+  RangeRowView row = map_.find_row(make_slot(placement, first_slot));
+  const ShardId owner = row.ownership.shard;
+  while (true) {
+    const uint64_t slot = find_first_slot(placement, row.end);
+    if (slot >= end_slot) return end_slot;
+    row = map_.find_row(make_slot(placement, slot));
+    if (row.ownership.shard != owner) return slot;
+  }
+}
+
+void RangeOwnership::record_export(const RangeRow& row) { assign_row(row); }
+
+void RangeOwnership::record_import(RangeRow row) {
+  assign_row(row);
+  const RangeRow imported = map_.find_row(row.range.begin).copy_row();
+  row = imported;
+  for (const RangeRowView& neighbor : map_.list_rows_around(imported.range.begin, 1)) {
+    if (neighbor.ownership.shard != context_.shard) continue;
+    if (neighbor.begin < row.range.begin) row.range.begin = neighbor.begin;
+    if (neighbor.end > row.range.end) row.range.end = neighbor.end;
+    row.ownership.generation = std::max(row.ownership.generation, neighbor.ownership.generation);
+  }
+  if (row != imported) assign_row(row);
+}
+
+std::vector<RangeRow> RangeOwnership::learn_hint(const RangeRowView& hint) {
+  if (hint.ownership.shard == context_.shard) return {};
+  std::vector<RangeRow> parts = map_.find_newer_parts(hint, context_.shard);
+  for (const RangeRow& part : parts) assign_row(part);
+  return parts;
+}
+
+void RangeOwnership::assign_row(const RangeRow& row) {
+  last_owned_row_ = {};
+  map_.assign_row(row);
+  const std::string past_end = row.range.end + '\0';  // The row at `end` may have changed too.
+  context_.store.erase_range(Table::kRange, row.range.begin, past_end);
+  map_.visit_rows(row.range.begin, past_end, [&](const RangeRowView& stored) {
+    if (stored.begin >= row.range.begin) {
+      context_.store.put_record(Table::kRange, stored.begin, encode(stored.ownership));
+    }
+    return true;
+  });
+}
+
+}  // namespace canopy

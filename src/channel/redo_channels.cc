@@ -1,0 +1,154 @@
+#include "channel/redo_channels.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+std::string make_channel_key(ShardId peer) {
+  std::string key;
+  append_big_endian32(key, peer);
+  return key;
+}
+
+std::string make_outbox_key(ShardId destination, uint64_t sequence) {
+  std::string key = make_channel_key(destination);
+  append_big_endian64(key, sequence);
+  return key;
+}
+
+}  // namespace
+
+RedoChannels::RedoChannels(ShardContext& context, PeerMessenger& messenger)
+    : context_(context), messenger_(messenger) {
+  context.get_state().scan_table(
+      Table::kOutbox, {}, [&](std::string_view key, std::string_view messages) {
+        mark_trace_point("channel.recovered_batch");
+        track_batch(load_big_endian32(key.data()), load_big_endian64(key.data() + sizeof(ShardId)),
+                    messages.size(), /*deadline_ns=*/0);
+        return true;
+      });
+}
+
+size_t RedoChannels::get_unacknowledged_bytes(ShardId destination) const {
+  const auto open_batch = open_batches_.find(destination);
+  const auto outbox = outboxes_.find(destination);
+  return (open_batch == open_batches_.end() ? 0 : open_batch->second.size()) +
+         (outbox == outboxes_.end() ? 0 : outbox->second.byte_count);
+}
+
+bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
+  ChannelSequences sequences = load_sequences(sender);
+  if (batch.sequence != sequences.received + 1) {
+    mark_trace_point("channel.rejected_batch");
+    return false;
+  }
+  sequences.received = batch.sequence;
+  store_sequences(sender, sequences);
+  messenger_.send_message(sender, ChannelAck{sequences.received, false});
+  return true;
+}
+
+void RedoChannels::handle_query(ShardId sender, const ChannelQuery& query) {
+  const uint64_t received = load_sequences(sender).received;
+  messenger_.send_message(sender, ChannelAck{received, received < query.sent_sequence});
+}
+
+void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
+  const auto found = outboxes_.find(sender);
+  if (found == outboxes_.end()) return;
+  Outbox& outbox = found->second;
+  // Only a deposed primary can see an acknowledgement of its successor's batch.
+  if (ack.received_sequence > outbox.acknowledged_sequence + outbox.batch_sizes.size()) return;
+  for (; outbox.acknowledged_sequence < ack.received_sequence; ++outbox.acknowledged_sequence) {
+    outbox.byte_count -= outbox.batch_sizes.front();
+    outbox.batch_sizes.pop_front();
+    outbox.has_acknowledged_records = true;
+    outbox.deadline_ns = compute_deadline();
+  }
+  if (!ack.has_gap) return;
+  mark_trace_point("channel.retransmitted");
+  for (size_t index = 1; index <= outbox.batch_sizes.size(); ++index) {
+    const uint64_t sequence = outbox.acknowledged_sequence + index;
+    const auto messages =
+        context_.get_state().find_value(Table::kOutbox, make_outbox_key(sender, sequence));
+    CHECK_INVARIANT(messages, "the outbox for shard={} lacks sequence={}", sender, sequence);
+    messenger_.send_message(sender, ChannelBatch{sequence, *messages});
+  }
+}
+
+void RedoChannels::handle_epoch_change(ShardId shard) {
+  if (const auto outbox = outboxes_.find(shard); outbox != outboxes_.end()) {
+    outbox->second.deadline_ns = 0;
+  }
+}
+
+Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
+  for (auto& [destination, messages] : open_batches_) {
+    if (!messages.empty()) seal_batch(destination, messages);
+  }
+  open_batches_.clear();
+
+  Nanoseconds next_deadline_ns = kNoDeadline;
+  for (auto entry = outboxes_.begin(); entry != outboxes_.end();) {
+    auto& [destination, outbox] = *entry;
+    const bool is_due = outbox.deadline_ns <= now_ns;
+    // Erasing is not urgent, so it shares a log entry that is written anyway.
+    if (outbox.has_acknowledged_records && (is_due || context_.store.get_redo_size() > 0)) {
+      context_.store.erase_range(Table::kOutbox, make_channel_key(destination),
+                                 make_outbox_key(destination, outbox.acknowledged_sequence + 1));
+      outbox.has_acknowledged_records = false;
+      if (outbox.batch_sizes.empty()) {
+        entry = outboxes_.erase(entry);
+        continue;
+      }
+    }
+    if (is_due) {
+      messenger_.send_message(
+          destination, ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size()});
+      outbox.deadline_ns = compute_deadline();
+    }
+    next_deadline_ns = std::min(next_deadline_ns, outbox.deadline_ns);
+    ++entry;
+  }
+  return next_deadline_ns;
+}
+
+ChannelSequences RedoChannels::load_sequences(ShardId peer) const {
+  const auto value = context_.get_state().find_value(Table::kChannel, make_channel_key(peer));
+  return value ? decode<ChannelSequences>(*value) : ChannelSequences{};
+}
+
+void RedoChannels::store_sequences(ShardId peer, const ChannelSequences& sequences) {
+  context_.store.put_record(Table::kChannel, make_channel_key(peer), encode(sequences));
+}
+
+void RedoChannels::track_batch(ShardId destination, uint64_t sequence, size_t size,
+                               Nanoseconds deadline_ns) {
+  Outbox& outbox = outboxes_[destination];
+  if (outbox.batch_sizes.empty()) {
+    outbox.acknowledged_sequence = sequence - 1;
+    outbox.deadline_ns = deadline_ns;
+  }
+  outbox.batch_sizes.push_back(size);
+  outbox.byte_count += size;
+}
+
+void RedoChannels::seal_batch(ShardId destination, std::string& messages) {
+  ChannelSequences sequences = load_sequences(destination);
+  ++sequences.sent;
+  store_sequences(destination, sequences);
+  context_.store.put_record(Table::kOutbox, make_outbox_key(destination, sequences.sent), messages);
+  track_batch(destination, sequences.sent, messages.size(), compute_deadline());
+  messenger_.send_message(destination, ChannelBatch{sequences.sent, messages});
+  messages.clear();
+}
+
+Nanoseconds RedoChannels::compute_deadline() const {
+  return context_.clock.get_monotonic_ns() + context_.settings.retransmit_interval_ns;
+}
+
+}  // namespace canopy

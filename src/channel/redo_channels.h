@@ -1,0 +1,88 @@
+// Durable, ordered, exactly-once channels between this shard and each other shard.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "channel/peer_messenger.h"
+
+namespace canopy {
+
+// The messages that one turn sent on one channel.
+struct ChannelBatch {
+  static constexpr PeerMessageType kType = PeerMessageType::kChannelBatch;
+  uint64_t sequence = 0;  // Consecutive from 1.
+  std::string_view messages;
+};
+CANOPY_FIELDS(ChannelBatch, sequence, messages)
+
+// Follows the batches up to `sent_sequence` on their connection, so a receiver that lacks one has
+// lost it. A slow receiver therefore causes no retransmission.
+struct ChannelQuery {
+  static constexpr PeerMessageType kType = PeerMessageType::kChannelQuery;
+  uint64_t sent_sequence = 0;
+};
+CANOPY_FIELDS(ChannelQuery, sent_sequence)
+
+struct ChannelAck {
+  static constexpr PeerMessageType kType = PeerMessageType::kChannelAck;
+  uint64_t received_sequence = 0;
+  bool has_gap = false;
+};
+CANOPY_FIELDS(ChannelAck, received_sequence, has_gap)
+
+// The value of Table::kChannel.
+struct ChannelSequences {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+CANOPY_FIELDS(ChannelSequences, sent, received)
+
+// The sender logs a batch in its outbox atomically with the turn's other mutations; the receiver
+// logs the sequence number atomically with the batch's effects.
+class RedoChannels {
+ public:
+  RedoChannels(ShardContext& context, PeerMessenger& messenger);
+
+  template <typename Message>
+  void send_message(ShardId destination, const Message& message) {
+    std::string& messages = open_batches_[destination];
+    append_encoded(messages, Message::kType, message);
+    if (messages.size() >= kBatchSizeThreshold) seal_batch(destination, messages);
+  }
+  size_t get_unacknowledged_bytes(ShardId destination) const;
+
+  // Returns whether `batch` is the next one. If so, the caller must deliver it in this turn.
+  [[nodiscard]] bool accept_batch(ShardId sender, const ChannelBatch& batch);
+  void handle_query(ShardId sender, const ChannelQuery& query);
+  void handle_ack(ShardId sender, const ChannelAck& ack);
+  void handle_epoch_change(ShardId shard);
+  // Seals the turn's batches. Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  static constexpr size_t kBatchSizeThreshold = 256 << 10;
+
+  // The records of one channel in Table::kOutbox.
+  struct Outbox {
+    uint64_t acknowledged_sequence = 0;
+    bool has_acknowledged_records = false;
+    std::deque<size_t> batch_sizes;  // Of the unacknowledged batches.
+    size_t byte_count = 0;
+    Nanoseconds deadline_ns = 0;
+  };
+
+  ChannelSequences load_sequences(ShardId peer) const;
+  void store_sequences(ShardId peer, const ChannelSequences& sequences);
+  void track_batch(ShardId destination, uint64_t sequence, size_t size, Nanoseconds deadline_ns);
+  void seal_batch(ShardId destination, std::string& messages);
+  Nanoseconds compute_deadline() const;
+
+  ShardContext& context_;
+  PeerMessenger& messenger_;
+  absl::btree_map<ShardId, std::string> open_batches_;
+  std::map<ShardId, Outbox> outboxes_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,70 @@
+#include "channel/shard_clocks.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::string_view kValuesKey = "clocks";
+constexpr int kInodeShardBits = 16;
+constexpr Nanoseconds kMaxClientLeadNs = 600 * kSecond;
+// Bounds how far the logical time of an idle cluster regresses in a restart.
+constexpr Nanoseconds kIdleLogIntervalNs = 30 * kSecond;
+
+}  // namespace
+
+ShardClocks::ShardClocks(ShardContext& context)
+    : context_(context),
+      advanced_at_ns_(context.clock.get_monotonic_ns()),
+      logged_at_ns_(advanced_at_ns_) {
+  CHECK_INVARIANT(context.shard < (1U << kInodeShardBits), "shard={}", context.shard);
+  if (const auto value = context.get_state().find_value(Table::kCounters, kValuesKey)) {
+    values_ = decode<Values>(*value);
+  }
+}
+
+Nanoseconds ShardClocks::issue_hybrid_time() {
+  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns + 1, context_.clock.get_wall_ns());
+  return values_.hybrid_time_ns;
+}
+
+uint64_t ShardClocks::allocate_inode_number() {
+  return ++values_.allocated_inode_count << kInodeShardBits | context_.shard;
+}
+
+void ShardClocks::observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms) {
+  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, hybrid_time_ns);
+  // Without this, the time since the last turn would be added on top of the peer's value.
+  advance_logical_time(context_.clock.get_monotonic_ns());
+  if (logical_time_ms > values_.logical_time_ms) {
+    values_.logical_time_ms = logical_time_ms;
+    advanced_at_ns_ = context_.clock.get_monotonic_ns();
+  }
+}
+
+void ShardClocks::observe_client_time(Nanoseconds hybrid_time_ns) {
+  if (hybrid_time_ns <= values_.hybrid_time_ns) return;
+  const Nanoseconds limit_ns = context_.clock.get_wall_ns() + kMaxClientLeadNs;
+  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, std::min(hybrid_time_ns, limit_ns));
+}
+
+void ShardClocks::raise_retry_watermark(uint64_t watermark_ms) {
+  values_.retry_watermark_ms = std::max(values_.retry_watermark_ms, watermark_ms);
+}
+
+void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
+  const Nanoseconds elapsed_ms = (now_ns - advanced_at_ns_) / kMillisecond;
+  if (elapsed_ms <= 0) return;
+  values_.logical_time_ms += elapsed_ms;
+  advanced_at_ns_ += elapsed_ms * kMillisecond;
+}
+
+void ShardClocks::log_values(Nanoseconds now_ns) {
+  if (context_.store.get_redo_size() == 0 && now_ns - logged_at_ns_ < kIdleLogIntervalNs) return;
+  context_.store.put_record(Table::kCounters, kValuesKey, encode(values_));
+  logged_at_ns_ = now_ns;
+}
+
+}  // namespace canopy

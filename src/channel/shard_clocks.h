@@ -1,0 +1,48 @@
+// A shard's monotonic values: its two logical clocks, the retry watermark and inode numbers.
+#pragma once
+
+#include "channel/shard_context.h"
+
+namespace canopy {
+
+// The values are logged with every turn that writes, so none that a record depends on can regress
+// in a failover.
+class ShardClocks {
+ public:
+  explicit ShardClocks(ShardContext& context);
+
+  // A wall-like time above every time that this shard has issued or observed.
+  Nanoseconds issue_hybrid_time();
+  Nanoseconds get_hybrid_time() const { return values_.hybrid_time_ns; }
+  // Cluster uptime: advances with the monotonic clock and follows the fastest peer.
+  uint64_t get_logical_time_ms() const { return values_.logical_time_ms; }
+  // Retry records of requests with an earlier logical time may have been dropped.
+  uint64_t get_retry_watermark_ms() const { return values_.retry_watermark_ms; }
+  uint64_t allocate_inode_number();
+
+  void observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms);
+  // Bounds the step, because a client is not trusted.
+  void observe_client_time(Nanoseconds hybrid_time_ns);
+  void raise_retry_watermark(uint64_t watermark_ms);
+
+  void advance_logical_time(Nanoseconds now_ns);
+  // Call after the turn's last mutation.
+  void log_values(Nanoseconds now_ns);
+
+  struct Values {
+    Nanoseconds hybrid_time_ns = 0;
+    uint64_t logical_time_ms = 1;
+    uint64_t retry_watermark_ms = 0;
+    uint64_t allocated_inode_count = 0;
+  };
+
+ private:
+  ShardContext& context_;
+  Values values_;
+  Nanoseconds advanced_at_ns_;
+  Nanoseconds logged_at_ns_;
+};
+CANOPY_FIELDS(ShardClocks::Values, hybrid_time_ns, logical_time_ms, retry_watermark_ms,
+              allocated_inode_count)
+
+}  // namespace canopy

@@ -1,0 +1,25 @@
+// The components of this layer, wired together.
+#pragma once
+
+#include <utility>
+
+#include "channel/key_router.h"
+#include "channel/range_gossip.h"
+
+namespace canopy {
+
+struct ShardTransport {
+  ShardTransport(const ShardContext& shard_context, KeyRouter::Handler handler)
+      : context(shard_context),
+        router(context, ownership, messenger, channels, std::move(handler)) {}
+
+  ShardContext context;
+  ShardClocks clocks{context};
+  PeerMessenger messenger{context, clocks};
+  RedoChannels channels{context, messenger};
+  RangeOwnership ownership{context};
+  RangeGossip gossip{context, ownership, messenger};
+  KeyRouter router;
+};
+
+}  // namespace canopy

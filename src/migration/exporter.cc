@@ -1,0 +1,155 @@
+#include "migration/exporter.h"
+
+#include "migration/slice.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// With turns of about a millisecond, this gives migration about half of a saturated event loop.
+constexpr size_t kHandoffsPerTurn = 4;
+constexpr size_t kBackgroundWindowDivisor = 8;
+constexpr size_t kFinishedExportCount = 64;
+
+}  // namespace
+
+Exporter::Exporter(Participant& participant)
+    : participant_(participant), transport_(participant.transport), context_(transport_.context) {
+  context_.get_state().scan_table(Table::kExport, {},
+                                  [&](std::string_view, std::string_view value) {
+                                    mark_trace_point("migration.recovered");
+                                    exports_.push_back(decode<Export>(value));
+                                    return true;
+                                  });
+}
+
+void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason reason) {
+  const auto owned_part = transport_.ownership.find_owned_part(range.begin, range.end);
+  const bool is_running = std::any_of(exports_.begin(), exports_.end(), [&](const Export& job) {
+    return job.range == range && job.importer == importer &&
+           (!owned_part || job.cursor <= owned_part->range.begin);
+  });
+  if (is_running) return;
+  cancel_exports(range);
+  if (importer == context_.shard || !owned_part) return;
+  mark_trace_point("migration.started");
+  add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns()});
+  is_retry_index_stale_ = true;
+}
+
+bool Exporter::send_handoffs() {
+  size_t handoff_count = 0;
+  size_t stalled_count = 0;
+  while (handoff_count < kHandoffsPerTurn && stalled_count < exports_.size()) {
+    const size_t index = next_index_++ % exports_.size();
+    Export& job = exports_[index];
+    const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end);
+    if (!owned_part) {
+      finish_export(index);
+      stalled_count = 0;
+    } else if (has_open_window(job)) {
+      send_handoff(job, *owned_part);
+      ++handoff_count;
+      stalled_count = 0;
+    } else {
+      ++stalled_count;
+    }
+  }
+  return handoff_count == kHandoffsPerTurn;
+}
+
+void Exporter::cancel_exports(const KeyRange& range) {
+  for (Export& job : std::exchange(exports_, {})) {
+    if (job.cursor < job.range.end && !range.overlaps({job.cursor, job.range.end})) {
+      exports_.push_back(std::move(job));
+      continue;
+    }
+    mark_trace_point("migration.cancelled");
+    context_.store.erase_record(Table::kExport, job.range.end);
+    transport_.gossip.announce_range(job.range);
+    if (job.cursor == job.range.end) continue;
+    if (range.end < job.range.end) {
+      add_export(
+          {{range.end, job.range.end}, range.end, job.importer, job.reason, 0, job.started_ns});
+    }
+    if (job.cursor < range.begin) {
+      job.range.end = range.begin;
+      add_export(std::move(job));
+    }
+  }
+}
+
+void Exporter::add_export(Export job) {
+  log_export(job);
+  exports_.push_back(std::move(job));
+}
+
+void Exporter::log_export(const Export& job) {
+  context_.store.put_record(Table::kExport, job.range.end, encode(job));
+}
+
+// The exports share one window, because everything in flight is queued in this shard's log ahead
+// of client writes. Each has its own part, so an unavailable importer stalls no other export.
+bool Exporter::has_open_window(const Export& job) const {
+  const bool is_background = job.reason == MoveReason::kSize || job.reason == MoveReason::kMerge;
+  const size_t window_bytes = context_.settings.handoff_window_bytes / exports_.size() /
+                              (is_background ? kBackgroundWindowDivisor : 1);
+  return transport_.channels.get_unacknowledged_bytes(job.importer) <= window_bytes;
+}
+
+void Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
+  mark_trace_point("migration.exported");
+  if (is_retry_index_stale_) update_retry_index();
+  Slice slice =
+      extract_slice(context_.store, owned_part.range, context_.settings.handoff_record_count);
+  const RangeRow row{slice.range, {job.importer, owned_part.ownership.generation + 1}};
+  transport_.channels.send_message(
+      job.importer,
+      Handoff{row, job.reason, slice.record_count, slice.records, std::move(slice.directory_times),
+              participant_.retries.export_records(row.range),
+              transport_.clocks.get_retry_watermark_ms()});
+  transport_.ownership.record_export(row);
+  erase_unused_directory_times(row.range);
+  participant_.changes.record_export();
+  participant_.scheduler.notify_export(row.range);
+
+  job.cursor = row.range.end;
+  job.record_count += slice.record_count;
+  log_export(job);
+  context_.counters.exported_record_count += slice.record_count;
+}
+
+void Exporter::erase_unused_directory_times(const KeyRange& exported) {
+  for (const std::string* boundary : {&exported.begin, &exported.end}) {
+    for (const std::string_view placement : list_enclosing_placements(*boundary)) {
+      if (context_.get_state().find_value(Table::kDirectoryTime, placement) &&
+          !transport_.ownership.owns_part_of(get_prefix_range(placement))) {
+        context_.store.erase_record(Table::kDirectoryTime, placement);
+      }
+    }
+  }
+}
+
+void Exporter::finish_export(size_t index) {
+  mark_trace_point("migration.finished");
+  Export job = std::move(exports_[index]);
+  exports_.erase(exports_.begin() + static_cast<ptrdiff_t>(index));
+  context_.store.erase_record(Table::kExport, job.range.end);
+  transport_.gossip.announce_range(job.range);
+  if (exports_.empty()) update_retry_index();
+
+  ++context_.counters.export_count;
+  job.finished_ns = context_.clock.get_wall_ns();
+  finished_exports_.push_back(std::move(job));
+  if (finished_exports_.size() > kFinishedExportCount) finished_exports_.pop_front();
+}
+
+void Exporter::update_retry_index() {
+  std::vector<KeyRange> ranges;
+  ranges.reserve(exports_.size());
+  for (const Export& job : exports_) ranges.push_back({job.cursor, job.range.end});
+  participant_.retries.index_ranges(std::move(ranges));
+  is_retry_index_stale_ = false;
+}
+
+}  // namespace canopy

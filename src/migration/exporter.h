@@ -1,0 +1,47 @@
+// The sending side of a migration.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "transaction/participant.h"
+
+namespace canopy {
+
+// Advances a cursor through each exported range. Keys ahead of the cursor stay fully served here;
+// one log entry removes the next slice, holds it in the outbox and records its new owner.
+class Exporter {
+ public:
+  // Resumes the exports in Table::kExport.
+  explicit Exporter(Participant& participant);
+
+  // Exports what this shard owns in `range`, replacing its other exports of that range. With this
+  // shard as `importer`, only cancels those.
+  void start_export(const KeyRange& range, ShardId importer, MoveReason reason);
+  // Sends a bounded number of handoffs. Returns whether more could be sent at once.
+  bool send_handoffs();
+
+  // The parts [cursor, range.end) are disjoint.
+  const std::vector<Export>& get_exports() const { return exports_; }
+  const std::deque<Export>& get_finished_exports() const { return finished_exports_; }
+
+ private:
+  void cancel_exports(const KeyRange& range);
+  void add_export(Export job);
+  void log_export(const Export& job);
+  bool has_open_window(const Export& job) const;
+  void send_handoff(Export& job, const RangeRow& owned_part);
+  void erase_unused_directory_times(const KeyRange& exported);
+  void finish_export(size_t index);
+  void update_retry_index();
+
+  Participant& participant_;
+  ShardTransport& transport_;
+  ShardContext& context_;
+  std::vector<Export> exports_;
+  std::deque<Export> finished_exports_;
+  size_t next_index_ = 0;
+  bool is_retry_index_stale_ = true;
+};
+
+}  // namespace canopy

@@ -1,0 +1,31 @@
+// The channel message that transfers a range, with its whole state, to its next owner.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "channel/peer_messenger.h"
+
+namespace canopy {
+
+struct DirectoryTime {
+  std::string placement;
+  Nanoseconds time_ns = 0;
+};
+CANOPY_FIELDS(DirectoryTime, placement, time_ns)
+
+// From the exporter's log entry to the importer's, this message is the only copy of the range.
+struct Handoff {
+  static constexpr PeerMessageType kType = PeerMessageType::kHandoff;
+  RangeRow row;
+  MoveReason reason = MoveReason::kOperator;
+  uint64_t record_count = 0;  // Entries and inodes.
+  std::string_view records;   // A MutationBatch of entries, inodes, locks and sharer sets.
+  std::vector<DirectoryTime> directory_times;  // Of every directory that overlaps the range.
+  std::vector<KeyValue> retry_records;
+  uint64_t retry_watermark_ms = 0;
+};
+CANOPY_FIELDS(Handoff, row, reason, record_count, records, directory_times, retry_records,
+              retry_watermark_ms)
+
+}  // namespace canopy

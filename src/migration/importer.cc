@@ -1,0 +1,23 @@
+#include "migration/importer.h"
+
+#include "runtime/trace_point.h"
+#include "transaction/directory_time.h"
+
+namespace canopy {
+
+void import_handoff(Participant& participant, const Handoff& handoff) {
+  mark_trace_point("migration.imported");
+  ShardTransport& transport = participant.transport;
+  ShardContext& context = transport.context;
+  context.store.apply_batch(handoff.records);
+  for (const auto& [placement, time_ns] : handoff.directory_times) {
+    raise_directory_time(context.store, placement, time_ns);
+  }
+  participant.retries.import_records(handoff.retry_records);
+  transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
+  transport.ownership.record_import(handoff.row);
+  context.counters.imported_record_count += handoff.record_count;
+  transport.router.route_held_messages();
+}
+
+}  // namespace canopy

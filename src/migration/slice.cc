@@ -1,0 +1,92 @@
+#include "migration/slice.h"
+
+#include <algorithm>
+#include <array>
+
+#include "transaction/directory_time.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::array kMigratingTables = {Table::kEntry, Table::kInode, Table::kLock,
+                                         Table::kSharers};
+constexpr size_t kMaxTableBytes = 512 << 10;  // Reached only by records with large xattrs.
+
+// Copies records of `table` in `range`, and lowers `range.end` if it stops early. Past
+// `record_limit` it continues, up to twice that, to the shallowest directory that it has seen, so
+// that the cursor rarely divides a small directory. Returns the number of records copied.
+uint64_t copy_records(const StateStore& state, Table table, uint64_t record_limit, KeyRange& range,
+                      MutationBatch& batch) {
+  const size_t byte_limit = batch.get_size() + kMaxTableBytes;
+  uint64_t record_count = 0;
+  size_t min_slot_size = SIZE_MAX;
+  std::string last_slot;
+  std::string end = range.end;
+  state.scan_range(table, range.begin, range.end,
+                   [&](std::string_view key, std::string_view value) {
+                     const std::string_view slot = round_down_to_boundary(key);
+                     if (!last_slot.empty() && slot != last_slot &&
+                         (slot.size() <= min_slot_size || record_count >= 2 * record_limit ||
+                          batch.get_size() >= byte_limit)) {
+                       end = slot;
+                       return false;
+                     }
+                     batch.add_put(table, key, value);
+                     min_slot_size = std::min(min_slot_size, slot.size());
+                     if (++record_count >= record_limit || batch.get_size() >= byte_limit)
+                       last_slot = slot;
+                     return true;
+                   });
+  range.end = std::move(end);
+  return record_count;
+}
+
+// Returns false if a later table shortened the range, so that earlier ones must be copied again.
+bool copy_tables(const StateStore& state, uint64_t record_limit, Slice& slice) {
+  MutationBatch batch;
+  slice.record_count = 0;
+  for (const Table table : kMigratingTables) {
+    const std::string previous_end = slice.range.end;
+    const bool is_first = batch.get_size() == 0;
+    const uint64_t record_count =
+        copy_records(state, table, is_first ? record_limit : 3 * record_limit, slice.range, batch);
+    if (!is_first && slice.range.end != previous_end) return false;
+    if (table == Table::kEntry || table == Table::kInode) slice.record_count += record_count;
+  }
+  slice.records = batch.take_bytes();
+  return true;
+}
+
+void extract_directory_times(LoggedStore& store, Slice& slice) {
+  const StateStore& state = store.get_state();
+  const KeyRange& range = slice.range;
+  state.scan_range(
+      Table::kDirectoryTime, range.begin, range.end,
+      [&](std::string_view placement, std::string_view value) {
+        slice.directory_times.push_back({std::string(placement), decode_directory_time(value)});
+        return true;
+      });
+  for (const DirectoryTime& time : slice.directory_times) {
+    if (!range.end.starts_with(time.placement))
+      store.erase_record(Table::kDirectoryTime, time.placement);
+  }
+  for (const std::string_view placement : list_enclosing_placements(range.begin)) {
+    if (const Nanoseconds time_ns = get_directory_time(state, placement)) {
+      slice.directory_times.push_back({std::string(placement), time_ns});
+    }
+  }
+}
+
+}  // namespace
+
+Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit) {
+  Slice slice{range};
+  while (!copy_tables(store.get_state(), record_limit, slice)) {
+  }
+  extract_directory_times(store, slice);
+  for (const Table table : kMigratingTables)
+    store.erase_range(table, slice.range.begin, slice.range.end);
+  return slice;
+}
+
+}  // namespace canopy

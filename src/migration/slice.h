@@ -1,0 +1,19 @@
+// Removes the next part of a range from the store.
+#pragma once
+
+#include "migration/handoff.h"
+
+namespace canopy {
+
+struct Slice {
+  KeyRange range;
+  std::string records;  // See Handoff.
+  uint64_t record_count = 0;
+  std::vector<DirectoryTime> directory_times;
+};
+
+// Removes and returns a prefix of `range` that holds about `record_limit` records. Keeps the times
+// of the directories that extend beyond the prefix.
+Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit);
+
+}  // namespace canopy

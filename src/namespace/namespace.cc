@@ -1,0 +1,88 @@
+#include "namespace/namespace.h"
+
+#include "namespace/operations/operations.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+Namespace::Namespace(Participant& participant)
+    : participant_(participant),
+      inode_sweeper_(participant.transport.context.store, Table::kInode) {
+  ShardTransport& transport = participant.transport;
+  const std::string& key = get_root_inode_key();
+  if (!transport.ownership.owns_key(key) || !participant.records.find_value(key).empty()) return;
+  const ShardSettings& settings = transport.context.settings;
+  const Nanoseconds now_ns = transport.clocks.issue_hybrid_time();
+  const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings.root_uid,
+                                  settings.root_gid, 0, 0, now_ns, now_ns, now_ns},
+                   .parent = {kRootInodeNumber, key},
+                   .mtime_set_ns = now_ns};
+  participant.records.write_record(key, {encode_record(root)});
+}
+
+Status Namespace::execute_request(const Request& request, Execution& execution,
+                                  Response& response) {
+  if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
+  OperationContext context{request, request.credentials, execution,
+                           PathResolver(request, execution, path_cache_), response};
+  switch (request.operation) {
+    case Operation::kStat:
+      return execute_stat(context);
+    case Operation::kAccess:
+      return execute_access(context);
+    case Operation::kReadlink:
+      return execute_readlink(context);
+    case Operation::kReaddir:
+      return execute_readdir(context);
+    case Operation::kGetXattr:
+      return execute_get_xattr(context);
+    case Operation::kListXattr:
+      return execute_list_xattr(context);
+    case Operation::kMkdir:
+      return execute_mkdir(context);
+    case Operation::kCreate:
+      return execute_create(context);
+    case Operation::kMknod:
+      return execute_mknod(context);
+    case Operation::kSymlink:
+      return execute_symlink(context);
+    case Operation::kLink:
+      return execute_link(context);
+    case Operation::kUnlink:
+      return execute_unlink(context);
+    case Operation::kRmdir:
+      return execute_rmdir(context);
+    case Operation::kRename:
+      return execute_rename(context);
+    case Operation::kSetattr:
+      return execute_setattr(context);
+    case Operation::kSetXattr:
+      return execute_set_xattr(context);
+    case Operation::kRemoveXattr:
+      return execute_remove_xattr(context);
+    case Operation::kRetainHandle:
+      return execute_retain_handle(context);
+  }
+  return {ENOSYS};
+}
+
+Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {
+  const ShardTransport& transport = participant_.transport;
+  const Nanoseconds retention_ns = transport.context.settings.forwarding_retention_ns;
+  return inode_sweeper_.sweep_table(
+      now_ns, retention_ns / 4, [&](std::string_view key, std::string_view value) {
+        const Record record = decode_record(value);
+        const auto* forwarding = std::get_if<Forwarding>(&record);
+        if (forwarding == nullptr ||
+            forwarding->logical_time_ms + retention_ns / kMillisecond >=
+                transport.clocks.get_logical_time_ms() ||
+            participant_.records.find_lock_holder(key) ||
+            participant_.grant_issuer.has_sharers(key)) {
+          return false;
+        }
+        mark_trace_point("namespace.expired_forwarding");
+        return true;
+      });
+}
+
+}  // namespace canopy

@@ -1,0 +1,26 @@
+// The file system semantics of a shard.
+#pragma once
+
+#include "namespace/path_cache.h"
+#include "transaction/execution.h"
+#include "transaction/table_sweeper.h"
+
+namespace canopy {
+
+class Namespace {
+ public:
+  // Creates the root directory in a new cluster.
+  explicit Namespace(Participant& participant);
+
+  // The OperationFunction for every request.
+  Status execute_request(const Request& request, Execution& execution, Response& response);
+  // Drops a bounded number of expired forwarding records. Returns the time of the next call.
+  Nanoseconds expire_forwarding_records(Nanoseconds now_ns);
+
+ private:
+  Participant& participant_;
+  PathCache path_cache_;
+  TableSweeper inode_sweeper_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,48 @@
+// The operations that make an inode separate: link and kRetainHandle.
+#include "namespace/operations/operations.h"
+
+namespace canopy {
+namespace {
+
+// fs.protected_hardlinks=1.
+bool may_link(const Credentials& user, const Inode& inode) {
+  const uint32_t mode = inode.attributes.mode;
+  return is_owner_or_root(user, inode) ||
+         (S_ISREG(mode) && (mode & S_ISUID) == 0 && !is_executable_setgid(mode) &&
+          check_access(user, inode, R_OK | W_OK).is_ok());
+}
+
+}  // namespace
+
+Status execute_link(OperationContext& context) {
+  // The new name is read first, so that the transaction decides at the inode, which many links may
+  // share, without locking it. An error in the source path still takes precedence.
+  Result<NewName> name = resolve_new_name(context, context.request.destination, false);
+  if (name.get_status().error == kBlocked) return name.get_status();
+  if (!name.get_status().is_ok()) context.execution.declare_read_only();
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  RETURN_IF_ERROR(name.get_status());
+  if (!may_link(context.user, node.inode)) return {EPERM};
+  RETURN_IF_ERROR(check_may_create(context.user, name.get_value().directory->inode));
+  if (node.inode.is_directory()) return {EPERM};
+  if (node.inode.attributes.link_count == UINT32_MAX) return {EMLINK};
+
+  RETURN_IF_ERROR(separate_node(context.execution, node));
+  ++node.inode.attributes.link_count;
+  update_node(context.execution, node);
+  context.execution.write_entry(name.get_value().key, make_reference(context.execution, node));
+  describe_node(node, context.response);
+  return {};
+}
+
+Status execute_retain_handle(OperationContext& context) {
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (node.is_inline() && !node.inode.is_directory()) {
+    RETURN_IF_ERROR(separate_node(context.execution, node));
+    context.execution.write_record(node.key, encode_record(node.inode));
+  }
+  describe_node(node, context.response);
+  return {};
+}
+
+}  // namespace canopy

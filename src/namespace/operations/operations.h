@@ -1,0 +1,51 @@
+// The logic of each Operation. Errors have Linux's values and precedence.
+#pragma once
+
+#include "namespace/path_resolver.h"
+#include "namespace/permissions.h"
+#include "namespace/record_writer.h"
+
+namespace canopy {
+
+struct OperationContext {
+  const Request& request;
+  const Credentials& user;
+  Execution& execution;
+  PathResolver resolver;
+  Response& response;
+
+  bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
+};
+
+Status execute_stat(OperationContext& context);
+Status execute_access(OperationContext& context);
+Status execute_readlink(OperationContext& context);
+Status execute_readdir(OperationContext& context);
+Status execute_get_xattr(OperationContext& context);
+Status execute_list_xattr(OperationContext& context);
+Status execute_mkdir(OperationContext& context);
+Status execute_create(OperationContext& context);
+Status execute_mknod(OperationContext& context);
+Status execute_symlink(OperationContext& context);
+Status execute_link(OperationContext& context);
+Status execute_unlink(OperationContext& context);
+Status execute_rmdir(OperationContext& context);
+Status execute_rename(OperationContext& context);
+Status execute_setattr(OperationContext& context);
+Status execute_set_xattr(OperationContext& context);
+Status execute_remove_xattr(OperationContext& context);
+Status execute_retain_handle(OperationContext& context);
+
+// A name that does not exist yet.
+struct NewName {
+  DirectoryNode directory;
+  std::string key;
+};
+
+// Fails with EEXIST. Does not check write permission.
+Result<NewName> resolve_new_name(OperationContext& context, const Location& location,
+                                 bool is_directory);
+// Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.
+Status prepare_directory_removal(Execution& execution, const Node& directory);
+
+}  // namespace canopy

@@ -1,0 +1,52 @@
+// unlink and rmdir.
+#include "namespace/operations/operations.h"
+
+namespace canopy {
+namespace {
+
+Status remove_entry(OperationContext& context, const Parent& parent, bool expects_directory) {
+  Execution& execution = context.execution;
+  ASSIGN_OR_RETURN(entry,
+                   read_entry(execution, *parent.directory, parent.name, ReadMode::kExclusive));
+  // A call that is certain to fail must not lock a directory that others use.
+  if (!check_may_create(context.user, parent.directory->inode).is_ok())
+    execution.declare_read_only();
+  ASSIGN_OR_RETURN(node,
+                   read_entry_node(execution, entry, ReadMode::kExclusive,
+                                   expects_directory ? ReadMode::kExclusive : ReadMode::kShared));
+  if (!expects_directory && parent.has_trailing_slash)
+    return {node.inode.is_directory() ? EISDIR : ENOTDIR};
+  RETURN_IF_ERROR(
+      check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
+  if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
+  drop_link(execution, node);
+  execution.write_entry(entry.key, {});
+  return {};
+}
+
+}  // namespace
+
+Status prepare_directory_removal(Execution& execution, const Node& directory) {
+  const std::string& placement = directory.inode.placement;
+  ASSIGN_OR_RETURN(
+      scan, execution.scan_directory(directory.key, {QueryKind::kEmptiness, placement, 0, 1}));
+  if (!scan.entries.empty()) return {ENOTEMPTY};
+  execution.erase_directory_time(placement);
+  return {};
+}
+
+Status execute_unlink(OperationContext& context) {
+  ASSIGN_OR_RETURN(parent, context.resolver.resolve_parent(context.request.location));
+  if (!parent.has_ordinary_name()) return {EISDIR};
+  return remove_entry(context, parent, false);
+}
+
+Status execute_rmdir(OperationContext& context) {
+  ASSIGN_OR_RETURN(parent, context.resolver.resolve_parent(context.request.location));
+  if (parent.name.empty()) return {EBUSY};
+  if (parent.name == ".") return {EINVAL};
+  if (parent.name == "..") return {ENOTEMPTY};
+  return remove_entry(context, parent, true);
+}
+
+}  // namespace canopy

@@ -1,0 +1,147 @@
+#include "namespace/operations/operations.h"
+
+namespace canopy {
+namespace {
+
+// The source or the destination of a rename.
+struct Side {
+  Parent parent;
+  Entry entry;
+  std::optional<Node> node;
+
+  const Node& get_directory() const { return *parent.directory; }
+  bool is_directory() const { return node && node->inode.is_directory(); }
+};
+
+// Reads the inode key beside `entry_key`, which move_node writes if `node` is inline.
+Status read_inode_key(Execution& execution, const Node& node, std::string_view entry_key) {
+  if (!node.is_inline()) return {};
+  return execution.read_record(make_inode_key(entry_key, node.get_inode_number())).get_status();
+}
+
+// Whether the directory that `side` names contains the parent of `other`.
+Result<bool> is_ancestor(PathResolver& resolver, const Side& side, const Side& other) {
+  if (!side.is_directory() ||
+      side.get_directory().get_inode_number() == other.get_directory().get_inode_number()) {
+    return false;
+  }
+  return resolver.is_within(other.get_directory(), side.node->get_inode_number());
+}
+
+Status check_names(const OperationContext& context, const Side& source, const Side& destination) {
+  const bool is_exchange = context.has_flag(kExchange);
+  if (is_exchange && !destination.node) return {ENOENT};
+  const bool is_destination_directory =
+      is_exchange ? destination.is_directory() : source.is_directory();
+  if ((source.parent.has_trailing_slash && !source.is_directory()) ||
+      (destination.parent.has_trailing_slash && !is_destination_directory)) {
+    return {ENOTDIR};
+  }
+  return {};
+}
+
+Status check_permissions(const OperationContext& context, const Side& source,
+                         const Side& destination) {
+  const Credentials& user = context.user;
+  const bool is_exchange = context.has_flag(kExchange);
+  RETURN_IF_ERROR(check_may_delete(user, source.get_directory().inode, source.node->inode,
+                                   source.is_directory()));
+  RETURN_IF_ERROR(destination.node
+                      ? check_may_delete(user, destination.get_directory().inode,
+                                         destination.node->inode,
+                                         (is_exchange ? destination : source).is_directory())
+                      : check_may_create(user, destination.get_directory().inode));
+  if (source.get_directory().get_inode_number() == destination.get_directory().get_inode_number())
+    return {};
+  // Moving a directory rewrites its "..".
+  if (source.is_directory()) RETURN_IF_ERROR(check_access(user, source.node->inode, W_OK));
+  if (is_exchange && destination.is_directory())
+    return check_access(user, destination.node->inode, W_OK);
+  return {};
+}
+
+// Writes `node` to the entry of `destination`.
+void move_node(Execution& execution, Node node, const Side& destination) {
+  const std::string& entry_key = destination.entry.key;
+  const uint64_t inode_number = node.get_inode_number();
+  if (node.is_inline() && !node.inode.is_directory()) {
+    // A forwarding record from an earlier stay under this name would close a cycle.
+    execution.write_record(make_inode_key(entry_key, inode_number), {});
+    execution.write_record(make_inode_key(node.key, inode_number),
+                           encode_record(Forwarding{entry_key, execution.get_logical_time_ms()}));
+    node.inode.attributes.ctime_ns = execution.get_time_ns();
+    execution.write_entry(entry_key, encode_record(node.inode));
+    return;
+  }
+  node.key = make_inode_key(node.key, inode_number);
+  if (node.inode.is_directory()) node.inode.parent = destination.get_directory().get_address();
+  update_node(execution, node);
+  execution.write_entry(entry_key, make_reference(execution, node));
+}
+
+Status exchange_nodes(Execution& execution, const Side& source, const Side& destination) {
+  RETURN_IF_ERROR(read_inode_key(execution, *destination.node, destination.entry.key));
+  RETURN_IF_ERROR(read_inode_key(execution, *destination.node, source.entry.key));
+  move_node(execution, *source.node, destination);
+  move_node(execution, *destination.node, source);
+  return {};
+}
+
+Status replace_destination(Execution& execution, Side& source, Side& destination) {
+  if (destination.is_directory())
+    RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
+  if (destination.node) drop_link(execution, *destination.node);
+  move_node(execution, std::move(*source.node), destination);
+  execution.write_entry(source.entry.key, {});
+  return {};
+}
+
+}  // namespace
+
+Status execute_rename(OperationContext& context) {
+  Execution& execution = context.execution;
+  const bool is_exchange = context.has_flag(kExchange);
+  const bool is_no_replace = context.has_flag(kNoReplace);
+  if (is_exchange && is_no_replace) return {EINVAL};
+  ASSIGN_OR_RETURN(from, context.resolver.resolve_parent(context.request.location));
+  ASSIGN_OR_RETURN(to, context.resolver.resolve_parent(context.request.destination));
+  if (!from.has_ordinary_name()) return {EBUSY};
+  if (!to.has_ordinary_name()) return {is_no_replace ? EEXIST : EBUSY};
+
+  // Everything on the source's shard is read first, so that the transaction visits it once.
+  ASSIGN_OR_RETURN(source_entry,
+                   read_entry(execution, *from.directory, from.name, ReadMode::kExclusive));
+  // A call that is certain to fail must not lock a directory that others use.
+  if (!check_may_create(context.user, from.directory->inode).is_ok() ||
+      !check_may_create(context.user, to.directory->inode).is_ok()) {
+    execution.declare_read_only();
+  }
+  ASSIGN_OR_RETURN(source_node, read_entry_node(execution, source_entry));
+  RETURN_IF_ERROR(read_inode_key(execution, source_node, source_entry.key));
+  Side source{std::move(from), std::move(source_entry), std::move(source_node)};
+  Side destination{std::move(to)};
+  ASSIGN_OR_RETURN(closes_cycle, is_ancestor(context.resolver, source, destination));
+  if (closes_cycle) execution.declare_read_only();
+
+  ASSIGN_OR_RETURN(entry, read_entry(execution, destination.get_directory(),
+                                     destination.parent.name, ReadMode::kExclusive));
+  destination.entry = std::move(entry);
+  if (destination.entry.exists()) {
+    if (is_no_replace) return {EEXIST};
+    ASSIGN_OR_RETURN(node, read_entry_node(execution, destination.entry));
+    destination.node = std::move(node);
+  }
+  RETURN_IF_ERROR(check_names(context, source, destination));
+  if (closes_cycle) return {EINVAL};
+  ASSIGN_OR_RETURN(replaces_ancestor, is_ancestor(context.resolver, destination, source));
+  if (replaces_ancestor) return {is_exchange ? EINVAL : ENOTEMPTY};
+  if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
+    return {};
+  RETURN_IF_ERROR(check_permissions(context, source, destination));
+
+  RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
+  return is_exchange ? exchange_nodes(execution, source, destination)
+                     : replace_destination(execution, source, destination);
+}
+
+}  // namespace canopy

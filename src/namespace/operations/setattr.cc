@@ -1,0 +1,86 @@
+// chmod, chown, truncate and utimensat, in any combination.
+#include "namespace/operations/operations.h"
+
+namespace canopy {
+namespace {
+
+Status check_size(const OperationContext& context, const Inode& inode) {
+  if (inode.is_directory()) return {EISDIR};
+  if (!S_ISREG(inode.attributes.mode)) return {EINVAL};
+  return context.has_flag(kOpenForWriting) ? Status{} : check_access(context.user, inode, W_OK);
+}
+
+Status check_ownership(const OperationContext& context, const Inode& inode) {
+  const Request& request = context.request;
+  if (is_root(context.user)) return {};
+  const bool is_allowed = is_owner_or_root(context.user, inode) &&
+                          (!context.has_flag(kSetUid) || request.uid == inode.attributes.uid) &&
+                          (!context.has_flag(kSetGid) || request.gid == inode.attributes.gid ||
+                           is_in_group(context.user, request.gid));
+  return {is_allowed ? 0 : EPERM};
+}
+
+Status check_mode(const OperationContext& context, const Inode& inode) {
+  if (S_ISLNK(inode.attributes.mode)) return {EOPNOTSUPP};
+  return {is_owner_or_root(context.user, inode) ? 0 : EPERM};
+}
+
+Status check_times(const OperationContext& context, const Inode& inode) {
+  if (is_owner_or_root(context.user, inode)) return {};
+  if (context.has_flag(kSetAtime | kSetMtime)) return {EPERM};
+  if (!context.has_flag(kSetAtimeNow) && context.has_flag(kOpenForWriting | kSetSize)) return {};
+  if (!context.has_flag(kSetAtimeNow) || !context.has_flag(kSetMtimeNow)) return {EPERM};
+  return check_access(context.user, inode, W_OK);
+}
+
+bool may_keep_setgid(const Credentials& user, const Attributes& attributes) {
+  return is_root(user) || is_in_group(user, attributes.gid);
+}
+
+void apply_changes(const OperationContext& context, Inode& inode) {
+  const Request& request = context.request;
+  Attributes& attributes = inode.attributes;
+  if ((context.has_flag(kSetUid | kSetGid) && !inode.is_directory()) ||
+      (context.has_flag(kSetSize) && !is_root(context.user))) {
+    attributes.mode &= ~S_ISUID;
+    if (is_executable_setgid(attributes.mode) || !may_keep_setgid(context.user, attributes)) {
+      attributes.mode &= ~S_ISGID;
+    }
+  }
+  if (context.has_flag(kSetUid)) attributes.uid = request.uid;
+  if (context.has_flag(kSetGid)) attributes.gid = request.gid;
+  if (context.has_flag(kSetMode)) {
+    attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
+    if (!may_keep_setgid(context.user, attributes)) attributes.mode &= ~S_ISGID;
+  }
+  if (context.has_flag(kSetSize)) attributes.size = request.size;
+
+  const Nanoseconds now_ns = context.execution.get_time_ns();
+  if (context.has_flag(kSetAtime | kSetAtimeNow)) {
+    attributes.atime_ns = context.has_flag(kSetAtimeNow) ? now_ns : request.atime_ns;
+  }
+  if (context.has_flag(kSetMtime | kSetMtimeNow | kSetSize)) {
+    const bool is_explicit = context.has_flag(kSetMtime) && !context.has_flag(kSetMtimeNow);
+    attributes.mtime_ns = is_explicit ? request.mtime_ns : now_ns;
+    inode.mtime_set_ns = now_ns;
+  }
+}
+
+}  // namespace
+
+Status execute_setattr(OperationContext& context) {
+  if (context.has_flag(kSetSize) && context.request.size > INT64_MAX) return {EINVAL};
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (context.has_flag(kSetSize)) RETURN_IF_ERROR(check_size(context, node.inode));
+  if (context.has_flag(kSetMode)) RETURN_IF_ERROR(check_mode(context, node.inode));
+  if (context.has_flag(kSetUid | kSetGid)) RETURN_IF_ERROR(check_ownership(context, node.inode));
+  if (context.has_flag(kSetAtime | kSetMtime | kSetAtimeNow | kSetMtimeNow)) {
+    RETURN_IF_ERROR(check_times(context, node.inode));
+  }
+  apply_changes(context, node.inode);
+  update_node(context.execution, node);
+  describe_node(node, context.response);
+  return {};
+}
+
+}  // namespace canopy

@@ -1,0 +1,32 @@
+// The operations that read one inode: stat, access and readlink.
+#include "namespace/operations/operations.h"
+
+namespace canopy {
+
+Status execute_stat(OperationContext& context) {
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  Inode& inode = node.inode;
+  if (inode.is_directory() && !context.has_flag(kSkipDirectoryTimes)) {
+    ASSIGN_OR_RETURN(
+        scan, context.execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
+    if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.time_ns;
+    inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
+  }
+  describe_node(node, context.response);
+  return {};
+}
+
+Status execute_access(OperationContext& context) {
+  if (context.request.mode > (R_OK | W_OK | X_OK)) return {EINVAL};
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  return check_access(context.user, node.inode, context.request.mode);
+}
+
+Status execute_readlink(OperationContext& context) {
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_node(context.request.location, false));
+  if (!S_ISLNK(node.inode.attributes.mode)) return {EINVAL};
+  context.response.value = std::move(node.inode.symlink_target);
+  return {};
+}
+
+}  // namespace canopy

@@ -1,0 +1,185 @@
+#include "namespace/path_resolver.h"
+
+#include <bit>
+
+#include "namespace/permissions.h"
+
+namespace canopy {
+namespace {
+
+constexpr int kMaxSymlinkCount = 40;
+
+// The length of the part of `path` before its last component; all of it if it has none.
+size_t find_last_component(std::string_view path) {
+  const size_t last = path.find_last_not_of('/');
+  return last == std::string_view::npos ? path.size() : path.rfind('/', last) + 1;
+}
+
+// Removes and returns the first component of `path`; empty if there is none.
+std::string_view take_component(std::string_view& path) {
+  path.remove_prefix(std::min(path.find_first_not_of('/'), path.size()));
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(name.size());
+  return name;
+}
+
+}  // namespace
+
+Result<Parent> PathResolver::resolve_parent(const Location& location) {
+  const std::string_view path = location.path;
+  if (path.empty()) return Status{ENOENT};
+  if (path.size() >= kMaxPathSize) return Status{ENAMETOOLONG};
+  if (path.find('\0') != std::string_view::npos) return Status{EINVAL};
+  const size_t name_offset = find_last_component(path);
+  ASSIGN_OR_RETURN(directory, resolve_cached_directory(location.base, path.substr(0, name_offset)));
+  ASSIGN_OR_RETURN(parent, make_parent(std::move(directory), path.substr(name_offset)));
+
+  const Operation operation = request_.operation;
+  const Location& anchored =
+      operation == Operation::kLink ? request_.destination : request_.location;
+  if (&location == &anchored && operation != Operation::kReaddir && parent.has_ordinary_name()) {
+    execution_.report_placement(name_offset, parent.directory->inode.placement);
+  }
+  return std::move(parent);
+}
+
+Result<Parent> PathResolver::follow_symlink(const Parent& parent, Inode symlink) {
+  if (++symlink_count_ > kMaxSymlinkCount) return Status{ELOOP};
+  symlink_target_ = std::move(symlink.symlink_target);
+  const std::string_view path = symlink_target_;
+  const size_t name_offset = find_last_component(path);
+  ASSIGN_OR_RETURN(directory, walk_path(*parent.directory, path.substr(0, name_offset)));
+  ASSIGN_OR_RETURN(next, make_parent(std::make_shared<const Node>(std::move(directory)),
+                                     path.substr(name_offset)));
+  next.has_trailing_slash |= parent.has_trailing_slash;
+  return std::move(next);
+}
+
+Result<Node> PathResolver::resolve_node(const Location& location, bool follows_symlink) {
+  // A listing runs where the directory's entries are, which need not be where its inode is.
+  const ReadMode entry_mode =
+      request_.operation == Operation::kReaddir ? ReadMode::kShared : ReadMode::kExclusive;
+  if (location.path.empty() && !location.base.empty()) {
+    return read_handle_node(location.base, entry_mode);
+  }
+  const ReadMode directory_mode =
+      is_mutation(request_.operation) ? ReadMode::kExclusive : ReadMode::kShared;
+  ASSIGN_OR_RETURN(parent, resolve_parent(location));
+  while (parent.has_ordinary_name()) {
+    ASSIGN_OR_RETURN(entry, read_entry(execution_, *parent.directory, parent.name, entry_mode));
+    ASSIGN_OR_RETURN(node,
+                     read_entry_node(execution_, entry, ReadMode::kExclusive, directory_mode));
+    if (!S_ISLNK(node.inode.attributes.mode) || !(follows_symlink || parent.has_trailing_slash)) {
+      if (parent.has_trailing_slash && !node.inode.is_directory()) return Status{ENOTDIR};
+      return std::move(node);
+    }
+    ASSIGN_OR_RETURN(next, follow_symlink(parent, std::move(node.inode)));
+    parent = std::move(next);
+  }
+  const Node& directory = *parent.directory;
+  return read_addressed_node(execution_,
+                             parent.name == ".." ? directory.inode.parent : directory.get_address(),
+                             directory_mode);
+}
+
+Result<bool> PathResolver::is_within(const Node& directory, uint64_t inode_number) {
+  if (directory.get_inode_number() == inode_number) return true;
+  InodeAddress ancestor = directory.inode.parent;
+  // A deposed primary can combine its outdated records with current grants into a cycle. Its
+  // result is discarded, but the walk must end, so it applies Brent's cycle detection.
+  uint64_t marked_inode_number = 0;
+  for (uint64_t depth = 1; ancestor.inode_number != inode_number; ++depth) {
+    if (ancestor.inode_number == kRootInodeNumber) return false;
+    if (ancestor.inode_number == marked_inode_number) return Status{EIO};
+    if (std::has_single_bit(depth)) marked_inode_number = ancestor.inode_number;
+    ASSIGN_OR_RETURN(node, read_addressed_node(execution_, ancestor, ReadMode::kShared));
+    ancestor = std::move(node.inode.parent);
+  }
+  return true;
+}
+
+Result<DirectoryNode> PathResolver::resolve_directory(const Handle& base, std::string_view path) {
+  ASSIGN_OR_RETURN(start,
+                   path.starts_with('/') ? Node{} : read_handle_node(base, ReadMode::kShared));
+  ASSIGN_OR_RETURN(directory, walk_path(std::move(start), path));
+  return std::make_shared<const Node>(std::move(directory));
+}
+
+Result<DirectoryNode> PathResolver::resolve_cached_directory(const Handle& base,
+                                                             std::string_view path) {
+  std::string& key = cache_.get_key_buffer();
+  key.clear();
+  append_encoded(key, base, path, request_.credentials);
+  PathCache::Resolution& cached = cache_.find_entry(key);
+  if (cached.key == key && execution_.reuse_reads(cached.stamp)) {
+    symlink_count_ = cached.symlink_count;
+    return cached.directory;
+  }
+  symlink_count_ = 0;
+  ReadStamp stamp;
+  Result<DirectoryNode> directory = Status{};
+  const bool is_reusable =
+      execution_.stamp_reads(stamp, [&] { directory = resolve_directory(base, path); });
+  if (is_reusable && directory.get_status().is_ok()) {
+    cached.key = key;
+    cached.stamp = std::move(stamp);
+    cached.directory = directory.get_value();
+    cached.symlink_count = symlink_count_;
+  }
+  return directory;
+}
+
+Result<Parent> PathResolver::make_parent(DirectoryNode directory,
+                                         std::string_view last_component) const {
+  const std::string_view name = take_component(last_component);
+  if (!name.empty()) RETURN_IF_ERROR(check_access(request_.credentials, directory->inode, X_OK));
+  return Parent{std::move(directory), name, !last_component.empty()};
+}
+
+Result<Node> PathResolver::read_handle_node(const Handle& handle, ReadMode mode) {
+  std::optional<InodeAddress> address = decode_handle(handle);
+  if (!address) return Status{EBADF};
+  return read_addressed_node(execution_, std::move(*address), mode);
+}
+
+// Every component of `path` must be a directory or a symlink to one.
+Result<Node> PathResolver::walk_path(Node directory, std::string_view path) {
+  if (path.starts_with('/')) {
+    ASSIGN_OR_RETURN(root, read_handle_node({}, ReadMode::kShared));
+    directory = std::move(root);
+  }
+  while (true) {
+    if (!directory.inode.is_directory()) return Status{ENOTDIR};
+    const std::string_view unresolved = path;
+    const std::string_view name = take_component(path);
+    if (name.empty()) return directory;
+    RETURN_IF_ERROR(check_access(request_.credentials, directory.inode, X_OK));
+    if (name == ".") continue;
+    Result<Node> child = walk_component(directory, name);
+    if (execution_.has_started_fetch()) prefetch_path(directory.inode.placement, unresolved);
+    RETURN_IF_ERROR(child.get_status());
+    directory = std::move(child.get_value());
+  }
+}
+
+Result<Node> PathResolver::walk_component(const Node& directory, std::string_view name) {
+  if (name == "..")
+    return read_addressed_node(execution_, directory.inode.parent, ReadMode::kShared);
+  ASSIGN_OR_RETURN(entry, read_entry(execution_, directory, name, ReadMode::kShared));
+  ASSIGN_OR_RETURN(node, read_entry_node(execution_, entry, ReadMode::kShared, ReadMode::kShared));
+  if (!S_ISLNK(node.inode.attributes.mode)) return std::move(node);
+  if (++symlink_count_ > kMaxSymlinkCount) return Status{ELOOP};
+  return walk_path(directory, node.inode.symlink_target);
+}
+
+// Requests the grants for all of `path` at once, on the guess that no component was renamed.
+void PathResolver::prefetch_path(std::string placement, std::string_view path) {
+  while (has_predictable_children(placement)) {
+    const std::string_view name = take_component(path);
+    if (name.empty() || name == "." || name == ".." || name.size() > kMaxNameSize) return;
+    execution_.prefetch_shared_record(make_entry_key(placement, name));
+    append_predicted_step(placement, name);
+  }
+}
+
+}  // namespace canopy

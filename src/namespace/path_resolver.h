@@ -1,0 +1,54 @@
+// Path resolution as in path_resolution(7).
+#pragma once
+
+#include "namespace/path_cache.h"
+#include "namespace/record_reader.h"
+
+namespace canopy {
+
+// A path resolved up to its last component. The caller may search `directory`.
+struct Parent {
+  DirectoryNode directory;
+  std::string_view name;  // Empty for the path "/".
+  bool has_trailing_slash = false;
+
+  bool has_ordinary_name() const { return !name.empty() && name != "." && name != ".."; }
+};
+
+// Resolves the paths of one request during one execution.
+class PathResolver {
+ public:
+  PathResolver(const Request& request, Execution& execution, PathCache& cache)
+      : request_(request), execution_(execution), cache_(cache) {}
+
+  // `location` is a member of the request.
+  Result<Parent> resolve_parent(const Location& location);
+  // Continues the last resolution through `symlink`, the last component of `parent`. The result is
+  // valid until the next call.
+  Result<Parent> follow_symlink(const Parent& parent, Inode symlink);
+  // Resolves all of `location`. A mutation may write the resulting node.
+  Result<Node> resolve_node(const Location& location, bool follows_symlink);
+  // resolve_node for the request's `location` and kFollowSymlink.
+  Result<Node> resolve_target() {
+    return resolve_node(request_.location, (request_.flags & kFollowSymlink) != 0);
+  }
+  // Whether `directory` is `inode_number` or lies below it.
+  Result<bool> is_within(const Node& directory, uint64_t inode_number);
+
+ private:
+  Result<DirectoryNode> resolve_directory(const Handle& base, std::string_view path);
+  Result<DirectoryNode> resolve_cached_directory(const Handle& base, std::string_view path);
+  Result<Parent> make_parent(DirectoryNode directory, std::string_view last_component) const;
+  Result<Node> read_handle_node(const Handle& handle, ReadMode mode);
+  Result<Node> walk_path(Node directory, std::string_view path);
+  Result<Node> walk_component(const Node& directory, std::string_view name);
+  void prefetch_path(std::string placement, std::string_view path);
+
+  const Request& request_;
+  Execution& execution_;
+  PathCache& cache_;
+  int symlink_count_ = 0;
+  std::string symlink_target_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,34 @@
+// Linux's discretionary access rules. Uid 0 has every capability.
+#pragma once
+
+#include <unistd.h>
+
+#include "base/result.h"
+#include "model/record.h"
+
+namespace canopy {
+
+inline bool is_root(const Credentials& user) { return user.uid == 0; }
+inline bool is_owner_or_root(const Credentials& user, const Inode& inode) {
+  return is_root(user) || user.uid == inode.attributes.uid;
+}
+bool is_in_group(const Credentials& user, uint32_t gid);
+inline bool is_executable_setgid(uint32_t mode) {
+  return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
+}
+
+// `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
+Status check_access(const Credentials& user, const Inode& inode, uint32_t access);
+// Whether `user` may add an entry to `directory`. Fails with EACCES.
+inline Status check_may_create(const Credentials& user, const Inode& directory) {
+  return check_access(user, directory, W_OK | X_OK);
+}
+// Whether `user` may remove the entry of `victim` from `directory`. Fails with EACCES or EPERM,
+// then with ENOTDIR or EISDIR if the type of `victim` does not match `expects_directory`.
+Status check_may_delete(const Credentials& user, const Inode& directory, const Inode& victim,
+                        bool expects_directory);
+
+// Maps uid 0 and gid 0 to nobody.
+void squash_root(Credentials& user);
+
+}  // namespace canopy

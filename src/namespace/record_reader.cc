@@ -1,0 +1,58 @@
+#include "namespace/record_reader.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// Bounds the work for the handle of a file that is renamed again and again.
+constexpr int kMaxForwardingCount = 1024;
+
+Result<std::string_view> read_value(Execution& execution, std::string_view key, ReadMode mode) {
+  return mode == ReadMode::kShared ? execution.read_shared_record(key) : execution.read_record(key);
+}
+
+}  // namespace
+
+Result<Entry> read_entry(Execution& execution, const Node& directory, std::string_view name,
+                         ReadMode mode) {
+  if (name.size() > kMaxNameSize) return Status{ENAMETOOLONG};
+  std::string key = make_entry_key(directory.inode.placement, name);
+  ASSIGN_OR_RETURN(value, read_value(execution, key, mode));
+  return Entry{std::move(key), value};
+}
+
+Result<Node> read_entry_node(Execution& execution, const Entry& entry, ReadMode file_mode,
+                             ReadMode directory_mode) {
+  if (!entry.exists()) return Status{ENOENT};
+  Record record = decode_record(entry.value);
+  if (auto* inode = std::get_if<Inode>(&record)) return Node{std::move(*inode), entry.key};
+  auto& reference = std::get<Reference>(record);
+  return read_addressed_node(execution, std::move(reference.address),
+                             S_ISDIR(reference.file_type) ? directory_mode : file_mode);
+}
+
+Result<Node> read_addressed_node(Execution& execution, InodeAddress address, ReadMode mode) {
+  std::string& key = address.key;
+  for (int forwarding_count = 0; forwarding_count <= kMaxForwardingCount;) {
+    ASSIGN_OR_RETURN(value, read_value(execution, key, mode));
+    if (!value.empty()) {
+      Record record = decode_record(value);
+      auto* inode = std::get_if<Inode>(&record);
+      if (inode != nullptr && inode->attributes.inode_number == address.inode_number) {
+        return Node{std::move(*inode), std::move(key)};
+      }
+      if (auto* forwarding = std::get_if<Forwarding>(&record)) {
+        mark_trace_point("namespace.followed_forwarding");
+        key = std::move(forwarding->entry_key);
+        ++forwarding_count;
+        continue;
+      }
+    }
+    if (split_record_key(key).kind == KeyKind::kInode) break;
+    key = make_inode_key(key, address.inode_number);
+  }
+  return Status{ESTALE};
+}
+
+}  // namespace canopy

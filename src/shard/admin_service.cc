@@ -1,0 +1,112 @@
+#include "shard/admin_service.h"
+
+#include <fmt/core.h>
+
+#include "model/record.h"
+
+namespace canopy {
+namespace {
+
+// These keep one page well below a millisecond.
+constexpr size_t kDumpRecordCount = 4096;
+constexpr size_t kDumpByteCount = 1 << 20;
+
+AdminError make_range_error(const KeyRange& range) {
+  return {false, fmt::format("invalid key range [{}, {})", format_key(range.begin),
+                             format_key(range.end))};
+}
+
+bool is_renamed_directory(Table table, std::string_view value) {
+  const Record record = decode_record(value);
+  if (const auto* reference = std::get_if<Reference>(&record)) return S_ISDIR(reference->file_type);
+  const auto* inode = std::get_if<Inode>(&record);
+  return table == Table::kInode && inode != nullptr && inode->is_directory();
+}
+
+}  // namespace
+
+AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) const {
+  const StateStore& state = context_.get_state();
+  ShardStatus status = describe_range(get_prefix_range({}));
+  status.finished_exports.assign(exporter_.get_finished_exports().begin(),
+                                 exporter_.get_finished_exports().end());
+  state.scan_table(Table::kPin, {}, [&](std::string_view, std::string_view value) {
+    status.pins.push_back(decode<Pin>(value));
+    return true;
+  });
+  return status;
+}
+
+AdminReply AdminService::execute_request(const MoveRange& request) {
+  if (!is_valid_range(request.range)) return make_range_error(request.range);
+  if (request.importer >= context_.shard_count) {
+    return AdminError{false, fmt::format("server {} does not exist: the ids are 0 to {}",
+                                         request.importer, context_.shard_count - 1)};
+  }
+  exporter_.start_export(request.range, request.importer, MoveReason::kOperator);
+  balancer_.record_operator_move(request.range);
+  return describe_range(request.range);
+}
+
+AdminReply AdminService::execute_request(const SetPin& request) {
+  const KeyRange& range = request.pin.range;
+  if (!is_valid_range(range)) return make_range_error(range);
+  if (request.is_pinned) {
+    context_.store.put_record(Table::kPin, range.begin, encode(request.pin));
+  } else {
+    context_.store.erase_record(Table::kPin, range.begin);
+  }
+  return describe_range(range);
+}
+
+AdminReply AdminService::execute_request(const DumpRecords& request) const {
+  const Table table = request.table;
+  if (static_cast<size_t>(table) >= kTableCount || table == Table::kRetry ||
+      (request.only_renamed_directories && table != Table::kEntry && table != Table::kInode)) {
+    return AdminError{false, fmt::format("cannot dump table {}", static_cast<int>(table))};
+  }
+  if (request.range.begin >= request.range.end ||
+      std::max(request.range.begin.size(), request.range.end.size()) > kMaxKeySize) {
+    return make_range_error(request.range);
+  }
+  RecordPage page;
+  size_t visited_count = 0;
+  size_t byte_count = 0;
+  context_.get_state().scan_range(
+      table, request.range.begin, request.range.end,
+      [&](std::string_view key, std::string_view value) {
+        if (visited_count++ == kDumpRecordCount || byte_count >= kDumpByteCount) {
+          page.next_key = key;
+          return false;
+        }
+        byte_count += value.size();
+        if (!request.only_renamed_directories || is_renamed_directory(table, value)) {
+          page.records.push_back({std::string(key), std::string(value)});
+        }
+        return true;
+      });
+  return page;
+}
+
+ShardStatus AdminService::describe_range(const KeyRange& range) const {
+  ShardStatus status{
+      .epoch = context_.epoch,
+      .waiting_count = driver_.get_waiting_count() + participant_.transport.router.get_held_count(),
+      .cached_grant_count = participant_.grant_cache.get_grant_count(),
+      .counters = context_.counters};
+  participant_.transport.ownership.get_map().visit_rows(
+      range.begin, range.end, [&](const RangeRowView& row) {
+        if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
+        return true;
+      });
+  for (const Export& job : exporter_.get_exports()) {
+    if (job.range.overlaps(range)) status.exports.push_back(job);
+  }
+  for (size_t table = 0; table < kTableCount; ++table) {
+    status.record_counts.push_back(
+        context_.get_state().get_record_count(static_cast<Table>(table)));
+  }
+  return status;
+}
+
+}  // namespace canopy

@@ -1,0 +1,236 @@
+#include "shard/shard.h"
+
+#include "migration/importer.h"
+#include "namespace/namespace.h"
+#include "namespace/permissions.h"
+#include "shard/admin_service.h"
+
+namespace canopy {
+namespace {
+
+struct BalancerMessage {
+  static constexpr PeerMessageType kType = PeerMessageType::kBalancer;
+  std::string_view payload;
+};
+CANOPY_FIELDS(BalancerMessage, payload)
+
+}  // namespace
+
+// Owns the layers, and dispatches each message to the one that handles it.
+class Shard::Components : public BalancerHost {
+ public:
+  Components(const ShardContext& context, const BalancerSettings& balancer_settings)
+      : transport_(context, [this](const KeyedMessage& message) { handle_keyed_message(message); }),
+        balancer_(transport_.context, balancer_settings, *this) {}
+
+  void handle_client_request(const ClientRoute& route, Role role, std::string_view payload) {
+    Decoder decoder(payload);
+    const auto generation = decoder.read<uint64_t>();
+    std::unique_ptr<Task> task = driver_.allocate_task();
+    ClientRequest& request = task->transaction.client_request;
+    decode_into(decoder.get_remainder(), request);
+    if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
+    if (role == Role::kClient) squash_root(request.request.credentials);
+
+    if (transport_.ownership.owns_key(request.anchor)) {
+      task->transaction.route = route;
+      task->transaction.needs_range_hints = generation == 0;
+      start_task(std::move(task));
+    } else {
+      forward_buffer_.clear();
+      append_encoded(forward_buffer_, route, request);
+      transport_.router.route_message(
+          {KeyedType::kClientRequest, generation, 0, request.anchor, forward_buffer_});
+      driver_.release_task(std::move(task));
+    }
+    participant_.scheduler.run_ready_waiters();
+  }
+
+  void handle_admin_request(const ClientRoute& route, std::string_view payload) {
+    Decoder decoder(payload);
+    const auto call_id = decoder.read<uint64_t>();
+    const AdminReply reply =
+        std::visit([&](const auto& request) { return admin_service_.execute_request(request); },
+                   decode<AdminRequest>(decoder.get_remainder()));
+    transport_.context.output.send_to_client(route,
+                                             encode(MessageType::kAdminReply, call_id, reply));
+  }
+
+  void handle_shard_messages(std::string_view payload) {
+    Decoder decoder(payload);
+    const auto header = decoder.read<PeerHeader>();
+    transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
+    handle_peer_messages(header.sender, decoder.get_remainder());
+  }
+
+  void handle_epoch_change(ShardId shard) {
+    transport_.context.shard_count = std::max(transport_.context.shard_count, shard + 1);
+    transport_.channels.handle_epoch_change(shard);
+    participant_.grant_cache.handle_epoch_change();
+    participant_.gatherer.handle_epoch_change();
+  }
+
+  void handle_cluster_map(const ClusterMap& map) { balancer_.handle_cluster_map(map); }
+
+  Nanoseconds finish_turn() {
+    const Nanoseconds now_ns = transport_.context.clock.get_monotonic_ns();
+    Nanoseconds deadline_ns = kNoDeadline;
+    const auto lower_deadline = [&](Nanoseconds time_ns) {
+      deadline_ns = std::min(deadline_ns, time_ns);
+    };
+
+    transport_.clocks.advance_logical_time(now_ns);
+    lower_deadline(balancer_.finish_turn(now_ns));
+    if (exporter_.send_handoffs()) lower_deadline(now_ns);
+    participant_.scheduler.run_timers(now_ns);
+    lower_deadline(participant_.scheduler.get_next_deadline());
+    lower_deadline(participant_.retries.expire_records(now_ns));
+    lower_deadline(namespace_.expire_forwarding_records(now_ns));
+    transport_.router.expire_held_messages(now_ns);
+
+    // These emit what the steps above have queued.
+    lower_deadline(participant_.grant_cache.finish_turn(now_ns));
+    lower_deadline(participant_.gatherer.finish_turn(now_ns));
+    lower_deadline(transport_.gossip.finish_turn(now_ns));
+    lower_deadline(transport_.channels.finish_turn(now_ns));
+    transport_.messenger.flush_messages();
+    transport_.clocks.log_values(now_ns);
+    return deadline_ns;
+  }
+
+  size_t get_waiting_count() const {
+    return driver_.get_waiting_count() + transport_.router.get_held_count();
+  }
+
+  const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
+  const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
+  void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
+    exporter_.start_export(range, importer, reason);
+  }
+  void send_to_balancer(ShardId shard, std::string_view payload) override {
+    transport_.messenger.send_message(shard, BalancerMessage{payload});
+  }
+
+ private:
+  void start_task(std::unique_ptr<Task> task) {
+    Transaction& transaction = task->transaction;
+    transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
+    transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
+                      transport_.context.epoch};
+    balancer_.record_access(transaction.client_request.anchor);
+    driver_.run_task(std::move(task));
+  }
+
+  void handle_peer_messages(ShardId sender, std::string_view messages) {
+    for (Decoder decoder(messages); !decoder.is_at_end();) {
+      handle_peer_message(sender, decoder);
+      participant_.scheduler.run_ready_waiters();
+    }
+  }
+
+  void handle_peer_message(ShardId sender, Decoder& decoder) {
+    switch (decoder.read<PeerMessageType>()) {
+      case PeerMessageType::kKeyed:
+        return transport_.router.route_message(decoder.read<KeyedMessage>());
+      case PeerMessageType::kHandoff: {
+        const auto handoff = decoder.read<Handoff>();
+        import_handoff(participant_, handoff);
+        return balancer_.record_import(handoff.row.range, sender, handoff.reason,
+                                       handoff.record_count);
+      }
+      case PeerMessageType::kChannelBatch: {
+        const auto batch = decoder.read<ChannelBatch>();
+        if (transport_.channels.accept_batch(sender, batch))
+          handle_peer_messages(sender, batch.messages);
+        return;
+      }
+      case PeerMessageType::kChannelQuery:
+        return transport_.channels.handle_query(sender, decoder.read<ChannelQuery>());
+      case PeerMessageType::kChannelAck:
+        return transport_.channels.handle_ack(sender, decoder.read<ChannelAck>());
+      case PeerMessageType::kRangeHints:
+        return transport_.gossip.handle_hints(decoder.read<RangeHints>());
+      case PeerMessageType::kGrantReply:
+        return participant_.grant_cache.handle_reply(decoder.read<GrantReply>());
+      case PeerMessageType::kRevocation:
+        return participant_.grant_cache.handle_revocation(decoder.read<Revocation>().key);
+      case PeerMessageType::kProbeReply:
+        return participant_.gatherer.handle_reply(decoder.read<ProbeReply>());
+      case PeerMessageType::kBalancer:
+        return balancer_.handle_message(sender, decoder.read<BalancerMessage>().payload);
+    }
+    throw DecodeError("unknown shard message type");
+  }
+
+  void handle_keyed_message(const KeyedMessage& message) {
+    const std::string_view key = message.key;
+    switch (message.type) {
+      case KeyedType::kClientRequest: {
+        std::unique_ptr<Task> task = driver_.allocate_task();
+        Decoder decoder(message.body);
+        decoder.read_into(task->transaction.route);
+        decoder.read_into(task->transaction.client_request);
+        task->transaction.forward_count = message.forward_count;
+        task->transaction.needs_range_hints = true;
+        return start_task(std::move(task));
+      }
+      case KeyedType::kTransaction:
+      case KeyedType::kReadTransaction: {
+        std::unique_ptr<Task> task = driver_.allocate_task();
+        decode_into(message.body, task->transaction);
+        balancer_.record_access(key);
+        return driver_.run_task(std::move(task));
+      }
+      case KeyedType::kUnlock:
+        return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
+      case KeyedType::kCompletion:
+        return gate_.handle_completion(key, decode<Completion>(message.body));
+      case KeyedType::kGrantRequest:
+        return participant_.grant_issuer.handle_request(key, decode<GrantRequest>(message.body));
+      case KeyedType::kGrantRelease:
+        return participant_.grant_issuer.handle_release(key, decode<GrantRelease>(message.body));
+      case KeyedType::kProbe:
+        balancer_.record_access(key);
+        return participant_.probe_responder.handle_probe(decode<Probe>(message.body));
+    }
+    throw DecodeError("unknown keyed message type");
+  }
+
+  ShardTransport transport_;
+  Participant participant_{transport_};
+  Namespace namespace_{participant_};
+  RequestGate gate_{participant_};
+  TransactionDriver driver_{participant_, gate_,
+                            std::bind_front(&Namespace::execute_request, &namespace_)};
+  Exporter exporter_{participant_};
+  Balancer balancer_;
+  AdminService admin_service_{participant_, driver_, exporter_, balancer_};
+  std::string forward_buffer_;
+};
+
+Shard::Shard(const ShardContext& context, const BalancerSettings& balancer_settings)
+    : components_(std::make_unique<Components>(context, balancer_settings)) {}
+
+Shard::~Shard() = default;
+
+void Shard::handle_client_request(const ClientRoute& route, Role role, std::string_view payload) {
+  components_->handle_client_request(route, role, payload);
+}
+
+void Shard::handle_admin_request(const ClientRoute& route, std::string_view payload) {
+  components_->handle_admin_request(route, payload);
+}
+
+void Shard::handle_shard_messages(std::string_view payload) {
+  components_->handle_shard_messages(payload);
+}
+
+void Shard::handle_epoch_change(ShardId shard) { components_->handle_epoch_change(shard); }
+
+void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_cluster_map(map); }
+
+Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
+
+size_t Shard::get_waiting_count() const { return components_->get_waiting_count(); }
+
+}  // namespace canopy

@@ -1,0 +1,261 @@
+#include "transaction/driver.h"
+
+#include "base/check.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::string_view kParkedPrefix = "t";
+
+bool has_unrevoked_grants(const Transaction& transaction) {
+  return std::any_of(transaction.locks.begin(), transaction.locks.end(),
+                     [](const HeldLock& lock) { return lock.has_sharers; });
+}
+
+}  // namespace
+
+TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate,
+                                     OperationFunction execute)
+    : participant_(participant),
+      transport_(participant.transport),
+      context_(transport_.context),
+      gate_(gate),
+      execute_(std::move(execute)) {
+  const KeyRange parked = get_prefix_range(kParkedPrefix);
+  context_.get_state().scan_range(
+      Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
+        mark_trace_point("transaction.recovered");
+        auto task = std::make_unique<Task>(Task{decode<Transaction>(value), /*is_parked=*/true});
+        participant_.scheduler.make_ready(make_waiter(*task));
+        waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+        return true;
+      });
+}
+
+std::unique_ptr<Task> TransactionDriver::allocate_task() {
+  if (!spare_task_) return std::make_unique<Task>();
+  ClientRequest buffers = std::move(spare_task_->transaction.client_request);
+  *spare_task_ = {{.client_request = std::move(buffers)}};
+  return std::move(spare_task_);
+}
+
+void TransactionDriver::run_task(std::unique_ptr<Task> task) {
+  Step step = Step::kContinue;
+  switch (gate_.admit_transaction(task->transaction)) {
+    case Admission::kExecute:
+      while (step == Step::kContinue) step = run_step(*task);
+      break;
+    case Admission::kWaitForCompletion:
+      participant_.scheduler.wait_for_event(
+          KeyEvent::kCompleted, task->transaction.client_request.anchor, make_waiter(*task));
+      step = Step::kWait;
+      break;
+    case Admission::kHandled:
+      step = Step::kDone;
+      break;
+  }
+  update_parked_record(*task, step == Step::kWait && task->transaction.is_durable());
+  if (step == Step::kWait) {
+    waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+  } else {
+    release_task(std::move(task));
+  }
+}
+
+TransactionDriver::Step TransactionDriver::run_step(Task& task) {
+  if (const std::optional<Step> step = revoke_grants(task)) return *step;
+
+  Execution execution(participant_, task);
+  Response response;
+  const Status status = execute_(task.transaction.client_request.request, execution, response);
+  const Blocker& blocker = execution.get_blocker();
+  CHECK_INVARIANT((status.error == kBlocked) == (blocker.kind != Blocker::Kind::kNone),
+                  "operation={} returned error={} with blocker kind={}",
+                  static_cast<int>(task.transaction.client_request.request.operation), status.error,
+                  static_cast<int>(blocker.kind));
+  switch (blocker.kind) {
+    case Blocker::Kind::kNone:
+      if (!status.is_ok()) response = {.error = status.error};
+      return decide_transaction(task, execution, response);
+    case Blocker::Kind::kLocked:
+      return wait_for_lock(task, blocker);
+    case Blocker::Kind::kRemoteReply:
+      return wait_for_reply(task, *blocker.wait);
+    case Blocker::Kind::kNeedsLocks:
+      return lock_accesses(task, execution);
+    case Blocker::Kind::kRemoteRecord: {
+      const Step step = lock_accesses(task, execution);
+      if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
+      return move_transaction(task, blocker.key);
+    }
+    case Blocker::Kind::kRunAgain:
+      break;
+  }
+  return Step::kContinue;
+}
+
+// Returns std::nullopt once no record that the task has locked has a sharer.
+std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& task) {
+  Transaction& transaction = task.transaction;
+  if (!has_unrevoked_grants(transaction)) return std::nullopt;
+  const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
+  const bool is_send_due = task.next_revocation_ns <= now_ns;
+  std::string awaited_key;
+  for (HeldLock& lock : transaction.locks) {
+    if (!lock.has_sharers) continue;
+    if (!transport_.ownership.owns_key(lock.key)) return move_transaction(task, lock.key);
+    lock.has_sharers = participant_.grant_issuer.has_sharers(lock.key);
+    if (!lock.has_sharers) continue;
+    if (is_send_due) participant_.grant_issuer.revoke_grants(lock.key);
+    awaited_key = lock.key;
+  }
+  if (awaited_key.empty()) {
+    task.revocation_deadline_ns = task.next_revocation_ns = 0;
+    return std::nullopt;
+  }
+  if (is_send_due) task.next_revocation_ns = now_ns + context_.settings.retransmit_interval_ns;
+  if (task.revocation_deadline_ns == 0) {
+    // The timeout doubles, so that a sharer that is always slow cannot starve the transaction.
+    task.revocation_deadline_ns = now_ns + (context_.settings.revocation_timeout_ns
+                                            << std::min(transaction.revocation_timeout_count, 12U));
+  } else if (task.revocation_deadline_ns <= now_ns) {
+    participant_.grant_issuer.record_revocation_timeout(awaited_key);
+    ++transaction.revocation_timeout_count;
+    release_locks(task);
+    return Step::kContinue;
+  }
+  return wait_for_release(task, awaited_key,
+                          std::min(task.next_revocation_ns, task.revocation_deadline_ns));
+}
+
+TransactionDriver::Step TransactionDriver::wait_for_lock(Task& task, const Blocker& blocker) {
+  mark_trace_point("transaction.met_lock");
+  apply_wait_die(task, blocker.holder);
+  participant_.scheduler.wait_for_event(KeyEvent::kUnlocked, blocker.key, make_waiter(task));
+  return Step::kWait;
+}
+
+TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, RemoteWait& wait) {
+  if (wait.blocker) apply_wait_die(task, *wait.blocker);
+  (task.transaction.locks.empty() ? wait.others : wait.lock_holders).push_back(make_waiter(task));
+  return Step::kWait;
+}
+
+TransactionDriver::Step TransactionDriver::wait_for_release(Task& task, std::string_view key,
+                                                            Nanoseconds deadline_ns) {
+  participant_.scheduler.wait_for_event(KeyEvent::kGrantReleased, key, make_waiter(task));
+  participant_.scheduler.wait_until(deadline_ns, make_waiter(task));
+  return Step::kWait;
+}
+
+// A lock holder waits only for a younger transaction, or for the release of its own earlier lock.
+void TransactionDriver::apply_wait_die(Task& task, const TransactionId& holder) {
+  if (holder < task.transaction.id) release_locks(task);
+}
+
+void TransactionDriver::release_locks(Task& task) {
+  Transaction& transaction = task.transaction;
+  if (transaction.locks.empty()) return;
+  mark_trace_point("transaction.restarted");
+  ++context_.counters.restart_count;
+  for (const HeldLock& lock : transaction.locks) {
+    transport_.router.send_to_key(lock.key, Unlock{transaction.id});
+  }
+  transaction.locks.clear();
+  task.optimistic_read = {};
+  task.revocation_deadline_ns = task.next_revocation_ns = 0;
+}
+
+TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& execution) {
+  Transaction& transaction = task.transaction;
+  for (const Access& access : execution.get_accesses()) {
+    // The lock would stall the record's other users until that sharer has failed over.
+    if (!access.is_locked && participant_.grant_issuer.revoke_unresponsive_grants(access.key)) {
+      mark_trace_point("transaction.awaited_sharer");
+      release_locks(task);
+      return wait_for_release(
+          task, access.key,
+          context_.clock.get_monotonic_ns() + context_.settings.retransmit_interval_ns);
+    }
+  }
+  gate_.register_transaction(transaction);
+  for (const Access& access : execution.get_accesses()) {
+    if (access.is_locked) continue;
+    participant_.records.lock_record(access.key, transaction.id);
+    transaction.locks.push_back({access.key,
+                                 std::string(participant_.records.find_value(access.key)),
+                                 participant_.grant_issuer.has_sharers(access.key)});
+  }
+  return Step::kContinue;
+}
+
+TransactionDriver::Step TransactionDriver::move_transaction(Task& task, std::string_view key) {
+  Transaction& transaction = task.transaction;
+  mark_trace_point(transaction.is_durable() ? "transaction.moved" : "transaction.moved_read");
+  transaction.has_travelled = true;
+  transport_.router.send_to_key(
+      key, transaction,
+      transaction.is_durable() ? KeyedType::kTransaction : KeyedType::kReadTransaction);
+  return Step::kDone;
+}
+
+TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execution& execution,
+                                                              const Response& response) {
+  const Transaction& transaction = task.transaction;
+  auto& accesses = execution.get_accesses();
+  bool has_writes = false;
+  for (Access& access : accesses) {
+    if (response.error != 0) access.write.reset();
+    if (!access.write) continue;
+    if (!access.is_locked && participant_.grant_issuer.has_sharers(access.key)) {
+      return lock_accesses(task, execution);
+    }
+    has_writes = true;
+  }
+
+  // This is the linearization point.
+  if (transaction.has_travelled) mark_trace_point("transaction.decided");
+  for (const Access& access : accesses) {
+    if (access.is_locked || !access.write) continue;
+    if (access.was_present) participant_.changes.record_change(access.key);
+    participant_.records.write_record(access.key, *access.write);
+  }
+  for (const HeldLock& lock : transaction.locks) {
+    Unlock unlock{transaction.id};
+    for (Access& access : accesses) {
+      if (access.key == lock.key) unlock.write = std::move(access.write);
+    }
+    transport_.router.send_to_key(lock.key, unlock);
+  }
+  if (has_writes && execution.get_removed_placement()) {
+    context_.store.erase_record(Table::kDirectoryTime, *execution.get_removed_placement());
+  }
+  gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
+
+  ++context_.counters.operation_count;
+  if (has_writes) ++context_.counters.mutation_count;
+  if (transaction.has_travelled || task.optimistic_read.gather)
+    ++context_.counters.cross_shard_count;
+  return Step::kDone;
+}
+
+Waiter TransactionDriver::make_waiter(const Task& task) {
+  return {task.transaction.id, [this, wait_id = next_wait_id_] {
+            if (auto node = waiting_tasks_.extract(wait_id)) run_task(std::move(node.mapped()));
+          }};
+}
+
+void TransactionDriver::update_parked_record(Task& task, bool is_parked) {
+  if (!is_parked && !task.is_parked) return;
+  const std::string key = std::string(kParkedPrefix) + encode(task.transaction.id);
+  if (is_parked) {
+    mark_trace_point("transaction.parked");
+    context_.store.put_record(Table::kParked, key, encode(task.transaction));
+  } else {
+    context_.store.erase_record(Table::kParked, key);
+  }
+  task.is_parked = is_parked;
+}
+
+}  // namespace canopy

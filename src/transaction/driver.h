@@ -1,0 +1,59 @@
+// Runs transactions: locks, waits, moves them between shards, and commits them.
+//
+// A transaction visits the shards that own its records. It locks the records that it leaves behind
+// and carries their values. The shard on which the operation runs to its end decides: it applies
+// its own writes and sends each locked record its redo, in one log entry.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "transaction/execution.h"
+#include "transaction/request_gate.h"
+
+namespace canopy {
+
+using OperationFunction = std::function<Status(const Request&, Execution&, Response&)>;
+
+class TransactionDriver {
+ public:
+  // Makes the parked transactions ready to resume.
+  TransactionDriver(Participant& participant, RequestGate& gate, OperationFunction execute);
+
+  // Returns a task in its initial state, except that its ClientRequest is unspecified.
+  std::unique_ptr<Task> allocate_task();
+  void release_task(std::unique_ptr<Task> task) { spare_task_ = std::move(task); }
+  // Runs a new, arriving or resumed task until it finishes, waits or leaves the shard.
+  void run_task(std::unique_ptr<Task> task);
+  size_t get_waiting_count() const { return waiting_tasks_.size(); }
+
+ private:
+  enum class Step : uint8_t { kContinue, kWait, kDone };
+
+  Step run_step(Task& task);
+  std::optional<Step> revoke_grants(Task& task);
+  Step wait_for_lock(Task& task, const Blocker& blocker);
+  Step wait_for_reply(Task& task, RemoteWait& wait);
+  Step wait_for_release(Task& task, std::string_view key, Nanoseconds deadline_ns);
+  void apply_wait_die(Task& task, const TransactionId& holder);
+  void release_locks(Task& task);
+  Step lock_accesses(Task& task, Execution& execution);
+  Step move_transaction(Task& task, std::string_view key);
+  Step decide_transaction(Task& task, Execution& execution, const Response& response);
+  // Resumes the running task once it waits, unless another waiter has resumed it first.
+  Waiter make_waiter(const Task& task);
+  void update_parked_record(Task& task, bool is_parked);
+
+  Participant& participant_;
+  ShardTransport& transport_;
+  ShardContext& context_;
+  RequestGate& gate_;
+  OperationFunction execute_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Task>> waiting_tasks_;
+  uint64_t next_wait_id_ = 0;
+  std::unique_ptr<Task> spare_task_;  // Reused for the capacity of its request's strings.
+};
+
+}  // namespace canopy

@@ -1,0 +1,238 @@
+#include "transaction/execution.h"
+
+#include "base/check.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// A task that has waited this often for the same grant locks the record instead.
+constexpr int kMaxGrantWaitCount = 6;
+
+}  // namespace
+
+Execution::Execution(Participant& participant, Task& task)
+    : participant_(participant),
+      transport_(participant.transport),
+      task_(task),
+      transaction_(task.transaction),
+      is_read_only_(!transaction_.is_mutation()) {}
+
+Result<std::string_view> Execution::read_record(std::string_view key) {
+  RETURN_IF_ERROR(check_no_earlier_probe());
+  const HeldLock* lock = transaction_.find_lock(key);
+  if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
+  ASSIGN_OR_RETURN(value, lock ? record_read(key, lock->value) : read_local_record(key));
+  if (std::none_of(accesses_.begin(), accesses_.end(),
+                   [&](const Access& access) { return access.key == key; })) {
+    accesses_.push_back({std::string(key), lock != nullptr, !value.empty()});
+  }
+  return value;
+}
+
+Result<std::string_view> Execution::read_shared_record(std::string_view key) {
+  if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr)
+    return read_record(key);
+  RETURN_IF_ERROR(check_no_earlier_probe());
+  if (transport_.ownership.owns_key(key)) return read_local_record(key);
+  if (const auto value = participant_.grant_cache.find_value(key)) return record_read(key, *value);
+  return wait_for_grant(key);
+}
+
+void Execution::prefetch_shared_record(std::string_view key) {
+  if (!transport_.ownership.owns_key(key) && !participant_.grant_cache.find_value(key) &&
+      transaction_.find_lock(key) == nullptr) {
+    participant_.grant_cache.fetch_grant(key, /*is_prefetch=*/true);
+  }
+}
+
+Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
+                                                const Query& query) {
+  RETURN_IF_ERROR(check_no_earlier_probe());
+  if (auto scan = scan_locally(query)) return std::move(*scan);
+
+  // Adding or removing an entry needs a valid copy of the directory's inode, so locking the inode,
+  // which revokes its grants, freezes the set of names.
+  const bool is_under_lock = transaction_.find_lock(directory_key) != nullptr;
+  if (!is_under_lock) {
+    if (transaction_.must_lock(directory_key)) return block_execution({Blocker::Kind::kNeedsLocks});
+    if (!may_read_optimistically()) return require_lock(directory_key);
+  }
+  RETURN_IF_ERROR(complete_gather(query, is_under_lock));
+
+  OptimisticRead& read = task_.optimistic_read;
+  DirectoryScan scan = merge_segments(query, read.gather->segments);
+  if (query.kind == QueryKind::kEmptiness && scan.entries.empty() && !is_under_lock) {
+    return require_lock(directory_key);
+  }
+  const bool is_confirmed =
+      is_under_lock || (read.previous_gather && read.previous_gather->query == query &&
+                        read.previous_gather->segments == read.gather->segments);
+  if (scan.consistency == Consistency::kAtomic ||
+      (scan.consistency == Consistency::kUnconfirmed && is_confirmed)) {
+    return scan;
+  }
+  mark_trace_point("transaction.repeated_gather");
+  if (read.previous_gather) ++transaction_.failed_read_count;
+  read.previous_gather = std::exchange(read.gather, nullptr);
+  return block_execution({Blocker::Kind::kRunAgain});
+}
+
+bool Execution::is_slot_vacant(std::string_view key) const {
+  bool is_vacant = transport_.ownership.owns_key(key);
+  const KeyRange slot = get_prefix_range(round_down_to_boundary(key));
+  for (const Table table : {Table::kEntry, Table::kInode, Table::kLock}) {
+    transport_.context.get_state().scan_range(table, slot.begin, slot.end,
+                                              [&](std::string_view, std::string_view) {
+                                                is_vacant = false;
+                                                return false;
+                                              });
+  }
+  return is_vacant;
+}
+
+bool Execution::stamp_reads(ReadStamp& stamp, absl::FunctionRef<void()> read) {
+  const uint64_t digest_before = read_digest_;
+  stamp.version = participant_.changes.get_version();
+  stamp.buckets.clear();
+  stamp_ = &stamp;
+  read();
+  stamp_ = nullptr;
+  stamp.digest = read_digest_ - digest_before;
+  return transaction_.locks.empty();  // A carried value is valid for its transaction only.
+}
+
+bool Execution::reuse_reads(const ReadStamp& stamp) {
+  if (has_used_probe_ || !transaction_.keys_to_lock.empty() ||
+      !participant_.changes.is_current(stamp)) {
+    return false;
+  }
+  read_digest_ += stamp.digest;
+  return true;
+}
+
+void Execution::write_record(std::string_view key, std::string value) {
+  set_write(key, {std::move(value), 0});
+}
+
+void Execution::write_entry(std::string_view key, std::string value) {
+  set_write(key, {std::move(value), get_time_ns()});
+}
+
+Nanoseconds Execution::get_time_ns() {
+  if (time_ns_ == 0) time_ns_ = transport_.clocks.issue_hybrid_time();
+  return time_ns_;
+}
+
+void Execution::report_placement(size_t path_size, std::string_view placement) {
+  const std::string_view anchor = transaction_.client_request.anchor;
+  if (anchor.substr(0, anchor.size() - kStepSize) != placement) {
+    placement_hint_ = PlacementHint{static_cast<uint32_t>(path_size), std::string(placement)};
+  }
+}
+
+Status Execution::block_execution(Blocker blocker) {
+  blocker_ = std::move(blocker);
+  return {kBlocked};
+}
+
+std::string_view Execution::record_read(std::string_view key, std::string_view value) {
+  if (value.empty()) return value;
+  read_digest_ += hash_name(value);
+  if (stamp_ != nullptr) stamp_->buckets.push_back(ChangeTracker::compute_bucket(key));
+  return value;
+}
+
+// A read that follows a probe's result was not made before the probe, so it cannot be validated.
+Status Execution::check_no_earlier_probe() {
+  if (!has_used_probe_) return {};
+  mark_trace_point("transaction.read_after_probe");
+  transaction_.failed_read_count = transport_.context.settings.optimistic_read_count;
+  return block_execution({Blocker::Kind::kRunAgain});
+}
+
+Result<std::string_view> Execution::read_local_record(std::string_view key) {
+  if (const auto holder = participant_.records.find_lock_holder(key)) {
+    return block_execution({Blocker::Kind::kLocked, std::string(key), *holder});
+  }
+  return record_read(key, participant_.records.find_value(key));
+}
+
+Result<std::string_view> Execution::read_remote_record(std::string_view key) {
+  if (is_read_only_ && !transaction_.must_lock(key)) {
+    if (const auto value = participant_.grant_cache.find_value(key))
+      return record_read(key, *value);
+    // Before its first access, a read moves to the record instead: that needs no lock either.
+    if (!accesses_.empty() && transaction_.locks.empty() && may_read_optimistically()) {
+      RETURN_IF_ERROR(complete_gather({QueryKind::kRecord, std::string(key)}, false));
+      return std::string_view(task_.optimistic_read.gather->segments.front().entries.front().value);
+    }
+  }
+  return block_execution({Blocker::Kind::kRemoteRecord, std::string(key)});
+}
+
+Status Execution::wait_for_grant(std::string_view key) {
+  std::vector<uint64_t>& hashes = task_.fetched_key_hashes;
+  hashes.push_back(hash_name(key));
+  if (std::count(hashes.begin(), hashes.end(), hashes.back()) > kMaxGrantWaitCount) {
+    return require_lock(key);
+  }
+  RemoteWait& wait = participant_.grant_cache.fetch_grant(key, /*is_prefetch=*/false);
+  return block_execution({Blocker::Kind::kRemoteReply, {}, {}, &wait});
+}
+
+Status Execution::require_lock(std::string_view key) {
+  mark_trace_point("transaction.required_lock");
+  transaction_.keys_to_lock.emplace_back(key);
+  task_.optimistic_read = {};
+  return block_execution({Blocker::Kind::kRunAgain});
+}
+
+std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
+  const uint32_t first_slot = get_hash32(query.first_hash);
+  if (!transport_.ownership.owns_key(make_slot(query.key, first_slot))) return std::nullopt;
+  const uint64_t end_slot =
+      transport_.ownership.find_segment_end(query.key, first_slot, kSlotCount);
+  std::vector<EntryLock> locks;
+  std::vector<Segment> segments;
+  segments.push_back(read_segment(transport_.context.get_state(), query, first_slot, end_slot,
+                                  transaction_.id, locks));
+  const bool needs_more_segments =
+      query.needs_all_segments() && end_slot < kSlotCount && !segments.front().next_hash;
+  if (needs_more_segments || !locks.empty()) return std::nullopt;
+  return merge_segments(query, std::move(segments));
+}
+
+Status Execution::complete_gather(const Query& query, bool is_under_lock) {
+  OptimisticRead& read = task_.optimistic_read;
+  if (!read.gather) {
+    read.gather = participant_.gatherer.start_gather(query, transaction_);
+    read.read_digest = read_digest_;
+    read.is_under_lock = is_under_lock;
+  } else if (read.gather->query != query || read.is_under_lock != is_under_lock ||
+             (!is_under_lock && read.read_digest != read_digest_)) {
+    mark_trace_point("transaction.failed_validation");
+    read = {};
+    ++transaction_.failed_read_count;
+    return block_execution({Blocker::Kind::kRunAgain});
+  }
+  if (!read.gather->is_complete) {
+    return block_execution({Blocker::Kind::kRemoteReply, {}, {}, &read.gather->wait});
+  }
+  has_used_probe_ = true;
+  return {};
+}
+
+bool Execution::may_read_optimistically() const {
+  return transaction_.failed_read_count < transport_.context.settings.optimistic_read_count;
+}
+
+void Execution::set_write(std::string_view key, RecordWrite write) {
+  auto* const access = std::find_if(accesses_.begin(), accesses_.end(),
+                                    [&](const Access& candidate) { return candidate.key == key; });
+  CHECK_INVARIANT(access != accesses_.end() && !is_read_only_,
+                  "write of key={} that was not read for writing", format_key(key));
+  access->write = std::move(write);
+}
+
+}  // namespace canopy

@@ -1,0 +1,121 @@
+// The interface between an operation's logic and the transaction protocol.
+//
+// An operation is a deterministic function from records to a result and writes. When a read cannot
+// be answered on this shard, it fails with kBlocked, which the operation must return at once. The
+// driver then waits, locks or moves the transaction, and runs the operation again from its start.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/result.h"
+#include "transaction/participant.h"
+#include "transaction/task.h"
+
+namespace canopy {
+
+inline constexpr int kBlocked = -1;
+
+// Why an execution stopped.
+struct Blocker {
+  enum class Kind : uint8_t {
+    kNone,
+    kRunAgain,     // The task's state changed.
+    kLocked,       // `holder` has locked the local record `key`.
+    kRemoteReply,  // `wait` is for a grant or a gather.
+    kNeedsLocks,   // The local records that were read must be locked.
+    kRemoteRecord  // Likewise, and then the transaction must move to `key`.
+  };
+
+  Kind kind = Kind::kNone;
+  std::string key;
+  TransactionId holder;
+  RemoteWait* wait = nullptr;
+};
+
+// A record that was read with Execution::read_record.
+struct Access {
+  std::string key;
+  bool is_locked = false;  // By this transaction. Otherwise the record is local.
+  bool was_present = false;
+  std::optional<RecordWrite> write;
+};
+
+// One run of an operation. Returned views are valid until the run ends; empty means absent.
+class Execution {
+ public:
+  Execution(Participant& participant, Task& task);
+
+  // Reads a record that the operation may write, or that changes too often for a grant.
+  Result<std::string_view> read_record(std::string_view key);
+  // Reads a record that rarely changes, through a grant if it is remote.
+  Result<std::string_view> read_shared_record(std::string_view key);
+  // Whether this run is blocked as the first to wait for a reply.
+  bool has_started_fetch() const {
+    return blocker_.wait != nullptr && blocker_.wait->others.empty() &&
+           blocker_.wait->lock_holders.empty();
+  }
+  // Starts to fetch a grant that a later run will probably need.
+  void prefetch_shared_record(std::string_view key);
+  // Reads the entries of the directory whose inode was read from `directory_key`. Must be the
+  // operation's last read. An empty result of a kEmptiness query holds until the commit.
+  Result<DirectoryScan> scan_directory(std::string_view directory_key, const Query& query);
+  // Whether the slot of `key` is local and holds no record and no lock.
+  bool is_slot_vacant(std::string_view key) const;
+
+  // Runs `read`, which makes only shared reads, and describes those in `stamp`. Returns whether
+  // the stamp may be passed to reuse_reads.
+  bool stamp_reads(ReadStamp& stamp, absl::FunctionRef<void()> read);
+  // If the reads of `stamp` would give the same values now, counts them as made and returns true.
+  bool reuse_reads(const ReadStamp& stamp);
+
+  // Each requires an earlier read_record(key). An empty `value` erases the record. Writes take
+  // effect only if the operation succeeds, and are not visible to its own reads.
+  void write_record(std::string_view key, std::string value);
+  // Like write_record, and also updates the mtime of the entry's directory.
+  void write_entry(std::string_view key, std::string value);
+  void erase_directory_time(std::string_view placement) { removed_placement_ = placement; }
+  // Promises that this run will write nothing, so that its remote reads need no locks.
+  void declare_read_only() { is_read_only_ = true; }
+
+  // The timestamp of the operation's writes.
+  Nanoseconds get_time_ns();
+  uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }
+  uint64_t allocate_inode_number() { return transport_.clocks.allocate_inode_number(); }
+  // Reports the directory in which the client should have placed the anchor.
+  void report_placement(size_t path_size, std::string_view placement);
+
+  // For the driver.
+  const Blocker& get_blocker() const { return blocker_; }
+  absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
+  const std::optional<std::string>& get_removed_placement() const { return removed_placement_; }
+  const std::optional<PlacementHint>& get_placement_hint() const { return placement_hint_; }
+
+ private:
+  Status block_execution(Blocker blocker);
+  std::string_view record_read(std::string_view key, std::string_view value);
+  Status check_no_earlier_probe();
+  Result<std::string_view> read_local_record(std::string_view key);
+  Result<std::string_view> read_remote_record(std::string_view key);
+  Status wait_for_grant(std::string_view key);
+  Status require_lock(std::string_view key);
+  std::optional<DirectoryScan> scan_locally(const Query& query) const;
+  Status complete_gather(const Query& query, bool is_under_lock);
+  bool may_read_optimistically() const;
+  void set_write(std::string_view key, RecordWrite write);
+
+  Participant& participant_;
+  ShardTransport& transport_;
+  Task& task_;
+  Transaction& transaction_;
+  bool is_read_only_;
+  bool has_used_probe_ = false;
+  uint64_t read_digest_ = 0;
+  ReadStamp* stamp_ = nullptr;
+  Nanoseconds time_ns_ = 0;
+  Blocker blocker_;
+  absl::InlinedVector<Access, 4> accesses_;
+  std::optional<std::string> removed_placement_;
+  std::optional<PlacementHint> placement_hint_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,85 @@
+#include "transaction/gatherer.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+std::shared_ptr<Gather> Gatherer::start_gather(const Query& query, const Transaction& reader) {
+  const bool is_shareable = query.kind == QueryKind::kTime && reader.locks.empty();
+  if (is_shareable) {
+    const auto existing = unsent_time_gathers_.find(query.key);
+    if (existing != unsent_time_gathers_.end()) return existing->second;
+  }
+  auto gather = std::make_shared<Gather>(Gather{query, is_shareable ? TransactionId{} : reader.id});
+  if (is_shareable) unsent_time_gathers_.emplace(query.key, gather);
+  unsent_gathers_.push_back(gather);
+  return gather;
+}
+
+void Gatherer::handle_reply(ProbeReply reply) {
+  const auto found = sent_gathers_.find(reply.ticket);
+  if (found == sent_gathers_.end()) return;
+  Gather& gather = *found->second;
+  if (const auto* blocker = std::get_if<TransactionId>(&reply.content)) {
+    scheduler_.notify_blocker(gather.wait, *blocker);
+    return;
+  }
+  const Segment& segment =
+      gather.segments.emplace_back(std::get<Segment>(std::move(reply.content)));
+  gather.covered_slot_count += segment.end_slot - segment.first_slot;
+  if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
+
+  std::sort(
+      gather.segments.begin(), gather.segments.end(),
+      [](const Segment& left, const Segment& right) { return left.first_slot < right.first_slot; });
+  gather.is_complete = true;
+  scheduler_.notify_reply(gather.wait);
+  sent_gathers_.erase(found);
+}
+
+void Gatherer::handle_epoch_change() {
+  for (auto& [ticket, gather] : sent_gathers_) gather->timer = {};
+  next_deadline_ns_ = 0;
+}
+
+Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
+  if (next_deadline_ns_ <= now_ns) {
+    next_deadline_ns_ = kNoDeadline;
+    for (auto entry = sent_gathers_.begin(); entry != sent_gathers_.end();) {
+      if (entry->second->timer.deadline_ns <= now_ns) {
+        mark_trace_point("probe.retransmitted");
+        unsent_gathers_.push_back(entry->second);
+        entry = sent_gathers_.erase(entry);
+      } else {
+        next_deadline_ns_ = std::min(next_deadline_ns_, entry->second->timer.deadline_ns);
+        ++entry;
+      }
+    }
+  }
+  for (const auto& gather : unsent_gathers_) send_probes(gather);
+  unsent_gathers_.clear();
+  unsent_time_gathers_.clear();
+  return next_deadline_ns_;
+}
+
+void Gatherer::send_probes(const std::shared_ptr<Gather>& gather) {
+  // A new ticket keeps the segments of an earlier transmission from being counted twice.
+  const Ticket ticket{transport_.context.epoch, ++ticket_count_};
+  sent_gathers_.emplace(ticket, gather);
+  gather->segments.clear();
+  gather->covered_slot_count = 0;
+  gather->timer.record_send(transport_.context);
+  next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
+
+  const Query& query = gather->query;
+  Probe probe{transport_.context.shard, ticket, gather->reader, query,
+              get_hash32(query.first_hash)};
+  for (; probe.first_slot < kSlotCount; probe.first_slot = probe.end_slot) {
+    probe.end_slot = query.needs_all_segments() ? transport_.ownership.find_segment_end(
+                                                      query.key, probe.first_slot, kSlotCount)
+                                                : kSlotCount;
+    transport_.router.send_to_key(probe.make_key(), probe);
+  }
+}
+
+}  // namespace canopy

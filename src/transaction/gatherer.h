@@ -1,0 +1,46 @@
+// The requester's side of probes: collects the segments that answer a query. Volatile.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "transaction/probe_responder.h"
+
+namespace canopy {
+
+struct Gather {
+  Query query;
+  TransactionId reader;
+  bool is_complete = false;
+  std::vector<Segment> segments;  // Sorted once complete.
+  uint64_t covered_slot_count = 0;
+  RetransmitTimer timer;
+  RemoteWait wait;
+};
+
+class Gatherer {
+ public:
+  Gatherer(ShardTransport& transport, Scheduler& scheduler)
+      : transport_(transport), scheduler_(scheduler) {}
+
+  // Every segment is read after this call. Time queries of one turn share a gather.
+  std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
+
+  void handle_reply(ProbeReply reply);
+  void handle_epoch_change();
+  // Sends new and overdue probes. Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  void send_probes(const std::shared_ptr<Gather>& gather);
+
+  ShardTransport& transport_;
+  Scheduler& scheduler_;
+  std::vector<std::shared_ptr<Gather>> unsent_gathers_;
+  std::map<std::string, std::shared_ptr<Gather>> unsent_time_gathers_;  // By placement.
+  std::map<Ticket, std::shared_ptr<Gather>> sent_gathers_;
+  uint64_t ticket_count_ = 0;
+  Nanoseconds next_deadline_ns_ = kNoDeadline;
+};
+
+}  // namespace canopy

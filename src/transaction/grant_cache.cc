@@ -1,0 +1,76 @@
+#include "transaction/grant_cache.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+RemoteWait& GrantCache::fetch_grant(std::string_view key, bool is_prefetch) {
+  if (const auto found = fetches_.find(key); found != fetches_.end()) return found->second.wait;
+  ++transport_.context.counters.grant_fetch_count;
+  Fetch& fetch = fetches_[std::string(key)];
+  fetch.request = {transport_.context.shard, issue_ticket(), is_prefetch};
+  send_request(key, fetch);
+  return fetch.wait;
+}
+
+void GrantCache::handle_reply(const GrantReply& reply) {
+  const auto found = fetches_.find(reply.key);
+  if (found == fetches_.end() || found->second.request.ticket != reply.ticket) {
+    mark_trace_point("grant.discarded_reply");
+    return;
+  }
+  if (reply.blocker) {
+    scheduler_.notify_blocker(found->second.wait, *reply.blocker);
+    return;
+  }
+  if (reply.value) {
+    mark_trace_point("grant.cached");
+    grants_.push_back({std::string(reply.key), std::string(*reply.value)});
+    grants_by_key_.emplace(grants_.back().key, std::prev(grants_.end()));
+  }
+  scheduler_.notify_reply(found->second.wait);
+  fetches_.erase(found);
+}
+
+void GrantCache::handle_revocation(std::string_view key) {
+  mark_trace_point("grant.dropped");
+  transport_.router.send_to_key(key, GrantRelease{transport_.context.shard, issue_ticket()});
+  if (const auto fetch = fetches_.find(key); fetch != fetches_.end()) {
+    // The revocation may have overtaken the reply, and the release covers the request's ticket.
+    mark_trace_point("grant.revoked_during_fetch");
+    fetch->second.request.ticket = issue_ticket();
+    send_request(key, fetch->second);
+  }
+  if (const auto node = grants_by_key_.extract(key)) {
+    changes_.record_change(key);
+    grants_.erase(node.mapped());  // Last, because `key` may point into the grant.
+  }
+}
+
+void GrantCache::handle_epoch_change() {
+  for (auto& [key, fetch] : fetches_) fetch.timer = {};
+  next_deadline_ns_ = 0;
+}
+
+Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns) {
+  while (grants_.size() > transport_.context.settings.grant_cache_capacity) {
+    mark_trace_point("grant.evicted");
+    handle_revocation(grants_.front().key);
+  }
+  if (next_deadline_ns_ <= now_ns) {
+    next_deadline_ns_ = kNoDeadline;
+    for (auto& [key, fetch] : fetches_) {
+      if (fetch.timer.deadline_ns <= now_ns) send_request(key, fetch);
+      next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
+    }
+  }
+  return next_deadline_ns_;
+}
+
+void GrantCache::send_request(std::string_view key, Fetch& fetch) {
+  transport_.router.send_to_key(key, fetch.request);
+  fetch.timer.record_send(transport_.context);
+  next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
+}
+
+}  // namespace canopy

@@ -1,0 +1,58 @@
+// The sharer's side of grants: valid copies of other shards' records. Volatile.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <map>
+
+#include "channel/shard_transport.h"
+#include "transaction/change_tracker.h"
+#include "transaction/grant_messages.h"
+#include "transaction/scheduler.h"
+
+namespace canopy {
+
+class GrantCache {
+ public:
+  GrantCache(ShardTransport& transport, Scheduler& scheduler, ChangeTracker& changes)
+      : transport_(transport), scheduler_(scheduler), changes_(changes) {}
+
+  // Returns std::nullopt without a grant.
+  std::optional<std::string_view> find_value(std::string_view key) const {
+    const auto found = grants_by_key_.find(key);
+    if (found == grants_by_key_.end()) return std::nullopt;
+    return found->second->value;
+  }
+  size_t get_grant_count() const { return grants_.size(); }
+
+  // Requests a grant unless a request is outstanding. Requires that none is cached.
+  RemoteWait& fetch_grant(std::string_view key, bool is_prefetch);
+
+  void handle_reply(const GrantReply& reply);
+  void handle_revocation(std::string_view key);
+  void handle_epoch_change();
+  // Retransmits and evicts. Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  struct Fetch {
+    GrantRequest request;
+    RetransmitTimer timer;
+    RemoteWait wait;
+  };
+
+  Ticket issue_ticket() { return {transport_.context.epoch, ++ticket_count_}; }
+  void send_request(std::string_view key, Fetch& fetch);
+
+  ShardTransport& transport_;
+  Scheduler& scheduler_;
+  ChangeTracker& changes_;
+  std::list<KeyValue> grants_;  // Oldest first.
+  absl::flat_hash_map<std::string_view, std::list<KeyValue>::iterator> grants_by_key_;
+  std::map<std::string, Fetch, std::less<>> fetches_;
+  uint64_t ticket_count_ = 0;
+  Nanoseconds next_deadline_ns_ = kNoDeadline;
+};
+
+}  // namespace canopy

@@ -1,0 +1,48 @@
+// The owner's side of grants: the durable sharer set of each record.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "channel/shard_transport.h"
+#include "transaction/grant_messages.h"
+#include "transaction/owned_records.h"
+
+namespace canopy {
+
+// A vector of these is the value of Table::kSharers.
+struct Sharer {
+  ShardId shard = 0;
+  Ticket ticket;  // The highest that was granted.
+};
+CANOPY_FIELDS(Sharer, shard, ticket)
+
+class GrantIssuer {
+ public:
+  GrantIssuer(ShardTransport& transport, Scheduler& scheduler, const OwnedRecords& records)
+      : transport_(transport), scheduler_(scheduler), records_(records) {}
+
+  void handle_request(std::string_view key, const GrantRequest& request);
+  // Raises KeyEvent::kGrantReleased when the last sharer or an unresponsive one has answered.
+  void handle_release(std::string_view key, const GrantRelease& release);
+
+  bool has_sharers(std::string_view key) const {
+    return transport_.context.get_state().find_value(Table::kSharers, key).has_value();
+  }
+  void revoke_grants(std::string_view key);
+
+  // Marks the sharers of `key` as unresponsive until each releases any grant.
+  void record_revocation_timeout(std::string_view key);
+  // Revokes only the grants of unresponsive sharers. Returns whether there are any.
+  bool revoke_unresponsive_grants(std::string_view key);
+
+ private:
+  std::vector<Sharer> load_sharers(std::string_view key) const;
+  void add_sharer(std::string_view key, const Sharer& sharer);
+
+  ShardTransport& transport_;
+  Scheduler& scheduler_;
+  const OwnedRecords& records_;
+  absl::flat_hash_set<ShardId> unresponsive_shards_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,41 @@
+// A grant is a shared lock that a shard holds on a record, present or absent, of another shard.
+// The messages are idempotent and may be lost, repeated or reordered.
+#pragma once
+
+#include "transaction/transaction.h"
+
+namespace canopy {
+
+struct GrantRequest {
+  static constexpr KeyedType kType = KeyedType::kGrantRequest;
+  ShardId sharer = 0;
+  Ticket ticket;
+  bool is_prefetch = false;  // The key is a guess: decline if the record is absent.
+};
+CANOPY_FIELDS(GrantRequest, sharer, ticket, is_prefetch)
+
+struct GrantReply {
+  static constexpr PeerMessageType kType = PeerMessageType::kGrantReply;
+  Ticket ticket;
+  std::string_view key;
+  std::optional<std::string_view> value;  // Set if the grant was issued.
+  std::optional<TransactionId> blocker;   // Set if the request waits; another reply follows.
+};
+CANOPY_FIELDS(GrantReply, ticket, key, value, blocker)
+
+struct Revocation {
+  static constexpr PeerMessageType kType = PeerMessageType::kRevocation;
+  std::string_view key;
+};
+CANOPY_FIELDS(Revocation, key)
+
+// `sharer` will never again use a grant of this key with a ticket up to `ticket`. That stays true,
+// so a late release cannot cancel a newer grant.
+struct GrantRelease {
+  static constexpr KeyedType kType = KeyedType::kGrantRelease;
+  ShardId sharer = 0;
+  Ticket ticket;
+};
+CANOPY_FIELDS(GrantRelease, sharer, ticket)
+
+}  // namespace canopy

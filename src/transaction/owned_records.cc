@@ -1,0 +1,35 @@
+#include "transaction/owned_records.h"
+
+#include "runtime/trace_point.h"
+#include "transaction/directory_time.h"
+
+namespace canopy {
+
+void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) {
+  if (write.directory_time_ns != 0) {
+    raise_directory_time(context_.store, get_placement(key), write.directory_time_ns);
+  }
+  if (write.value.empty()) {
+    context_.store.erase_record(get_record_table(key), key);
+  } else {
+    context_.store.put_record(get_record_table(key), key, write.value);
+  }
+}
+
+void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder) {
+  mark_trace_point("transaction.locked");
+  context_.store.put_record(Table::kLock, key, encode(holder));
+  changes_.record_change(key);
+}
+
+void OwnedRecords::handle_unlock(std::string_view key, const Unlock& unlock) {
+  // Each lock gets exactly one Unlock, so only a deposed primary, which lacks the locks that its
+  // successor took, sees a mismatch. Nothing that it does can commit.
+  if (find_lock_holder(key) != unlock.holder) return;
+  mark_trace_point(unlock.write ? "transaction.applied_redo" : "transaction.released_lock");
+  if (unlock.write) write_record(key, *unlock.write);
+  context_.store.erase_record(Table::kLock, key);
+  scheduler_.notify_event(KeyEvent::kUnlocked, key);
+}
+
+}  // namespace canopy

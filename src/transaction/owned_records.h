@@ -1,0 +1,47 @@
+// Reads, writes and locks the namespace records that this shard owns.
+#pragma once
+
+#include "transaction/change_tracker.h"
+#include "transaction/scheduler.h"
+
+namespace canopy {
+
+struct RecordWrite {
+  std::string value;                  // Empty erases the record.
+  Nanoseconds directory_time_ns = 0;  // Not 0 if the write changes the directory's mtime.
+};
+CANOPY_FIELDS(RecordWrite, value, directory_time_ns)
+
+// The redo that a transaction's decider holds for one locked record; without a write, a release.
+struct Unlock {
+  static constexpr KeyedType kType = KeyedType::kUnlock;
+  TransactionId holder;
+  std::optional<RecordWrite> write;
+};
+CANOPY_FIELDS(Unlock, holder, write)
+
+class OwnedRecords {
+ public:
+  OwnedRecords(ShardContext& context, Scheduler& scheduler, ChangeTracker& changes)
+      : context_(context), scheduler_(scheduler), changes_(changes) {}
+
+  std::string_view find_value(std::string_view key) const {
+    return context_.get_state().find_value(get_record_table(key), key).value_or("");
+  }
+  std::optional<TransactionId> find_lock_holder(std::string_view key) const {
+    const auto value = context_.get_state().find_value(Table::kLock, key);
+    return value ? std::optional(decode<TransactionId>(*value)) : std::nullopt;
+  }
+
+  void write_record(std::string_view key, const RecordWrite& write);
+  // Locks are exclusive, and absent records can be locked.
+  void lock_record(std::string_view key, const TransactionId& holder);
+  void handle_unlock(std::string_view key, const Unlock& unlock);
+
+ private:
+  ShardContext& context_;
+  Scheduler& scheduler_;
+  ChangeTracker& changes_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,25 @@
+// The components through which a shard takes part in transactions, wired together.
+#pragma once
+
+#include "transaction/gatherer.h"
+#include "transaction/grant_cache.h"
+#include "transaction/grant_issuer.h"
+#include "transaction/retry_table.h"
+
+namespace canopy {
+
+struct Participant {
+  explicit Participant(ShardTransport& shard_transport) : transport(shard_transport) {}
+
+  ShardTransport& transport;
+  Scheduler scheduler;
+  ChangeTracker changes;
+  OwnedRecords records{transport.context, scheduler, changes};
+  GrantIssuer grant_issuer{transport, scheduler, records};
+  GrantCache grant_cache{transport, scheduler, changes};
+  ProbeResponder probe_responder{transport, scheduler, records};
+  Gatherer gatherer{transport, scheduler};
+  RetryTable retries{transport};
+};
+
+}  // namespace canopy

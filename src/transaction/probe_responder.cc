@@ -1,0 +1,55 @@
+#include "transaction/probe_responder.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+void ProbeResponder::handle_probe(Probe probe) {
+  if (probe.query.kind == QueryKind::kRecord) return answer_record_probe(std::move(probe));
+
+  const uint64_t owned_end =
+      transport_.ownership.find_segment_end(probe.query.key, probe.first_slot, probe.end_slot);
+  if (owned_end < probe.end_slot && probe.query.needs_all_segments()) {
+    mark_trace_point("probe.split");
+    Probe remainder = probe;
+    remainder.first_slot = owned_end;
+    transport_.router.send_to_key(remainder.make_key(), remainder);
+  }
+  probe.end_slot = owned_end;
+
+  std::vector<EntryLock> locks;
+  Segment segment = read_segment(transport_.context.get_state(), probe.query, probe.first_slot,
+                                 probe.end_slot, probe.reader, locks);
+  if (!probe.awaited_locks) probe.awaited_locks = std::move(locks);
+  std::erase_if(*probe.awaited_locks, [&](const EntryLock& lock) {
+    return records_.find_lock_holder(lock.key) != lock.holder;
+  });
+  if (probe.awaited_locks->empty()) {
+    transport_.messenger.send_message(probe.requester,
+                                      ProbeReply{probe.ticket, std::move(segment)});
+  } else {
+    const EntryLock lock = probe.awaited_locks->back();
+    wait_for_lock(std::move(probe), lock);
+  }
+}
+
+void ProbeResponder::answer_record_probe(Probe probe) {
+  if (const auto holder = records_.find_lock_holder(probe.query.key)) {
+    const EntryLock lock{probe.query.key, *holder};
+    return wait_for_lock(std::move(probe), lock);
+  }
+  Segment segment;
+  segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
+  transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, std::move(segment)});
+}
+
+void ProbeResponder::wait_for_lock(Probe probe, const EntryLock& lock) {
+  mark_trace_point("probe.blocked");
+  transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, lock.holder});
+  auto route_again = [this, probe = std::move(probe)] {
+    transport_.router.route_message({Probe::kType, 0, 0, probe.make_key(), encode(probe)});
+  };
+  scheduler_.wait_for_event(KeyEvent::kUnlocked, lock.key, {{}, std::move(route_again)});
+}
+
+}  // namespace canopy

@@ -1,0 +1,53 @@
+// The owner's side of probes: reads for other shards that take no lock and leave no state.
+#pragma once
+
+#include "channel/shard_transport.h"
+#include "transaction/owned_records.h"
+#include "transaction/segment.h"
+
+namespace canopy {
+
+// Addressed to the record, or to the first of the slots [first_slot, end_slot).
+struct Probe {
+  static constexpr KeyedType kType = KeyedType::kProbe;
+  ShardId requester = 0;
+  Ticket ticket;
+  TransactionId reader;
+  Query query;
+  uint64_t first_slot = 0;
+  uint64_t end_slot = 0;
+  // The locks that the probe found on arrival. It waits for no later one, so it cannot starve.
+  std::optional<std::vector<EntryLock>> awaited_locks;
+
+  std::string make_key() const {
+    return query.kind == QueryKind::kRecord ? query.key : make_slot(query.key, first_slot);
+  }
+};
+CANOPY_FIELDS(Probe, requester, ticket, reader, query, first_slot, end_slot, awaited_locks)
+
+struct ProbeReply {
+  static constexpr PeerMessageType kType = PeerMessageType::kProbeReply;
+  Ticket ticket;
+  // A TransactionId is the holder of a lock that the probe waits for; another reply follows.
+  std::variant<Segment, TransactionId> content;
+};
+CANOPY_FIELDS(ProbeReply, ticket, content)
+
+class ProbeResponder {
+ public:
+  ProbeResponder(ShardTransport& transport, Scheduler& scheduler, const OwnedRecords& records)
+      : transport_(transport), scheduler_(scheduler), records_(records) {}
+
+  // Answers for the slots that this shard owns, and passes the rest on.
+  void handle_probe(Probe probe);
+
+ private:
+  void answer_record_probe(Probe probe);
+  void wait_for_lock(Probe probe, const EntryLock& lock);
+
+  ShardTransport& transport_;
+  Scheduler& scheduler_;
+  const OwnedRecords& records_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,99 @@
+#include "transaction/request_gate.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kHintRadius = 12;  // Rows on each side, so that one reply teaches a whole split.
+
+}  // namespace
+
+Admission RequestGate::admit_transaction(const Transaction& transaction) {
+  if (!transaction.is_mutation() || transaction.is_registered) return Admission::kExecute;
+  const ClientRequest& request = transaction.client_request;
+  if (!transport_.ownership.owns_key(request.anchor)) {
+    mark_trace_point("retry.anchor_moved");
+    transport_.router.route_message({KeyedType::kClientRequest, 0, transaction.forward_count,
+                                     request.anchor, encode(transaction.route, request)});
+    return Admission::kHandled;
+  }
+  const auto record = participant_.retries.find_record(request.id.request);
+  if (record && record->sequence > request.id.request.sequence) return Admission::kHandled;
+  if (record && record->sequence == request.id.request.sequence) {
+    if (record->response.empty()) {
+      mark_trace_point("retry.found_pending");
+      return Admission::kWaitForCompletion;
+    }
+    mark_trace_point("retry.found_result");
+    send_reply(transaction, ReplyStatus::kExecuted, record->response);
+    return Admission::kHandled;
+  }
+  if (!participant_.retries.is_in_window(request.logical_time_ms)) {
+    mark_trace_point("retry.refused");
+    send_reply(transaction, ReplyStatus::kExpired, {});
+    return Admission::kHandled;
+  }
+  return Admission::kExecute;
+}
+
+void RequestGate::register_transaction(Transaction& transaction) {
+  if (!transaction.is_mutation() || transaction.is_registered) return;
+  transaction.is_registered = true;
+  log_response(transaction.client_request, {});
+}
+
+void RequestGate::finish_transaction(const Transaction& transaction, const Response& response,
+                                     bool has_writes,
+                                     const std::optional<PlacementHint>& placement_hint) {
+  const ClientRequest& request = transaction.client_request;
+  response_buffer_.clear();
+  append_encoded(response_buffer_, response);
+  if (transaction.is_registered) {
+    transport_.router.send_to_key(request.anchor, Completion{request.id.request, response_buffer_});
+  } else if (has_writes || (transaction.is_mutation() && request.id.attempt > 0)) {
+    // The failure of a retransmission is logged because an earlier attempt may still arrive.
+    log_response(request, response_buffer_);
+  }
+  send_reply(transaction, ReplyStatus::kExecuted, response_buffer_, placement_hint);
+}
+
+void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
+  mark_trace_point("transaction.completed");
+  const auto record = participant_.retries.find_record(completion.request);
+  // The decider replies directly, so the lane's next request may have replaced the record.
+  if (record && record->sequence == completion.request.sequence) {
+    participant_.retries.put_record(
+        completion.request,
+        {anchor, record->sequence, record->logical_time_ms, completion.response});
+  }
+  participant_.scheduler.notify_event(KeyEvent::kCompleted, anchor);
+}
+
+void RequestGate::log_response(const ClientRequest& request, std::string_view response) {
+  participant_.retries.put_record(request.id.request, {request.anchor, request.id.request.sequence,
+                                                       request.logical_time_ms, response});
+}
+
+void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
+                             std::string_view response,
+                             const std::optional<PlacementHint>& placement_hint) {
+  const ClientRequest& request = transaction.client_request;
+  ReplyHeader header{.id = request.id,
+                     .status = status,
+                     .forward_count = transaction.forward_count,
+                     .shard = transport_.context.shard,
+                     .logical_time_ms = transport_.clocks.get_logical_time_ms(),
+                     .hybrid_time_ns = transport_.clocks.get_hybrid_time(),
+                     .placement_hint = placement_hint};
+  if (transaction.needs_range_hints) {
+    header.range_hints =
+        transport_.ownership.get_map().list_rows_around(request.anchor, kHintRadius);
+  }
+  reply_buffer_.clear();
+  append_encoded(reply_buffer_, MessageType::kClientReply, header);
+  reply_buffer_.append(response);
+  transport_.context.output.send_to_client(transaction.route, reply_buffer_);
+}
+
+}  // namespace canopy

@@ -1,0 +1,48 @@
+// The client-facing end of a transaction: admission at the anchor, retry records and replies.
+#pragma once
+
+#include "transaction/participant.h"
+
+namespace canopy {
+
+// The result of a registered transaction, addressed to its anchor.
+struct Completion {
+  static constexpr KeyedType kType = KeyedType::kCompletion;
+  RequestId request;
+  std::string_view response;
+};
+CANOPY_FIELDS(Completion, request, response)
+
+enum class Admission : uint8_t {
+  kExecute,
+  kWaitForCompletion,  // An earlier attempt is pending.
+  kHandled,            // Answered, forwarded or obsolete.
+};
+
+class RequestGate {
+ public:
+  explicit RequestGate(Participant& participant)
+      : participant_(participant), transport_(participant.transport) {}
+
+  // Call before each run of a transaction: while an unregistered mutation waited, its anchor may
+  // have moved or another attempt may have executed.
+  Admission admit_transaction(const Transaction& transaction);
+  // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
+  void register_transaction(Transaction& transaction);
+  // Logs the result where a retransmission needs it, and replies.
+  void finish_transaction(const Transaction& transaction, const Response& response, bool has_writes,
+                          const std::optional<PlacementHint>& placement_hint);
+  void handle_completion(std::string_view anchor, const Completion& completion);
+
+ private:
+  void log_response(const ClientRequest& request, std::string_view response);
+  void send_reply(const Transaction& transaction, ReplyStatus status, std::string_view response,
+                  const std::optional<PlacementHint>& placement_hint = {});
+
+  Participant& participant_;
+  ShardTransport& transport_;
+  std::string response_buffer_;
+  std::string reply_buffer_;
+};
+
+}  // namespace canopy

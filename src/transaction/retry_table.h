@@ -1,0 +1,55 @@
+// The records that make a retransmitted mutation take effect once.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "channel/shard_transport.h"
+#include "transaction/table_sweeper.h"
+
+namespace canopy {
+
+// The value of Table::kRetry: the last mutation of one lane whose anchor this shard owns.
+struct RetryRecord {
+  std::string_view anchor;
+  uint64_t sequence = 0;
+  uint64_t logical_time_ms = 0;
+  std::string_view response;  // An encoded Response; empty while the transaction is pending.
+};
+CANOPY_FIELDS(RetryRecord, anchor, sequence, logical_time_ms, response)
+
+class RetryTable {
+ public:
+  explicit RetryTable(ShardTransport& transport)
+      : context_(transport.context), clocks_(transport.clocks) {}
+
+  // The record of the lane of `request`, whatever its sequence. Valid until the table changes.
+  std::optional<RetryRecord> find_record(const RequestId& request) const;
+  // The views in `record` must not point into the table.
+  void put_record(const RequestId& request, const RetryRecord& record);
+  // Whether the absence of a record proves that a request of this time has not been executed.
+  bool is_in_window(uint64_t logical_time_ms) const;
+
+  // Indexes by anchor the present and future records in `ranges`. Scans the table unless `ranges`
+  // is empty; the table has no permanent index because every mutation would have to update it.
+  void index_ranges(std::vector<KeyRange> ranges);
+  // Removes and returns the records whose anchor is in `range`, which must be indexed.
+  std::vector<KeyValue> export_records(const KeyRange& range);
+  void import_records(const std::vector<KeyValue>& records);
+
+  // Drops a bounded number of expired records. Returns the time of the next call.
+  Nanoseconds expire_records(Nanoseconds now_ns);
+
+ private:
+  std::optional<RetryRecord> find_by_key(std::string_view lane_key) const;
+  void index_record(std::string_view lane_key, std::string_view anchor);
+
+  ShardContext& context_;
+  ShardClocks& clocks_;
+  std::vector<KeyRange> indexed_ranges_;
+  // (anchor, lane key). Includes pairs whose lane has since been overwritten.
+  absl::btree_set<std::pair<std::string, std::string>> lanes_by_anchor_;
+  std::string value_buffer_;
+  TableSweeper sweeper_{context_.store, Table::kRetry};
+};
+
+}  // namespace canopy

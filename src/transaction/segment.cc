@@ -1,0 +1,101 @@
+#include "transaction/segment.h"
+
+#include <iterator>
+
+#include "transaction/directory_time.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kMaxSegmentBytes = 2 << 20;  // Reached only by entries with large xattrs.
+
+void read_entries(const StateStore& state, const Query& query, Segment& segment) {
+  size_t byte_count = 0;
+  state.scan_directory(
+      Table::kEntry, query.key, std::max(query.first_hash, segment.first_slot << 32),
+      [&](uint64_t hash, std::string_view name, std::string_view value) {
+        if (get_hash32(hash) >= segment.end_slot) return false;
+        // The hash is the cookie, so a page cannot end between names with equal hashes.
+        if ((segment.entries.size() >= query.limit || byte_count >= kMaxSegmentBytes) &&
+            hash != segment.entries.back().hash) {
+          segment.next_hash = hash;
+          return false;
+        }
+        segment.entries.push_back({hash, std::string(name), std::string(value)});
+        byte_count += value.size();
+        return true;
+      });
+}
+
+bool is_certain(const Segment& segment, const ScannedEntry& entry) {
+  return !segment.locked_hash || entry.hash < *segment.locked_hash;
+}
+
+// The part of `segment` before its first locked name, as one page of a longer listing.
+DirectoryScan make_partial_page(Segment& segment) {
+  std::erase_if(segment.entries,
+                [&](const ScannedEntry& entry) { return !is_certain(segment, entry); });
+  // The end of the last slot wraps to 0.
+  return {Consistency::kAtomic, 0, std::move(segment.entries),
+          segment.locked_hash.value_or(segment.next_hash.value_or(segment.end_slot << 32))};
+}
+
+}  // namespace
+
+Segment read_segment(const StateStore& state, const Query& query, uint64_t first_slot,
+                     uint64_t end_slot, const TransactionId& reader,
+                     std::vector<EntryLock>& locks) {
+  const std::string& placement = query.key;
+  Segment segment{first_slot, end_slot, get_directory_time(state, placement)};
+  if (query.limit > 0) read_entries(state, query, segment);
+
+  locks.clear();
+  if (state.get_record_count(Table::kLock) == 0) return segment;
+  const std::string end =
+      end_slot == kSlotCount ? get_prefix_range(placement).end : make_slot(placement, end_slot);
+  state.scan_range(Table::kLock, make_slot(placement, first_slot), end,
+                   [&](std::string_view key, std::string_view value) {
+                     const KeyParts parts = split_record_key(key);
+                     if (parts.placement.size() != placement.size() ||
+                         parts.kind != KeyKind::kEntry || parts.hash < query.first_hash) {
+                       return true;
+                     }
+                     if (segment.next_hash && parts.hash > *segment.next_hash) return false;
+                     const auto holder = decode<TransactionId>(value);
+                     if (holder != reader) locks.push_back({std::string(key), holder});
+                     return true;
+                   });
+  if (!locks.empty()) segment.locked_hash = split_record_key(locks.front().key).hash;
+  return segment;
+}
+
+DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) {
+  DirectoryScan scan;
+  size_t entry_count = 0;
+  bool is_truncated = false;
+  bool has_lock = false;
+  for (Segment& segment : segments) {
+    if (query.kind == QueryKind::kEmptiness && !segment.entries.empty() &&
+        is_certain(segment, segment.entries.front())) {
+      return make_partial_page(segment);
+    }
+    scan.time_ns = std::max(scan.time_ns, segment.time_ns);
+    entry_count += segment.entries.size();
+    is_truncated |= segment.next_hash.has_value();
+    has_lock |= segment.locked_hash.has_value();
+  }
+  // A probe waits for the locks that precede it, and later ones belong to concurrent operations.
+  if (query.kind == QueryKind::kTime) return scan;
+  if (query.kind == QueryKind::kPage &&
+      (!query.needs_all_segments() || is_truncated || entry_count > query.limit)) {
+    return make_partial_page(segments.front());
+  }
+  if (has_lock) return {Consistency::kInDoubt};
+  for (Segment& segment : segments) {
+    std::move(segment.entries.begin(), segment.entries.end(), std::back_inserter(scan.entries));
+  }
+  if (segments.size() > 1) scan.consistency = Consistency::kUnconfirmed;
+  return scan;
+}
+
+}  // namespace canopy

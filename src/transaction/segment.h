@@ -1,0 +1,81 @@
+// Reads of a directory's entries. A segment is a run of its slots that one shard owns.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transaction/transaction.h"
+
+namespace canopy {
+
+enum class QueryKind : uint8_t {
+  kRecord,     // The value of one record, as a segment with one entry.
+  kTime,       // The time of the last change to any entry.
+  kEmptiness,  // Any one entry.
+  kPage,       // Up to `limit` entries from `first_hash`.
+};
+
+struct Query {
+  QueryKind kind = QueryKind::kRecord;
+  std::string key;  // A record key for kRecord, otherwise the directory's placement.
+  uint64_t first_hash = 0;
+  uint32_t limit = 0;
+
+  bool operator==(const Query&) const = default;
+  // A page that continues a listing ends with its first segment.
+  bool needs_all_segments() const { return kind != QueryKind::kRecord && first_hash == 0; }
+};
+CANOPY_FIELDS(Query, kind, key, first_hash, limit)
+
+struct ScannedEntry {
+  uint64_t hash = 0;
+  std::string name;
+  std::string value;
+
+  bool operator==(const ScannedEntry&) const = default;
+};
+CANOPY_FIELDS(ScannedEntry, hash, name, value)
+
+// One shard's atomic answer to a query.
+struct Segment {
+  uint64_t first_slot = 0;
+  uint64_t end_slot = 0;
+  Nanoseconds time_ns = 0;
+  std::vector<ScannedEntry> entries;
+  std::optional<uint64_t> next_hash;  // Of the first entry beyond the limit.
+  std::optional<uint64_t>
+      locked_hash;  // Of the first locked name, from which entries are in doubt.
+
+  bool operator==(const Segment&) const = default;
+};
+CANOPY_FIELDS(Segment, first_slot, end_slot, time_ns, entries, next_hash, locked_hash)
+
+struct EntryLock {
+  std::string key;
+  TransactionId holder;
+};
+CANOPY_FIELDS(EntryLock, key, holder)
+
+// Reads the owned slots [first_slot, end_slot). Sets `locks` to the locks on names in the part that
+// was read, except for those of `reader`.
+Segment read_segment(const StateStore& state, const Query& query, uint64_t first_slot,
+                     uint64_t end_slot, const TransactionId& reader, std::vector<EntryLock>& locks);
+
+enum class Consistency : uint8_t {
+  kAtomic,       // The result held at one instant while the segments were read.
+  kUnconfirmed,  // It held if the directory did not change meanwhile.
+  kInDoubt,      // It depends on a locked name.
+};
+
+struct DirectoryScan {
+  Consistency consistency = Consistency::kAtomic;
+  Nanoseconds time_ns = 0;
+  std::vector<ScannedEntry> entries;
+  uint64_t next_hash = 0;  // 0 if no entry follows.
+};
+
+// Combines `segments`, which are sorted and cover what `query` needs.
+DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments);
+
+}  // namespace canopy

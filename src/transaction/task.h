@@ -1,0 +1,32 @@
+// A transaction during its stay on one shard.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transaction/gatherer.h"
+
+namespace canopy {
+
+// A read of other shards' state that takes no lock. It is valid if the records that the operation
+// read before it are the same when it starts and when it is used. Every write changes a timestamp
+// in the record, so equal values mean that nothing changed in between.
+struct OptimisticRead {
+  std::shared_ptr<Gather> gather;
+  uint64_t read_digest = 0;    // Of the preceding reads, when the gather started.
+  bool is_under_lock = false;  // The directory has been locked since before the gather started.
+  std::shared_ptr<Gather> previous_gather;  // An equal one confirms a listing that spans shards.
+};
+
+struct Task {
+  Transaction transaction;
+  // The rest is volatile, and is reset when the transaction moves on.
+  bool is_parked = false;  // The transaction is in Table::kParked.
+  Nanoseconds revocation_deadline_ns = 0;
+  Nanoseconds next_revocation_ns = 0;
+  OptimisticRead optimistic_read;
+  std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
+};
+
+}  // namespace canopy

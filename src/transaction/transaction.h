@@ -1,0 +1,70 @@
+// The state of one operation that travels between shards and survives their failover.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "channel/key_router.h"
+
+namespace canopy {
+
+// Also the priority for wait-die: the lower id is older. Kept across restarts.
+struct TransactionId {
+  Nanoseconds start_time_ns = 0;  // Hybrid time.
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  auto operator<=>(const TransactionId&) const = default;
+};
+CANOPY_FIELDS(TransactionId, start_time_ns, shard, epoch)
+
+// Throughout this layer, the empty value stands for an absent record.
+struct HeldLock {
+  std::string key;
+  std::string value;
+  bool has_sharers = false;  // Grants of the record have yet to be revoked.
+};
+CANOPY_FIELDS(HeldLock, key, value, has_sharers)
+
+struct Transaction {
+  static constexpr KeyedType kType = KeyedType::kTransaction;
+
+  TransactionId id;
+  ClientRequest client_request;
+  ClientRoute route;
+  uint32_t forward_count = 0;
+  bool needs_range_hints = false;
+  bool is_registered = false;  // The anchor has a pending retry record.
+  bool has_travelled = false;
+  uint32_t failed_read_count = 0;  // Optimistic reads that failed validation.
+  uint32_t revocation_timeout_count = 0;
+  std::vector<HeldLock> locks;
+  std::vector<std::string> keys_to_lock;  // Records for which a grant or a probe does not suffice.
+
+  bool is_mutation() const { return canopy::is_mutation(client_request.request.operation); }
+  // Whether other records depend on this transaction, so that it must not be lost.
+  bool is_durable() const { return is_registered || !locks.empty(); }
+  const HeldLock* find_lock(std::string_view key) const {
+    const auto lock = std::find_if(locks.begin(), locks.end(),
+                                   [&](const HeldLock& held) { return held.key == key; });
+    return lock == locks.end() ? nullptr : &*lock;
+  }
+  bool must_lock(std::string_view key) const {
+    return std::find(keys_to_lock.begin(), keys_to_lock.end(), key) != keys_to_lock.end();
+  }
+};
+CANOPY_FIELDS(Transaction, id, client_request, route, forward_count, needs_range_hints,
+              is_registered, has_travelled, failed_read_count, revocation_timeout_count, locks,
+              keys_to_lock)
+
+// Names a grant request or a probe. Ordered by time of issue on its shard, across failovers.
+struct Ticket {
+  Epoch epoch = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const Ticket&) const = default;
+};
+CANOPY_FIELDS(Ticket, epoch, number)
+
+}  // namespace canopy

@@ -29,8 +29,6 @@ class LocationCache {
   // Records the placement of the directory that `path` names relative to `base`.
   void record_placement(const Handle& base, std::string_view path, std::string_view placement);
 
-  size_t get_placement_count() const { return placements_.size(); }
-
  private:
   struct CachedPlacement {
     std::string placement;

@@ -1,0 +1,98 @@
+#include "client/admin/replica_checker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/admin/cluster_health.h"
+
+namespace canopy {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// One shard on three servers, with the primary on server 0.
+class ReplicaStatusTest : public testing::Test {
+ protected:
+  ReplicaStatusTest() { get_replica(0).state = ReplicaState::kServing; }
+
+  ReplicaStatus& get_replica(ServerId server) { return statuses[server].value().replicas[0]; }
+
+  // Adds a sample per second until the checker is conclusive, at most `count`.
+  bool add_samples(int count) {
+    for (; count > 0; --count) {
+      if (checker.add_sample(map, statuses, now_ns += kSecond)) return true;
+    }
+    return false;
+  }
+
+  ClusterMap map{1, {3, {.is_up = true}}, {{.epoch = 1, .members = {0, 1, 2}}}};
+  std::vector<std::optional<ServerStatus>> statuses{
+      3,
+      ServerStatus{{{.state = ReplicaState::kBackup, .applied_index = 10, .namespace_digest = 1}}}};
+  ReplicaChecker checker;
+  const FsckReport& report = checker.get_report();
+  Nanoseconds now_ns = 0;
+};
+
+TEST_F(ReplicaStatusTest, AcceptsEqualDigestsAtDifferentIndexes) {
+  get_replica(0).applied_index = 12;
+  EXPECT_TRUE(add_samples(1));
+  EXPECT_EQ(report.matching_replica_count, 3U);
+}
+
+TEST_F(ReplicaStatusTest, WaitsForLaggingBackup) {
+  get_replica(2) = {.state = ReplicaState::kBackup, .applied_index = 3, .namespace_digest = 2};
+  EXPECT_FALSE(add_samples(60));
+  get_replica(2) = get_replica(1);
+  EXPECT_TRUE(add_samples(1));
+  EXPECT_THAT(report.problems, IsEmpty());
+}
+
+TEST_F(ReplicaStatusTest, ReportsBackupThatNeverCatchesUp) {
+  get_replica(2).state = ReplicaState::kCatchingUp;
+  EXPECT_TRUE(add_samples(200));
+  EXPECT_THAT(report.problems,
+              ElementsAre(Field(&FsckProblem::kind, ProblemKind::kLaggingReplica)));
+}
+
+TEST_F(ReplicaStatusTest, ReportsDivergedBackup) {
+  get_replica(1).namespace_digest = 2;
+  EXPECT_TRUE(add_samples(10));
+  EXPECT_THAT(report.problems,
+              ElementsAre(Field(&FsckProblem::kind, ProblemKind::kReplicaMismatch)));
+}
+
+TEST_F(ReplicaStatusTest, WarnsAboutDeadServer) {
+  statuses[2].reset();
+  EXPECT_TRUE(add_samples(10));
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("shard 0 on server 2")));
+}
+
+TEST_F(ReplicaStatusTest, WarnsIfWritesPreventComparison) {
+  uint64_t index = 10;
+  do {
+    for (const ServerId server : {0, 1, 2}) {
+      get_replica(server).namespace_digest = get_replica(server).applied_index = ++index;
+    }
+  } while (!add_samples(1));
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.warnings.size(), 2U);
+}
+
+TEST_F(ReplicaStatusTest, HealthNamesServersToRestart) {
+  EXPECT_THAT(assess_health(map, statuses), IsEmpty());
+  statuses[2].reset();
+  EXPECT_THAT(assess_health(map, statuses),
+              ElementsAre(Field(&HealthFinding::severity, Health::kDegraded)));
+  statuses[0].reset();
+  const HealthFinding finding = assess_health(map, statuses).front();
+  EXPECT_EQ(finding.severity, Health::kUnavailable);
+  EXPECT_EQ(finding.next_step, "restart servers 0, 2");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -1,0 +1,205 @@
+#include "client/admin/snapshot_check.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "model/record.h"
+
+namespace canopy {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+// A consistent tree on two shards: /a/{file,b/c}, /renamed (formerly /a/old) with /renamed/child,
+// and one inode with the links /link1 and /link2.
+class SnapshotCheckTest : public testing::Test {
+ protected:
+  SnapshotCheckTest() {
+    records[root] =
+        Inode{.attributes = {kRootInodeNumber, S_IFDIR, 1}, .parent = {kRootInodeNumber, root}};
+    a = add_inode(root, "a", S_IFDIR);
+    b = add_inode(a, "b", S_IFDIR);
+    c = add_inode(b, "c", S_IFDIR);
+    file = add_inode(a, "file", S_IFREG);
+    const std::string old_entry = add_inode(a, "old", S_IFDIR);
+    add_inode(old_entry, "child", S_IFDIR);
+    renamed = rename_directory(old_entry, root, "renamed");
+    linked = separate_inode(add_inode(root, "link1", S_IFREG));
+    add_reference(root, "link1", linked);
+    add_reference(root, "link2", linked);
+    get_inode(linked).attributes.link_count = 2;
+    records[make_inode_key(file, 999)] = Forwarding{file, 0};
+    shards[0].owned_rows = {{{"", "\x80"}, {0, 1}}};
+    shards[1].owned_rows = {{{"\x80", std::string(kKeySpaceEnd)}, {1, 2}}};
+  }
+
+  Inode& get_inode(const std::string& key) { return std::get<Inode>(records.at(key)); }
+  InodeAddress get_address(const std::string& key) {
+    return {get_inode(key).attributes.inode_number, key};
+  }
+
+  std::string add_inode(const std::string& parent, std::string_view name, uint32_t mode) {
+    Inode inode{.attributes = {++last_inode_number, mode, 1},
+                .placement = get_inode(parent).placement,
+                .parent = get_address(parent)};
+    std::string key = make_entry_key(inode.placement, name);
+    append_predicted_step(inode.placement, name);
+    records[key] = inode;
+    return key;
+  }
+
+  std::string separate_inode(const std::string& entry_key) {
+    std::string key = make_inode_key(entry_key, get_inode(entry_key).attributes.inode_number);
+    records[key] = records.extract(entry_key).mapped();
+    return key;
+  }
+
+  void add_reference(const std::string& parent, std::string_view name, const std::string& key) {
+    records[make_entry_key(get_inode(parent).placement, name)] =
+        Reference{get_address(key), get_inode(key).attributes.mode};
+  }
+
+  std::string rename_directory(const std::string& entry_key, const std::string& parent,
+                               std::string_view name) {
+    std::string key = separate_inode(entry_key);
+    get_inode(key).parent = get_address(parent);
+    add_reference(parent, name, key);
+    return key;
+  }
+
+  // Returns "kind: description" for each problem.
+  std::vector<std::string> list_problems() {
+    std::vector<ShardSnapshot> snapshots = shards;
+    for (const auto& [key, record] : records) {
+      ShardSnapshot& shard = snapshots[key < "\x80" ? 0 : 1];
+      (get_record_table(key) == Table::kEntry ? shard.entries : shard.inodes)
+          .push_back({key, std::visit([](auto& value) { return encode_record(value); }, record)});
+    }
+    std::vector<std::string> lines;
+    for (const FsckProblem& problem : check_snapshot(snapshots)) {
+      lines.push_back(std::string(get_problem_name(problem.kind)) + ": " + problem.description);
+    }
+    return lines;
+  }
+
+  std::map<std::string, Record> records;
+  std::vector<ShardSnapshot> shards{2};
+  uint64_t last_inode_number = kRootInodeNumber;
+  const std::string root = get_root_inode_key();
+  std::string a, b, c, file, renamed, linked;  // The keys of the inodes.
+};
+
+TEST_F(SnapshotCheckTest, AcceptsConsistentTree) { EXPECT_THAT(list_problems(), IsEmpty()); }
+
+TEST_F(SnapshotCheckTest, FindsUnownedRange) {
+  shards[1].owned_rows[0].range.end = "\xff\xff\xff";
+  EXPECT_THAT(list_problems(),
+              ElementsAre("unowned_range: no shard owns the keys [ffffff, ffffffffff)"));
+}
+
+TEST_F(SnapshotCheckTest, FindsMultipleOwners) {
+  shards[1].owned_rows.push_back({{"\x10", "\x20"}, {1, 2}});
+  EXPECT_THAT(list_problems(),
+              ElementsAre("multiple_owners: shards 0 and 1 both own the keys [10, 20)"));
+}
+
+TEST_F(SnapshotCheckTest, FindsRecordOnWrongShard) {
+  shards[file < "\x80" ? 1 : 0].entries = {{file, encode_record(get_inode(file))}};
+  records.erase(file);
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("misplaced_record: shard")));
+}
+
+TEST_F(SnapshotCheckTest, FindsEntryUnderWrongHash) {
+  records[file + "2"] = records.extract(file).mapped();
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("misplaced_record: /a/file2")));
+}
+
+TEST_F(SnapshotCheckTest, FindsInvalidRecords) {
+  shards[0].entries = {{"\x01", ""}};
+  shards[file < "\x80" ? 0 : 1].entries.push_back({file, "\x7f"});
+  records.erase(file);
+  add_inode(a, "x/y", S_IFREG);
+  EXPECT_THAT(list_problems(), testing::UnorderedElementsAre(StartsWith("invalid_record: key 01"),
+                                                             StartsWith("invalid_record: /a/file"),
+                                                             StartsWith("invalid_record: /a/x/y")));
+}
+
+TEST_F(SnapshotCheckTest, FindsMissingRoot) {
+  records.erase(root);
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("missing_root")));
+}
+
+TEST_F(SnapshotCheckTest, FindsEntriesWithoutDirectory) {
+  records.erase(b);
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("orphan: <placement")));
+}
+
+TEST_F(SnapshotCheckTest, FindsInodeWithoutEntry) {
+  records.erase(make_entry_key("", "renamed"));
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("orphan: key")));
+}
+
+TEST_F(SnapshotCheckTest, FindsDanglingReferences) {
+  records.erase(linked);
+  EXPECT_THAT(list_problems(), Contains(StartsWith("dangling_reference: /link")).Times(2));
+}
+
+TEST_F(SnapshotCheckTest, FindsReferenceOfWrongType) {
+  std::get<Reference>(records[make_entry_key("", "link2")]).file_type = S_IFLNK;
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("dangling_reference: /link2")));
+}
+
+TEST_F(SnapshotCheckTest, FindsHalfAppliedRename) {
+  records[make_entry_key("", "copy")] = records[file];
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("duplicate_inode")));
+}
+
+TEST_F(SnapshotCheckTest, FindsWrongLinkCounts) {
+  get_inode(file).attributes.link_count = 2;
+  get_inode(linked).attributes.link_count = 3;
+  EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_link_count")).Times(2));
+}
+
+TEST_F(SnapshotCheckTest, FindsSecondPathToDirectory) {
+  add_reference(root, "alias", renamed);
+  add_reference(a, "root_alias", root);
+  EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_link_count")).Times(2));
+}
+
+TEST_F(SnapshotCheckTest, FindsWrongParent) {
+  get_inode(renamed).parent = get_address(a);
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("wrong_parent: /renamed")));
+}
+
+TEST_F(SnapshotCheckTest, FindsUnrelatedPlacement) {
+  append_predicted_step(get_inode(c).placement, "extra");
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("wrong_placement: /a/b/c")));
+}
+
+TEST_F(SnapshotCheckTest, RequiresUniquePlacementForReusedName) {
+  const std::string key = add_inode(a, "old", S_IFDIR);
+  EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_placement")));
+  get_inode(key).placement = make_unique_placement(key, last_inode_number);
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(SnapshotCheckTest, FindsCycle) {
+  rename_directory(a, c, "a");
+  EXPECT_THAT(list_problems(),
+              ElementsAre("cycle: <inode 2>/b/c/a: the directory is its own ancestor"));
+}
+
+TEST_F(SnapshotCheckTest, FindsLeftoverLockAndTransaction) {
+  shards[file < "\x80" ? 0 : 1].locks = {{file, "holder"}};
+  shards[1].parked_count = 1;
+  EXPECT_THAT(list_problems(), ElementsAre(StartsWith("leftover_transaction: shard 1"),
+                                           StartsWith("leftover_lock: /a/file")));
+}
+
+}  // namespace
+}  // namespace canopy

@@ -5,6 +5,7 @@
 
 #include "balancer/heat_policy.h"
 #include "balancer/merge_policy.h"
+#include "balancer/reservations.h"
 #include "balancer/size_policy.h"
 
 namespace canopy {
@@ -29,11 +30,16 @@ struct Balancer::State {
 
   bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
     if (!context.settings.is_enabled) return false;
-    if (const auto* heat = std::get_if<HeatOffer>(&offer))
-      return heat_policy.admit_offer(*heat, load, now_ns);
-    if (const auto* merge = std::get_if<MergeOffer>(&offer))
+    if (const auto* merge = std::get_if<MergeOffer>(&offer)) {
       return merge_policy.admit_offer(*merge);
-    gossip.add_reservation({.record_count = std::get<SizeOffer>(offer).record_count}, now_ns);
+    }
+    const Nanoseconds expiry_ns = now_ns + context.settings.report_window_ns;
+    if (const auto* heat = std::get_if<HeatOffer>(&offer)) {
+      if (!heat_policy.admit_offer(*heat, load)) return false;
+      reservations.add_reservation({expiry_ns, heat->offered_rate, 0});
+    } else {
+      reservations.add_reservation({expiry_ns, 0, std::get<SizeOffer>(offer).record_count});
+    }
     return true;
   }
 
@@ -41,8 +47,8 @@ struct Balancer::State {
     // The burst window shows a burst that began too recently for the report window.
     const LoadWindow burst = context.find_burst_window();
     const LoadWindow recent = context.find_report_window();
-    const LoadReport load = gossip.make_report(
-        burst.get_access_rate() > recent.get_access_rate() ? burst : recent, now_ns);
+    const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
+    const LoadReport load = reservations.add_reserved_load(gossip.make_report(window), now_ns);
     gossip.send_message(
         sender, {load, OfferReply{request.round_id, admit_offer(request.offer, load, now_ns)}});
   }
@@ -65,7 +71,8 @@ struct Balancer::State {
   const ShardContext& shard_context;
   BalancerContext context;
   LoadGossip gossip{context};
-  HeatPolicy heat_policy{context, gossip};
+  Reservations reservations;
+  HeatPolicy heat_policy{context};
   SizePolicy size_policy{context};
   MergePolicy merge_policy{context};
   std::array<OfferRound, 3> rounds = {make_round(heat_policy, MoveReason::kHeat),

@@ -52,7 +52,7 @@ CANOPY_FIELDS(OfferReply, round_id, is_admitted)
 struct BalancerMessage {
   using Body = std::variant<std::monostate, OfferRequest, OfferReply>;
 
-  LoadReport load;  // The sender's, including the offers that it admitted earlier.
+  LoadReport load;  // The sender's. With an OfferReply, it includes earlier reservations.
   Body body;
 };
 CANOPY_FIELDS(BalancerMessage, load, body)

@@ -64,6 +64,15 @@ bool HeatDetector::has_new_distribution(const LoadWindow& window) const {
                                  context_.sampler.list_samples(first_access)) >= kMinSampleDistance;
 }
 
+bool HeatDetector::is_overloaded() const {
+  const LoadWindow window = context_.meter.find_window(context_.settings.sustained_window_ns);
+  // A stall and its backlog saturate the process too, but leave the sustained rate unchanged.
+  const double preceding_rate = context_.meter.find_preceding_window(window).get_access_rate();
+  const bool is_rising =
+      window.get_access_rate() > context_.settings.saturated_hot_ratio * preceding_rate;
+  return context_.is_saturated(is_rising ? context_.find_report_window() : window);
+}
+
 std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const LoadWindow burst = context_.find_burst_window();
   // The backlog after a stall has the rate of a burst, but the keys of the earlier load.
@@ -85,8 +94,7 @@ HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_burst) con
   hot_spot.max_importer_rate =
       (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
   if (context_.is_saturated(window)) {
-    hot_spot.urgency = context_.is_saturated(context_.find_report_window()) ? Urgency::kOverload
-                                                                            : Urgency::kSaturation;
+    hot_spot.urgency = is_overloaded() ? Urgency::kOverload : Urgency::kSaturation;
     if (is_burst) hot_spot.demand_rate *= kSaturatedDemandFactor;
   }
   return hot_spot;

@@ -15,6 +15,7 @@ constexpr double kMinShedFraction = 0.15;
 constexpr uint64_t kMaxSegmentSizeFactor = 2;
 // A slot with a larger fraction of the load would only make its importer hot.
 constexpr double kMaxSlotFraction = 0.6;
+constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
 
 }  // namespace
@@ -59,10 +60,9 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   next_attempt_ns_ = now_ns + context_.settings.burst_window_ns;
 }
 
-bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load, Nanoseconds now_ns) {
+bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {
   if (load.process_rate > offer.max_process_rate) return false;
-  gossip_.add_reservation({.access_rate = offer.offered_rate}, now_ns);
-  admitted_rate_ = load.shard_rate + offer.offered_rate;
+  admitted_rate_ = load.process_rate + offer.offered_rate;
   return true;
 }
 
@@ -83,7 +83,9 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   const auto shed_count = static_cast<size_t>(samples.size() * shed_rate / demand_rate);
   const HotRangeLimits limits{
       .sample_count = shed_count,
-      .segment_sample_count = std::max(kMinSegmentSampleCount, shed_count / shares.size()),
+      .segment_sample_count =
+          std::max(kMinSegmentSampleCount,
+                   std::min(shed_count / shares.size(), samples.size() / kMinSegmentCount)),
       .max_slot_sample_count = static_cast<size_t>(kMaxSlotFraction * samples.size()),
       .cheap_record_count = context_.settings.cheap_record_count,
       .max_segment_record_count = hot_spot_.urgency == Urgency::kImbalance

@@ -9,8 +9,7 @@ namespace canopy {
 
 class HeatPolicy : public ExportPolicy {
  public:
-  HeatPolicy(const BalancerContext& context, LoadGossip& gossip)
-      : context_(context), gossip_(gossip), detector_(context) {}
+  explicit HeatPolicy(const BalancerContext& context) : context_(context), detector_(context) {}
 
   // Must follow each reading of the load meter.
   void handle_reading() { detector_.handle_reading(); }
@@ -18,7 +17,7 @@ class HeatPolicy : public ExportPolicy {
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
 
   // Decides on another shard's offer, given this shard's `load`.
-  bool admit_offer(const HeatOffer& offer, const LoadReport& load, Nanoseconds now_ns);
+  bool admit_offer(const HeatOffer& offer, const LoadReport& load);
   // Part of an admitted offer has arrived.
   void record_import() { detector_.tolerate_rate(admitted_rate_); }
 
@@ -38,7 +37,6 @@ class HeatPolicy : public ExportPolicy {
   std::vector<SampledRange> list_movable_ranges(SampleSpan samples, Nanoseconds now_ns) const;
 
   const BalancerContext& context_;
-  LoadGossip& gossip_;
   HeatDetector detector_;
   HotSpot hot_spot_;  // The cause of the last proposals.
   Nanoseconds next_attempt_ns_ = 0;

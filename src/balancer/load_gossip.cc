@@ -16,27 +16,10 @@ bool exceeds_tolerance(double first, double second, double tolerance, double min
 
 }  // namespace
 
-void LoadGossip::add_reservation(const Reservation& reservation, Nanoseconds now_ns) {
-  std::erase_if(reservations_, [&](const auto& entry) { return entry.first <= now_ns; });
-  reservations_.emplace_back(now_ns + context_.settings.offer_timeout_ns, reservation);
-}
-
-LoadGossip::Reservation LoadGossip::sum_reservations(Nanoseconds now_ns) const {
-  Reservation sum;
-  for (const auto& [expiry_ns, reservation] : reservations_) {
-    if (expiry_ns <= now_ns) continue;
-    sum.access_rate += reservation.access_rate;
-    sum.record_count += reservation.record_count;
-  }
-  return sum;
-}
-
-LoadReport LoadGossip::make_report(const LoadWindow& window, Nanoseconds now_ns) const {
-  const Reservation reserved = sum_reservations(now_ns);
-  const uint64_t shard_rate =
-      static_cast<uint64_t>(window.get_access_rate()) + reserved.access_rate;
+LoadReport LoadGossip::make_report(const LoadWindow& window) const {
+  const auto shard_rate = static_cast<uint64_t>(window.get_access_rate());
   return {shard_rate, shard_rate + context_.loads.sum_colocated_rates(),
-          context_.state.get_record_count(Table::kEntry) + reserved.record_count};
+          context_.state.get_record_count(Table::kEntry)};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -63,7 +46,7 @@ Nanoseconds LoadGossip::send_reports(Nanoseconds now_ns) {
   const bool is_refresh_due = now_ns >= next_refresh_ns_;
   if (is_refresh_due) next_refresh_ns_ = now_ns + context_.settings.idle_interval_ns;
 
-  const LoadReport report = make_report(context_.find_report_window(), now_ns);
+  const LoadReport report = make_report(context_.find_report_window());
   std::vector<ShardId> recipients = context_.loads.get_peers();
   const std::vector<ShardId>& colocated_shards = context_.loads.get_colocated_shards();
   recipients.insert(recipients.end(), colocated_shards.begin(), colocated_shards.end());

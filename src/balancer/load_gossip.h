@@ -3,8 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <vector>
-
 #include "balancer/balancer_context.h"
 
 namespace canopy {
@@ -15,20 +13,9 @@ class LoadGossip {
  public:
   static constexpr size_t kMaxReportsPerInterval = 4;
 
-  // Load that this shard has admitted and that its measurements may not show yet.
-  struct Reservation {
-    uint64_t access_rate = 0;
-    uint64_t record_count = 0;
-  };
-
   explicit LoadGossip(const BalancerContext& context) : context_(context) {}
 
-  // Counts `reservation` in the reports of the next BalancerSettings::offer_timeout_ns.
-  void add_reservation(const Reservation& reservation, Nanoseconds now_ns);
-  Reservation sum_reservations(Nanoseconds now_ns) const;
-  // The load in `window`, plus the reservations.
-  LoadReport make_report(const LoadWindow& window, Nanoseconds now_ns) const;
-
+  LoadReport make_report(const LoadWindow& window) const;
   void send_message(ShardId shard, const BalancerMessage& message);
   // Sends the reports that are due. Returns the time by which it must be called again.
   Nanoseconds send_reports(Nanoseconds now_ns);
@@ -37,7 +24,6 @@ class LoadGossip {
   bool is_outdated(ShardId shard, const LoadReport& current) const;
 
   const BalancerContext& context_;
-  std::vector<std::pair<Nanoseconds, Reservation>> reservations_;  // With their expiry times.
   absl::flat_hash_map<ShardId, LoadReport> sent_reports_;
   size_t next_recipient_index_ = 0;
   Nanoseconds next_interval_ns_ = 0;

@@ -31,7 +31,7 @@ void OfferRound::start_round(Nanoseconds now_ns) {
   if (proposals.empty()) return;
   ++round_id_;
   deadline_ns_ = now_ns + context_.settings.offer_timeout_ns;
-  const LoadReport report = gossip_.make_report(context_.find_report_window(), now_ns);
+  const LoadReport report = gossip_.make_report(context_.find_report_window());
   for (Proposal& proposal : proposals) {
     pending_shards_.push_back(proposal.importer);
     gossip_.send_message(proposal.importer,

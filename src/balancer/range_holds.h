@@ -14,7 +14,7 @@ enum class Urgency : uint8_t {
   kMerge,
   kImbalance,
   kSaturation,  // The process is saturated now, or a row is above the size limit.
-  kOverload,    // The process has been saturated for BalancerSettings::report_window_ns.
+  kOverload,    // Demand, and not a stall, has kept the process saturated.
 };
 
 // A union of key ranges.

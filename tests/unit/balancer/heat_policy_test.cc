@@ -1,0 +1,215 @@
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "unit/balancer/model_cluster.h"
+
+namespace canopy {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint32_t kShardCount = 16;
+constexpr double kCapacity = ModelCluster::kCapacity;
+constexpr uint64_t kHomeFileCount = 3000;
+
+std::string make_home_path(uint64_t shard, uint64_t file_index) {
+  return fmt::format("/home{}/d{}/f{}", shard, file_index / 10, file_index);
+}
+
+Traffic make_task_burst(double rate, const std::string& job = "/home0/job") {
+  return {rate,
+          [job](uint64_t value) { return fmt::format("{}/task{}/f{}", job, value % 500, value); }};
+}
+
+Traffic make_flat_burst(double rate, uint64_t name_count = UINT64_MAX) {
+  return {rate, [=](uint64_t value) { return fmt::format("/home0/job/f{}", value % name_count); }};
+}
+
+uint64_t get_max_served_count(const ModelCluster::Statistics& statistics) {
+  return *absl::c_max_element(statistics.served_counts);
+}
+
+// Shard N owns the tree /homeN, and the background traffic is even. The parameter is the seed.
+class HeatPolicyTest : public testing::TestWithParam<int> {
+ protected:
+  void start_cluster(double rate_per_shard, uint32_t shard_count = kShardCount) {
+    cluster = std::make_unique<ModelCluster>(shard_count, GetParam(),
+                                             BalancerSettings{.merge_row_count = 100});
+    for (ShardId shard = 0; shard < shard_count; ++shard) {
+      cluster->assign_subtree(fmt::format("/home{}", shard), shard);
+      for (uint64_t index = 0; index < kHomeFileCount; ++index)
+        cluster->create_entry(make_home_path(shard, index));
+    }
+    background = {rate_per_shard * shard_count, [=](uint64_t value) {
+                    return make_home_path(value % shard_count,
+                                          value / shard_count % kHomeFileCount);
+                  }};
+    ASSERT_EQ(run_for(600, {}).started_exports.size(), 0);
+  }
+
+  ModelCluster::Statistics run_for(int duration_ms, const std::vector<Traffic>& bursts) {
+    std::vector<Traffic> traffic = {background};
+    absl::c_copy(bursts, std::back_inserter(traffic));
+    return cluster->run_traffic(duration_ms * kMillisecond, traffic);
+  }
+
+  std::set<ShardId> list_job_owners() {
+    return cluster->list_owners(make_subtree_range("/home0/job"));
+  }
+
+  std::unique_ptr<ModelCluster> cluster;
+  Traffic background;
+};
+
+TEST_P(HeatPolicyTest, SplitsTripleCapacityToFullWidthInOneDecision) {
+  start_cluster(6000);
+  const Nanoseconds onset_ns = cluster->get_time_ns();
+  const auto onset = run_for(200, {make_task_burst(3 * kCapacity)});
+  std::set<ShardId> importers;
+  for (const Export& migration : onset.started_exports) {
+    if (migration.started_ns <= onset_ns + 15 * kMillisecond) importers.insert(migration.importer);
+  }
+  EXPECT_GE(importers.size(), 9);
+  EXPECT_LE(onset.max_latency_ns, 50 * kMillisecond);
+  EXPECT_LE(run_for(100, {make_task_burst(3 * kCapacity)}).max_latency_ns, 2 * kMillisecond);
+}
+
+TEST_P(HeatPolicyTest, SpreadsBurstWithoutDividingTasks) {
+  start_cluster(6000);
+  run_for(25, {make_task_burst(50'000)});
+  EXPECT_GE(list_job_owners().size(), 6);
+  run_for(1000, {make_task_burst(50'000)});
+  const auto settled = run_for(1000, {make_task_burst(50'000)});
+  EXPECT_EQ(settled.started_exports.size(), 0);
+  EXPECT_LE(get_max_served_count(settled), 25'000);
+  for (int task = 0; task < 500; ++task) {
+    const std::string path = fmt::format("/home0/job/task{}", task);
+    EXPECT_EQ(cluster->list_owners({make_test_key(path), make_subtree_range(path).end}).size(), 1);
+  }
+}
+
+TEST_P(HeatPolicyTest, SplitsPopulatedFlatDirectory) {
+  start_cluster(6000);
+  for (int index = 0; index < 80'000; ++index)
+    cluster->create_entry(fmt::format("/home0/job/old{}", index));
+  EXPECT_LE(run_for(400, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 300 * kMillisecond);
+  EXPECT_LE(run_for(100, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 10 * kMillisecond);
+}
+
+TEST_P(HeatPolicyTest, SpreadsSlowBurstInSmallIdleCluster) {
+  start_cluster(10, 3);
+  run_for(700, {make_task_burst(2000)});
+  const auto settled = run_for(5000, {make_task_burst(2000)});
+  EXPECT_LE(get_max_served_count(settled), 5 * 1200);
+  EXPECT_EQ(settled.started_exports.size(), 0);
+}
+
+TEST_P(HeatPolicyTest, SplitAvoidsBackupsAndDoesNotCascadeInLargeIdleCluster) {
+  start_cluster(10, 64);
+  run_for(3000, {make_task_burst(30'000)});
+  EXPECT_THAT(list_job_owners().size(), testing::AllOf(testing::Ge(6), testing::Le(16)));
+  EXPECT_THAT(list_job_owners(), testing::Not(testing::Contains(testing::AnyOf(1, 2))));
+}
+
+TEST_P(HeatPolicyTest, SimultaneousBurstsDoNotOverloadOneImporter) {
+  start_cluster(2000);
+  std::vector<Traffic> bursts;
+  for (const int shard : {0, 4, 8, 12})
+    bursts.push_back(make_task_burst(60'000, fmt::format("/home{}/job", shard)));
+  run_for(30, bursts);
+  EXPECT_LE(get_max_served_count(run_for(100, bursts)), 4500);
+}
+
+TEST_P(HeatPolicyTest, SpreadsFewHotSlotsAndLeavesSingleOne) {
+  start_cluster(3000);
+  EXPECT_EQ(run_for(1000, {make_flat_burst(50'000, 1)}).started_exports.size(), 0);
+  run_for(1000, {make_flat_burst(60'000, 4)});
+  const auto settled = run_for(1000, {make_flat_burst(60'000, 4)});
+  EXPECT_LE(get_max_served_count(settled), 25'000);
+  EXPECT_EQ(settled.started_exports.size(), 0);
+}
+
+TEST_P(HeatPolicyTest, BacklogAfterStallCausesNoMigration) {
+  start_cluster(10'000, 8);
+  for (const int stall_ms : {10, 30, 100, 200, 400}) {
+    cluster->stall_shard(3, stall_ms * kMillisecond);
+    EXPECT_EQ(run_for(stall_ms + 600, {}).started_exports.size(), 0) << "stall_ms=" << stall_ms;
+  }
+}
+
+TEST_P(HeatPolicyTest, SteadyLoadSettlesFromOneOwner) {
+  start_cluster(1);
+  cluster = std::make_unique<ModelCluster>(kShardCount, GetParam());
+  background.rate = 100'000;
+  run_for(2000, {});
+  const auto settled = run_for(3000, {});
+  EXPECT_EQ(settled.started_exports.size(), 0);
+  EXPECT_LE(get_max_served_count(settled), 2.5 * 3 * background.rate / kShardCount);
+}
+
+TEST_P(HeatPolicyTest, PulsingBurstStaysSpread) {
+  start_cluster(3000);
+  run_for(200, {make_task_burst(50'000)});
+  uint64_t moved_record_count = 0;
+  for (int pulse = 0; pulse < 8; ++pulse) {
+    moved_record_count += run_for(400, {}).moved_record_count;
+    const auto statistics = run_for(200, {make_task_burst(50'000)});
+    moved_record_count += statistics.moved_record_count;
+    // Twice the rate of a shard with an eighth of the burst, for 0.2 s.
+    EXPECT_LE(get_max_served_count(statistics), 3700) << "pulse=" << pulse;
+  }
+  EXPECT_LE(moved_record_count, 30'000);  // Of 80,000 created.
+}
+
+TEST_P(HeatPolicyTest, ExportsNothingToUnresponsiveShard) {
+  start_cluster(3000, 8);
+  cluster->stall_shard(5, 10 * kSecond);
+  run_for(25, {make_task_burst(3 * kCapacity)});
+  EXPECT_GE(list_job_owners().size(), 4);
+  EXPECT_FALSE(list_job_owners().contains(5));
+}
+
+TEST_P(HeatPolicyTest, NeverExportsPinnedKeys) {
+  start_cluster(3000);
+  cluster->pin_subtree("/home0/job");
+  run_for(300, {make_task_burst(kCapacity), make_task_burst(kCapacity, "/home0/other")});
+  EXPECT_THAT(list_job_owners(), ElementsAre(0));
+  EXPECT_GE(cluster->list_owners(make_subtree_range("/home0/other")).size(), 4);
+}
+
+TEST_P(HeatPolicyTest, OperatorMoveHoldsUntilOverload) {
+  start_cluster(3000);
+  cluster->get_balancer(0).record_operator_move(make_subtree_range("/home0/job"));
+  run_for(1500, {make_task_burst(kCapacity / 2)});
+  EXPECT_THAT(list_job_owners(), ElementsAre(0));
+  cluster->stall_shard(0, 150 * kMillisecond);
+  run_for(1000, {make_task_burst(kCapacity / 2)});
+  EXPECT_THAT(list_job_owners(), ElementsAre(0));
+  run_for(700, {make_task_burst(1.2 * kCapacity)});
+  EXPECT_GE(list_job_owners().size(), 4);
+}
+
+TEST_P(HeatPolicyTest, ProcessWithTwoShardsShedsLoad) {
+  start_cluster(0.55 * kCapacity, 8);
+  cluster->colocate_shard(3, 4);
+  run_for(1200, {});
+  const auto settled = run_for(500, {});
+  EXPECT_LE(settled.served_counts[3] + settled.served_counts[4], 0.9 * kCapacity / 2);
+  EXPECT_LE(settled.max_latency_ns, 10 * kMillisecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HeatPolicyTest, testing::Range(1, 13));
+
+TEST(LoadGossipTest, MessagesPerShardAreBoundedInLargeCluster) {
+  constexpr uint64_t kLargeShardCount = 1000;
+  ModelCluster cluster(kLargeShardCount, 1);
+  const uint64_t startup_count = BalancerSettings().max_peer_count + 2;
+  EXPECT_LE(cluster.run_traffic(kSecond, {}).message_count, startup_count * kLargeShardCount);
+  const auto idle = cluster.run_traffic(3 * kSecond, {});
+  EXPECT_LE(idle.message_count, 3 * kLargeShardCount);
+  EXPECT_LE(idle.turn_count, 3 * 5 * kLargeShardCount);
+}
+
+}  // namespace
+}  // namespace canopy

@@ -1,0 +1,171 @@
+#include <arpa/inet.h>
+
+#include "io/address.h"
+#include "unit/io/network_fixture.h"
+
+namespace canopy {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class NetworkRejectionTest : public NetworkTest {
+ protected:
+  TlsFiles generate_foreign_keys() {
+    generate_cluster_keys(directory_.get_path() / "foreign");
+    return get_key_files(directory_.get_path() / "foreign", "administrator");
+  }
+
+  // Sends one frame on a new TLS connection, and returns the cause in the server's CloseNotice.
+  std::string get_close_cause(std::optional<std::string_view> body, FrameHeader flags = 0) {
+    const auto node = make_node(get_keys(Role::kClient));
+    HandshakeWorker worker(node->loop, TlsContext(get_keys(Role::kClient)), 60 * kSecond);
+    std::optional<FrameStream> stream;
+    worker.connect_to(server_address_, [&](HandshakeResult result) {
+      stream.emplace(std::get<SecureSocket>(std::move(result)));
+      if (body) append_frame(stream->get_output(), *body, flags);
+      stream->send_output();
+    });
+    std::string cause;
+    EXPECT_TRUE(run_until(*node, [&] {
+      std::array<char, 4096> buffer{};
+      if (!stream || stream->receive_input(buffer) == 0) return false;
+      stream->consume_frames([&](bool /*is_control*/, std::string_view frame) {
+        cause = std::get<CloseNotice>(decode_control_frame(frame)).cause;
+      });
+      return !cause.empty();
+    }));
+    return cause;
+  }
+
+  // Sends `bytes` without TLS, and waits until the server closes the connection.
+  void expect_plain_connection_closed(std::string_view bytes) {
+    const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in address{
+        AF_INET, htons(parse_address(server_address_).port), {htonl(INADDR_LOOPBACK)}};
+    ASSERT_EQ(
+        connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(write(descriptor.get(), bytes.data(), bytes.size()), bytes.size());
+    pollfd hangup{descriptor.get(), POLLRDHUP, 0};
+    EXPECT_TRUE(run_nodes_until({server_.get()}, [&] { return poll(&hangup, 1, 0) == 1; }));
+  }
+
+  // Whatever a test did, the server must go on serving.
+  void TearDown() override { expect_delivery(*connect_node(Role::kClient)); }
+};
+
+TEST_F(NetworkRejectionTest, ClientRejectsServerOfAnotherCluster) {
+  EXPECT_THAT(get_rejection(*make_node(generate_foreign_keys())),
+              AllOf(HasSubstr(server_address_), HasSubstr("not valid under our ca_file")));
+}
+
+TEST_F(NetworkRejectionTest, ServerRejectsKeyOfAnotherCluster) {
+  TlsFiles keys = generate_foreign_keys();
+  keys.ca_file = get_keys(Role::kClient).ca_file;
+  EXPECT_THAT(get_rejection(*make_node(keys)), HasSubstr("another cluster"));
+  EXPECT_THAT(server_->messages, IsEmpty());
+}
+
+TEST_F(NetworkRejectionTest, ServerRejectsKeyThatItsCaDidNotSign) {
+  TlsFiles keys = get_keys(Role::kServer);
+  keys.ca_file = generate_foreign_keys().ca_file;
+  server_ = make_node(keys, kServer);
+  server_address_ = server_->listen_on_loopback();
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kClient))),
+              HasSubstr("the peer rejected our certificate"));
+  EXPECT_THAT(server_->messages, IsEmpty());
+  restart_server({});
+}
+
+TEST_F(NetworkRejectionTest, OnlyServerKeyIdentifiesServerOrController) {
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kClient), make_server_node(1))),
+              HasSubstr("role 'client' cannot identify server 1"));
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kAdministrator), make_controller_node(0))),
+              HasSubstr("role 'administrator' cannot identify controller 0"));
+  EXPECT_THAT(server_->messages, IsEmpty());
+}
+
+TEST_F(NetworkRejectionTest, ClientRejectsListenerWithClientKey) {
+  server_ = make_node(get_keys(Role::kClient), kServer);
+  server_address_ = server_->listen_on_loopback();
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kAdministrator))),
+              HasSubstr("role 'client' cannot identify server 0"));
+  EXPECT_THAT(server_->messages, IsEmpty());
+  restart_server({});
+}
+
+TEST_F(NetworkRejectionTest, ClientCannotReplaceAdministratorConnection) {
+  const auto administrator = connect_node(Role::kAdministrator);
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kClient), administrator->id)),
+              HasSubstr("higher role"));
+  expect_delivery(*administrator);
+  EXPECT_THAT(administrator->disconnects, IsEmpty());
+}
+
+TEST_F(NetworkRejectionTest, RejectsConnectionMeantForAnotherNode) {
+  const auto client = make_node(get_keys(Role::kClient));
+  client->network.set_address(make_controller_node(2), server_address_);
+  client->network.send(make_controller_node(2), TrafficClass::kClient, "request");
+  ASSERT_TRUE(run_until(*client, [&] { return !client->rejections.empty(); }));
+  EXPECT_THAT(client->rejections[0], HasSubstr("belongs to server 0, not to controller 2"));
+}
+
+TEST_F(NetworkRejectionTest, ReportsMalformedMessageOnBothSides) {
+  server_->message_handler = [](std::string_view) { throw DecodeError("bad\nfield"); };
+  EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kClient))),
+              HasSubstr("invalid message: bad?field"));
+  EXPECT_THAT(server_->rejections, ElementsAre(HasSubstr("invalid message")));
+}
+
+TEST_F(NetworkRejectionTest, RejectsOversizedMessage) {
+  for (const size_t size : {kMaxClientMessageSize + 1, kMaxServerMessageSize}) {
+    EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kAdministrator)), std::string(size, 'x')),
+                HasSubstr(fmt::format("{} bytes exceeds the limit of 262144", size)));
+  }
+  EXPECT_THAT(server_->messages, IsEmpty());
+}
+
+TEST_F(NetworkRejectionTest, RejectsOtherProtocolVersion) {
+  const std::string hello = encode(0, kProtocolVersion + 1, std::string("another layout"));
+  EXPECT_THAT(get_close_cause(hello, kControlFlag), HasSubstr("protocol version mismatch"));
+}
+
+TEST_F(NetworkRejectionTest, RejectsMalformedHello) {
+  EXPECT_THAT(get_close_cause("message"), HasSubstr("expected a hello"));
+  EXPECT_THAT(get_close_cause("", kControlFlag), HasSubstr("truncated"));
+  const Hello hello{.source = make_client_node(), .traffic_class = TrafficClass::kControl};
+  EXPECT_THAT(get_close_cause(encode(ControlFrame(hello)), kControlFlag),
+              HasSubstr("traffic class"));
+}
+
+TEST_F(NetworkRejectionTest, ClosesConnectionWithoutTls) {
+  expect_plain_connection_closed("GET / HTTP/1.1\r\n\r\n");
+}
+
+TEST_F(NetworkRejectionTest, ClosesSilentConnections) {
+  restart_server({.handshake_timeout_ns = 2 * kSecond});
+  expect_plain_connection_closed("");
+  EXPECT_THAT(get_close_cause(std::nullopt), HasSubstr("timed out"));
+}
+
+TEST_F(NetworkRejectionTest, RefusesClientsButAdmitsServersAtConnectionLimit) {
+  restart_server({.descriptor_count = 8});
+  std::vector<std::unique_ptr<NetworkNode>> clients(6);
+  for (auto& client : clients) client = connect_node(Role::kClient);
+
+  const auto refused = make_node(get_keys(Role::kClient));
+  refused->network.open_connection(kServer, TrafficClass::kClient);
+  ASSERT_TRUE(run_until(*refused, [&] { return !refused->disconnects.empty(); }));
+  EXPECT_THAT(refused->disconnects[0], HasSubstr("too many connections: the limit is 6"));
+  expect_delivery(*connect_node(Role::kServer, make_server_node(1), TrafficClass::kShard),
+                  TrafficClass::kShard);
+  expect_delivery(*clients[0]);
+
+  clients.clear();
+  ASSERT_TRUE(run_until(*refused, [&] { return server_->disconnects.size() == 7; }));
+}
+
+}  // namespace
+}  // namespace canopy

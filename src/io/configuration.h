@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -43,6 +44,7 @@ struct ServerConfiguration {
   bool is_balancer_enabled = true;
   uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
   uint32_t root_gid = 0;
+  std::optional<Nanoseconds> failure_timeout_ns;
   TlsFiles tls;
 };
 
@@ -56,6 +58,7 @@ struct ControllerConfiguration {
   std::vector<std::string> controllers;
   std::string listen_address;  // Defaults to controllers[id].
   uint32_t server_count = 0;   // Of a new cluster.
+  std::optional<Nanoseconds> replacement_delay_ns;
   TlsFiles tls;
   EtcdConfiguration etcd;
 };

@@ -1,0 +1,48 @@
+# Entry points for Debian 12. PRESET is one of CMakePresets.json: release, asan or tsan.
+PRESET ?= release
+BUILD_DIRECTORY := build/$(PRESET)
+# One job per core, and per 1.5 GiB of available memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1572864); \
+	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# For example: make test CTEST_OPTIONS='-R Network'
+CTEST_OPTIONS ?=
+
+PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-dev \
+	libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev \
+	libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev mold ninja-build \
+	nlohmann-json3-dev pkgconf spin
+
+CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
+SHELL_FILES = .ci/run $(wildcard scripts/*.sh spec/*.sh)
+
+.PHONY: build test demo lint format configure clean
+.NOTPARALLEL:
+
+build: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) canopy
+
+test: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
+
+demo: build
+	scripts/demo.sh
+
+lint: configure
+	@scripts/install-packages.sh clang-format clang-tidy shellcheck
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	shellcheck $(SHELL_FILES)
+	@echo $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(JOBS) \
+		clang-tidy -p $(BUILD_DIRECTORY) --quiet \
+		--extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
+
+format:
+	@scripts/install-packages.sh clang-format
+	@clang-format -i $(CXX_FILES)
+
+configure:
+	@scripts/install-packages.sh $(PACKAGES)
+	cmake --preset $(PRESET) --log-level=WARNING
+
+clean:
+	rm -rf build

@@ -1,0 +1,8 @@
+# Each source file becomes a Google Benchmark program of the same name. They are not tests.
+find_package(benchmark REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} canopy_storage canopy_io canopy_allocator benchmark::benchmark_main)
+endforeach()

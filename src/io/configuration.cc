@@ -18,10 +18,10 @@ std::string read_listen_address(const TomlReader& table, const std::string& defa
   return table.has_key("listen_address") ? table.read_address("listen_address") : default_address;
 }
 
-std::optional<Nanoseconds> read_milliseconds(const TomlReader& table, std::string_view key,
-                                             uint32_t minimum, uint32_t maximum) {
+std::optional<Nanoseconds> read_duration(const TomlReader& table, std::string_view key,
+                                         uint32_t minimum, uint32_t maximum, Nanoseconds unit_ns) {
   if (!table.has_key(key)) return std::nullopt;
-  return table.read_integer(key, minimum, maximum) * kMillisecond;
+  return table.read_integer(key, minimum, maximum) * unit_ns;
 }
 
 }  // namespace
@@ -38,7 +38,7 @@ ClientConfiguration load_client_configuration(const std::filesystem::path& file)
 ServerConfiguration load_server_configuration(const std::filesystem::path& file) {
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
-             "balancer", "root_uid", "root_gid", "failure_timeout_ms", "tls"});
+             "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -54,7 +54,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   if (table.has_key("balancer")) result.is_balancer_enabled = table.read_boolean("balancer");
   if (table.has_key("root_uid")) result.root_uid = table.read_integer("root_uid", 0, kMaxUserId);
   if (table.has_key("root_gid")) result.root_gid = table.read_integer("root_gid", 0, kMaxUserId);
-  result.failure_timeout_ns = read_milliseconds(table, "failure_timeout_ms", 40, 60'000);
+  result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
+  result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
   result.tls = read_tls_files(table);
   return result;
 }
@@ -67,7 +68,8 @@ ControllerConfiguration load_controller_configuration(const std::filesystem::pat
   result.id = table.read_integer("id", 0, result.controllers.size() - 1);
   result.listen_address = read_listen_address(table, result.controllers[result.id]);
   result.server_count = table.read_integer("server_count", kMinServerCount, kMaxServerCount);
-  result.replacement_delay_ns = read_milliseconds(table, "replacement_delay_ms", 1000, 86'400'000);
+  result.replacement_delay_ns =
+      read_duration(table, "replacement_delay_ms", 1000, 86'400'000, kMillisecond);
   result.tls = read_tls_files(table);
   const TomlReader etcd = table.read_table("etcd", {"endpoints", "tls"});
   result.etcd = {etcd.read_addresses("endpoints"), read_tls_files(etcd)};

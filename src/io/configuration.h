@@ -45,6 +45,7 @@ struct ServerConfiguration {
   uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
   uint32_t root_gid = 0;
   std::optional<Nanoseconds> failure_timeout_ns;
+  std::optional<Nanoseconds> sync_interval_ns;
   TlsFiles tls;
 };
 

@@ -25,9 +25,9 @@ ConnectionSet::~ConnectionSet() {
   for (const auto& connection : connections_) close_connection(*connection);
 }
 
-Connection& ConnectionSet::add_connection(SecureSocket socket) {
-  Connection& connection =
-      **connections_.insert(std::make_unique<Connection>(std::move(socket))).first;
+TlsConnection& ConnectionSet::add_connection(SecureSocket socket) {
+  TlsConnection& connection =
+      **connections_.insert(std::make_unique<TlsConnection>(std::move(socket))).first;
   loop_.watch_descriptor(connection.stream.get_descriptor(),
                          EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &connection);
   connection.is_readable_ = true;
@@ -35,7 +35,7 @@ Connection& ConnectionSet::add_connection(SecureSocket socket) {
   return connection;
 }
 
-void ConnectionSet::close_connection(Connection& connection) {
+void ConnectionSet::close_connection(TlsConnection& connection) {
   if (std::exchange(connection.is_closed_, true)) return;
   loop_.unwatch_descriptor(connection.stream.get_descriptor());
   closed_connections_.push_back(&connection);
@@ -43,7 +43,7 @@ void ConnectionSet::close_connection(Connection& connection) {
 
 void ConnectionSet::read_connections(std::span<const epoll_event> events, Handler& handler) {
   for (const epoll_event& event : events) {
-    auto& connection = *static_cast<Connection*>(event.data.ptr);
+    auto& connection = *static_cast<TlsConnection*>(event.data.ptr);
     connection.has_hangup_ |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     connection.is_readable_ |= event.events != EPOLLOUT;
     schedule_read(connection);
@@ -59,7 +59,7 @@ bool ConnectionSet::write_connections() {
   for (size_t index = 0; index < kClassCount; ++index) {
     auto& queue = write_queues_[index];
     for (size_t count = queue.size(); count > 0; --count) {
-      Connection& connection = *queue.front();
+      TlsConnection& connection = *queue.front();
       queue.pop_front();
       connection.is_in_write_queue_ = false;
       if (connection.is_closed_) continue;
@@ -77,7 +77,7 @@ bool ConnectionSet::has_pending_input(size_t class_index) const {
          !(class_index == kClientClassIndex && are_clients_paused_);
 }
 
-void ConnectionSet::schedule_read(Connection& connection) {
+void ConnectionSet::schedule_read(TlsConnection& connection) {
   if (!connection.is_readable_ || connection.is_in_read_queue_) return;
   if (connection.peer.node.kind == NodeKind::kClient &&
       connection.stream.get_queued_bytes() > kClientBackpressureBytes) {
@@ -93,14 +93,14 @@ void ConnectionSet::read_class(size_t class_index, Handler& handler) {
   const Nanoseconds deadline_ns = clock.get_monotonic_ns() + budget.duration_ns;
   auto& queue = read_queues_[class_index];
   do {
-    Connection& connection = *queue.front();
+    TlsConnection& connection = *queue.front();
     queue.pop_front();
     connection.is_in_read_queue_ = false;
     if (!connection.is_closed_) read_connection(connection, budget.receive_size, handler);
   } while (has_pending_input(class_index) && clock.get_monotonic_ns() < deadline_ns);
 }
 
-void ConnectionSet::read_connection(Connection& connection, size_t max_size, Handler& handler) {
+void ConnectionSet::read_connection(TlsConnection& connection, size_t max_size, Handler& handler) {
   size_t size = 0;
   try {
     size = connection.stream.receive_input({receive_buffer_.data(), max_size});
@@ -114,8 +114,8 @@ void ConnectionSet::read_connection(Connection& connection, size_t max_size, Han
 }
 
 void ConnectionSet::destroy_closed_connections() {
-  for (auto& queue : read_queues_) std::erase_if(queue, std::mem_fn(&Connection::is_closed));
-  for (Connection* connection : closed_connections_) connections_.erase(connection);
+  for (auto& queue : read_queues_) std::erase_if(queue, std::mem_fn(&TlsConnection::is_closed));
+  for (TlsConnection* connection : closed_connections_) connections_.erase(connection);
   closed_connections_.clear();
 }
 

@@ -14,9 +14,9 @@
 
 namespace canopy {
 
-class Connection {
+class TlsConnection {
  public:
-  explicit Connection(SecureSocket socket)
+  explicit TlsConnection(SecureSocket socket)
       : peer{.role = socket.peer_role}, stream(std::move(socket)) {}
 
   bool is_closed() const { return is_closed_; }
@@ -42,22 +42,22 @@ class ConnectionSet {
   class Handler {
    public:
     virtual ~Handler() = default;
-    virtual void handle_input(Connection& connection) = 0;
+    virtual void handle_input(TlsConnection& connection) = 0;
     // Must close `connection`.
-    virtual void handle_failure(Connection& connection, const ConnectionError& error) = 0;
+    virtual void handle_failure(TlsConnection& connection, const ConnectionError& error) = 0;
   };
 
   explicit ConnectionSet(EventLoop& loop);
   ~ConnectionSet();
 
   // The next call of read_connections visits the new connection.
-  Connection& add_connection(SecureSocket socket);
+  TlsConnection& add_connection(SecureSocket socket);
   // The object stays valid until the end of write_connections.
-  void close_connection(Connection& connection);
+  void close_connection(TlsConnection& connection);
 
   void set_clients_paused(bool is_paused) { are_clients_paused_ = is_paused; }
   // Call it after adding output to the stream.
-  void schedule_write(Connection& connection) {
+  void schedule_write(TlsConnection& connection) {
     if (std::exchange(connection.is_in_write_queue_, true)) return;
     write_queues_[static_cast<size_t>(connection.traffic_class)].push_back(&connection);
   }
@@ -71,16 +71,16 @@ class ConnectionSet {
   static constexpr size_t kClassCount = static_cast<size_t>(TrafficClass::kClient) + 1;
 
   bool has_pending_input(size_t class_index) const;
-  void schedule_read(Connection& connection);
+  void schedule_read(TlsConnection& connection);
   void read_class(size_t class_index, Handler& handler);
-  void read_connection(Connection& connection, size_t max_size, Handler& handler);
+  void read_connection(TlsConnection& connection, size_t max_size, Handler& handler);
   void destroy_closed_connections();
 
   EventLoop& loop_;
-  absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
-  std::vector<Connection*> closed_connections_;
-  std::array<std::deque<Connection*>, kClassCount> read_queues_;
-  std::array<std::deque<Connection*>, kClassCount> write_queues_;
+  absl::flat_hash_set<std::unique_ptr<TlsConnection>> connections_;
+  std::vector<TlsConnection*> closed_connections_;
+  std::array<std::deque<TlsConnection*>, kClassCount> read_queues_;
+  std::array<std::deque<TlsConnection*>, kClassCount> write_queues_;
   std::vector<char> receive_buffer_;
   bool are_clients_paused_ = false;
 };

@@ -53,7 +53,7 @@ void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::strin
   const Link link = make_link(destination, traffic_class);
   const size_t limit = destination.kind == NodeKind::kClient ? limits_.client_queue_bytes
                                                              : limits_.server_queue_bytes;
-  if (Connection* connection = find_connection(link)) {
+  if (TlsConnection* connection = find_connection(link)) {
     if (connection->stream.get_queued_bytes() > limit) {
       return close_with_notice(*connection, make_overflow_error(limit));
     }
@@ -103,7 +103,7 @@ Nanoseconds TlsNetwork::flush_output() {
   return timers_.empty() ? std::numeric_limits<Nanoseconds>::max() : timers_.begin()->first;
 }
 
-void TlsNetwork::handle_input(Connection& connection) {
+void TlsNetwork::handle_input(TlsConnection& connection) {
   try {
     connection.stream.consume_frames([&](bool is_control, std::string_view body) {
       if (connection.is_closed()) return;
@@ -118,7 +118,7 @@ void TlsNetwork::handle_input(Connection& connection) {
   }
 }
 
-void TlsNetwork::handle_failure(Connection& connection, const ConnectionError& error) {
+void TlsNetwork::handle_failure(TlsConnection& connection, const ConnectionError& error) {
   connections_.close_connection(connection);
   const ConnectionError failure(
       fmt::format("{}: {}", connection.stream.get_peer_address(), error.what()), error.get_kind());
@@ -135,12 +135,12 @@ TlsNetwork::Link TlsNetwork::make_link(NodeId node, TrafficClass traffic_class) 
   return {node, has_client ? TrafficClass::kClient : traffic_class};
 }
 
-Connection* TlsNetwork::find_connection(const Link& link) const {
+TlsConnection* TlsNetwork::find_connection(const Link& link) const {
   const auto entry = established_links_.find(link);
   return entry == established_links_.end() ? nullptr : entry->second;
 }
 
-void TlsNetwork::handle_control_frame(Connection& connection, std::string_view body) {
+void TlsNetwork::handle_control_frame(TlsConnection& connection, std::string_view body) {
   const ControlFrame frame = decode_control_frame(body);
   if (const auto* hello = std::get_if<Hello>(&frame)) return handle_hello(connection, *hello);
   const auto& [kind, cause] = std::get<CloseNotice>(frame);
@@ -148,7 +148,7 @@ void TlsNetwork::handle_control_frame(Connection& connection, std::string_view b
                  ConnectionError("closed by the peer: " + replace_unprintable(cause), kind));
 }
 
-void TlsNetwork::close_with_notice(Connection& connection, const ConnectionError& error) {
+void TlsNetwork::close_with_notice(TlsConnection& connection, const ConnectionError& error) {
   if (connection.is_closed()) return;
   const std::string cause = replace_unprintable(error.what()).substr(0, kMaxControlFrameSize / 2);
   if (self_.kind != NodeKind::kClient) {

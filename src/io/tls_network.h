@@ -62,8 +62,8 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   // An attempt to connect, from the first request until it succeeds or fails.
   struct Attempt {
     uint64_t id = 0;
-    ByteQueue frames;                  // Sent once the link is established.
-    Connection* connection = nullptr;  // Set once the Hello has been sent.
+    ByteQueue frames;                     // Sent once the link is established.
+    TlsConnection* connection = nullptr;  // Set once the Hello has been sent.
   };
   struct Backoff {
     Nanoseconds delay_ns = 0;
@@ -77,14 +77,14 @@ class TlsNetwork final : public Network, private EventSource, private Connection
 
   void deliver_input(std::span<const epoll_event> events, Process& process) override;
   Nanoseconds flush_output() override;
-  void handle_input(Connection& connection) override;
-  void handle_failure(Connection& connection, const ConnectionError& error) override;
+  void handle_input(TlsConnection& connection) override;
+  void handle_failure(TlsConnection& connection, const ConnectionError& error) override;
 
   Link make_link(NodeId node, TrafficClass traffic_class) const;
-  Connection* find_connection(const Link& link) const;
+  TlsConnection* find_connection(const Link& link) const;
   Nanoseconds get_now_ns() const { return loop_.get_clock().get_monotonic_ns(); }
-  void handle_control_frame(Connection& connection, std::string_view body);
-  void close_with_notice(Connection& connection, const ConnectionError& error);
+  void handle_control_frame(TlsConnection& connection, std::string_view body);
+  void close_with_notice(TlsConnection& connection, const ConnectionError& error);
   void deliver_failures();
 
   // Connection establishment, in tls_network_setup.cc.
@@ -92,12 +92,12 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   Attempt* find_attempt(const Link& link, uint64_t id);
   void start_attempt(const Link& link, uint64_t id);
   void fail_attempt(const Link& link, const ConnectionError& error);
-  Connection& add_pending_connection(SecureSocket socket, const std::optional<Link>& link);
-  void discard_pending_connection(Connection& connection);
-  void send_hello(Connection& connection, const Link& link);
-  void handle_hello(Connection& connection, const Hello& hello);
-  bool admit_connection(Connection& connection, const Hello& hello);
-  void establish_link(Connection& connection, const Hello& hello);
+  TlsConnection& add_pending_connection(SecureSocket socket, const std::optional<Link>& link);
+  void discard_pending_connection(TlsConnection& connection);
+  void send_hello(TlsConnection& connection, const Link& link);
+  void handle_hello(TlsConnection& connection, const Hello& hello);
+  bool admit_connection(TlsConnection& connection, const Hello& hello);
+  void establish_link(TlsConnection& connection, const Hello& hello);
 
   EventLoop& loop_;
   const NodeId self_;
@@ -108,10 +108,10 @@ class TlsNetwork final : public Network, private EventSource, private Connection
 
   ConnectionSet connections_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
-  absl::flat_hash_map<Link, Connection*> established_links_;
+  absl::flat_hash_map<Link, TlsConnection*> established_links_;
   absl::flat_hash_map<Link, Attempt> attempts_;  // Of links that are not established.
   absl::flat_hash_map<Link, Backoff> backoffs_;
-  absl::flat_hash_map<Connection*, PendingConnection> pending_connections_;
+  absl::flat_hash_map<TlsConnection*, PendingConnection> pending_connections_;
   std::multimap<Nanoseconds, std::function<void()>> timers_;
   std::vector<std::pair<NodeId, ConnectionError>> failures_;  // Not yet reported to the Process.
   std::vector<std::string> messages_to_self_;

@@ -53,7 +53,7 @@ void TlsNetwork::start_attempt(const Link& link, uint64_t id) {
 }
 
 void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {
-  Connection* connection = attempts_.extract(link).mapped().connection;
+  TlsConnection* connection = attempts_.extract(link).mapped().connection;
   if (connection != nullptr) discard_pending_connection(*connection);
   const bool has_cost_handshake = connection != nullptr || error.is_rejection();
   Backoff& backoff = backoffs_[link];
@@ -66,9 +66,9 @@ void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {
   failures_.emplace_back(link.first, error);
 }
 
-Connection& TlsNetwork::add_pending_connection(SecureSocket socket,
-                                               const std::optional<Link>& link) {
-  Connection* connection = &connections_.add_connection(std::move(socket));
+TlsConnection& TlsNetwork::add_pending_connection(SecureSocket socket,
+                                                  const std::optional<Link>& link) {
+  TlsConnection* connection = &connections_.add_connection(std::move(socket));
   const Nanoseconds deadline_ns = get_now_ns() + limits_.handshake_timeout_ns;
   pending_connections_[connection] = {deadline_ns, link};
   timers_.emplace(deadline_ns, [this, connection] {
@@ -80,12 +80,12 @@ Connection& TlsNetwork::add_pending_connection(SecureSocket socket,
   return *connection;
 }
 
-void TlsNetwork::discard_pending_connection(Connection& connection) {
+void TlsNetwork::discard_pending_connection(TlsConnection& connection) {
   pending_connections_.erase(&connection);
   connections_.close_connection(connection);
 }
 
-void TlsNetwork::send_hello(Connection& connection, const Link& link) {
+void TlsNetwork::send_hello(TlsConnection& connection, const Link& link) {
   const Hello hello{.source = self_,
                     .destination = link.first,
                     .traffic_class = link.second,
@@ -95,7 +95,7 @@ void TlsNetwork::send_hello(Connection& connection, const Link& link) {
   connections_.schedule_write(connection);
 }
 
-void TlsNetwork::handle_hello(Connection& connection, const Hello& hello) {
+void TlsNetwork::handle_hello(TlsConnection& connection, const Hello& hello) {
   if (connection.peer_hello) throw DecodeError("repeated hello");
   validate_hello(hello, connection.peer.role, self_);
   const Link link(hello.source, hello.traffic_class);
@@ -110,9 +110,9 @@ void TlsNetwork::handle_hello(Connection& connection, const Hello& hello) {
 }
 
 // Decides whether an incoming connection becomes its link's connection.
-bool TlsNetwork::admit_connection(Connection& connection, const Hello& hello) {
+bool TlsNetwork::admit_connection(TlsConnection& connection, const Hello& hello) {
   const Link link(hello.source, hello.traffic_class);
-  if (Connection* previous = find_connection(link)) {
+  if (TlsConnection* previous = find_connection(link)) {
     // Role lists the most privileged role first.
     if (connection.peer.role > previous->peer.role) {
       throw DecodeError("the client id is in use by a connection with a higher role");
@@ -136,7 +136,7 @@ bool TlsNetwork::admit_connection(Connection& connection, const Hello& hello) {
          hello.source < self_;
 }
 
-void TlsNetwork::establish_link(Connection& connection, const Hello& hello) {
+void TlsNetwork::establish_link(TlsConnection& connection, const Hello& hello) {
   const Link link(hello.source, hello.traffic_class);
   connection.peer.node = hello.source;
   connection.traffic_class = hello.traffic_class;

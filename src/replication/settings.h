@@ -18,6 +18,8 @@ struct ReplicationSettings {
   Nanoseconds heartbeat_interval_ns = 100 * kMillisecond;
   // Silence after which a peer is suspected. Time in which this process was paused does not count.
   Nanoseconds failure_timeout_ns = 400 * kMillisecond;
+  // A primary whose disk completes no sync for this long, while its backups' disks do, yields.
+  Nanoseconds disk_timeout_ns = 1500 * kMillisecond;
   // Time that one backup has to confirm the epoch for a read before all backups are asked.
   Nanoseconds confirmation_timeout_ns = 2 * kMillisecond;
   // Time for which a backup must keep up before a planned change makes it primary or a member.

@@ -1,0 +1,249 @@
+#include "controller/controller.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "controller/planner.h"
+#include "replication/map_publisher.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
+bool is_report_ahead(const ServerReport& report, const ClusterMap& map) {
+  return report.map_version > map.version ||
+         absl::c_any_of(report.replicas, [&](const ReplicaReport& replica) {
+           return replica.shard >= map.shards.size() ||
+                  std::max(replica.epoch, replica.last.epoch) > map.shards[replica.shard].epoch;
+         });
+}
+
+}  // namespace
+
+std::string make_cluster_map_key(uint64_t cluster_id) {
+  return fmt::format("/canopy/{:016x}/map", cluster_id);
+}
+
+class Controller::Components {
+ public:
+  Components(const ControllerSettings& settings, const Clock& clock, Network& network,
+             ConsensusStore& store)
+      : settings_(settings),
+        key_(make_cluster_map_key(settings.cluster_id)),
+        clock_(clock),
+        network_(network),
+        store_(store),
+        monitor_(settings_, clock),
+        publisher_(map_, network) {}
+
+  const ClusterMap& get_map() const { return map_; }
+  bool is_active() const { return map_.version > 0 && map_.active_controller == settings_.index; }
+
+  void handle_message(const Peer& sender, std::string_view message) {
+    Decoder decoder(message);
+    const auto type = decoder.read<MessageType>();
+    const bool is_server = sender.role == Role::kServer && sender.node.kind == NodeKind::kServer;
+    if (type == MessageType::kControl && is_server) {
+      handle_report(sender.node.index, decode<ServerReport>(decoder.get_remainder()));
+    } else if (type == MessageType::kSubscribeClusterMap && sender.node.kind == NodeKind::kClient) {
+      publisher_.add_subscriber(sender.node);
+    } else {
+      throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
+                                    static_cast<int>(type)));
+    }
+  }
+
+  void handle_disconnect(NodeId node) {
+    publisher_.remove_subscriber(node);
+    if (node.kind == NodeKind::kServer) needs_plan_ |= monitor_.record_disconnect(node.index);
+  }
+
+  Nanoseconds finish_turn() {
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    if (now_ns >= check_deadline_ns_) {
+      check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
+      monitor_.expire_reports();
+      needs_plan_ = true;
+    }
+    if (is_request_pending_) return check_deadline_ns_;
+    if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
+    if (needs_read_) {
+      read_map();
+    } else if (std::exchange(needs_plan_, false) || now_ns >= takeover_deadline_ns_) {
+      run_planner(now_ns);
+    }
+    return std::min(check_deadline_ns_, takeover_deadline_ns_);
+  }
+
+ private:
+  void send_to_server(ServerId server, const ControllerMessage& message) {
+    network_.send(make_server_node(server), TrafficClass::kControl,
+                  encode(MessageType::kControl, message));
+  }
+
+  void handle_report(ServerId server, ServerReport report) {
+    if (report.cluster_id != settings_.cluster_id) {
+      throw DecodeError(fmt::format("the report is for cluster {:016x}, expected {:016x}",
+                                    report.cluster_id, settings_.cluster_id));
+    }
+    const ServerReport* previous = monitor_.find_report(server);
+    if (previous == nullptr || previous->address != report.address) {
+      network_.set_address(make_server_node(server), report.address);
+    }
+    if (map_.version > 0 && server >= map_.servers.size()) {
+      send_to_server(server, RegistrationRefusal{fmt::format(
+                                 "the server id is {}, but the cluster has only servers 0 to {}",
+                                 server, map_.servers.size() - 1)});
+      return;
+    }
+    if (report.map_version < map_.version) {
+      send_to_server(server, make_map_update(map_, report.map_version));
+    }
+    needs_plan_ |= report.map_version > map_.version;
+    needs_plan_ |= monitor_.record_report(server, std::move(report));
+  }
+
+  std::optional<ServerId> find_server_ahead() const {
+    for (const auto& [server, report] : monitor_.get_reports()) {
+      if (is_report_ahead(report, map_)) return server;
+    }
+    return std::nullopt;
+  }
+
+  // There is no election: a standby writes a plan that the active controller has not written in
+  // time, and is then the active one.
+  void run_planner(Nanoseconds now_ns) {
+    const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kInfiniteDeadline);
+    if (find_server_ahead()) {
+      read_map();
+      return;
+    }
+    std::optional<Plan> plan = plan_next_map(map_, monitor_, settings_);
+    const uint32_t distance = (settings_.index + settings_.controller_count -
+                               map_.active_controller % settings_.controller_count) %
+                              settings_.controller_count;
+    if (!plan || (distance > 0 && !plan->justifies_takeover)) return;
+    const Nanoseconds deadline_ns =
+        std::min(earlier_deadline_ns, now_ns + distance * settings_.takeover_delay_ns);
+    if (now_ns < deadline_ns) {
+      takeover_deadline_ns_ = deadline_ns;
+      return;
+    }
+    if (distance > 0) mark_trace_point("controller.take_over");
+    write_map(std::move(*plan));
+  }
+
+  void write_map(Plan plan) {
+    mark_trace_point("controller.begin_swap");
+    is_request_pending_ = true;
+    store_.compare_and_swap(
+        key_, revision_, encode(plan.map),
+        [this, events = std::move(plan.events)](const std::optional<SwapResult>& result) {
+          if (!result) return fail_request("a write to etcd failed or timed out");
+          mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
+          if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
+          finish_request(result->current);
+        });
+  }
+
+  void read_map() {
+    is_request_pending_ = true;
+    store_.read_value(key_, [this, server_ahead = find_server_ahead()](
+                                const std::optional<VersionedValue>& result) {
+      if (!result) return fail_request("a read from etcd failed or timed out");
+      // The read is linearizable, so it returns every map that a server had seen before it began.
+      if (server_ahead && result->revision == revision_) return report_lost_map(*server_ahead);
+      finish_request(*result);
+    });
+  }
+
+  // Planning on would reuse epochs, or start empty shards over the servers' data.
+  void report_lost_map(ServerId server_ahead) {
+    mark_trace_point("controller.detect_lost_map");
+    const std::string cause = fmt::format(
+        "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
+        "is possible; restore the etcd key {}, or configure the etcd that has it",
+        server_ahead, map_.version, key_);
+    for (const auto& [server, report] : monitor_.get_reports()) {
+      send_to_server(server, RegistrationRefusal{cause});
+    }
+    fail_request(cause);
+  }
+
+  void fail_request(const std::string& cause) {
+    mark_trace_point("controller.fail_request");
+    if (std::exchange(failure_cause_, cause) != cause) settings_.log_event(cause);
+    is_request_pending_ = false;
+    needs_read_ = true;
+    retry_deadline_ns_ = clock_.get_monotonic_ns() + settings_.retry_interval_ns;
+  }
+
+  void finish_request(const VersionedValue& current) {
+    try {
+      if (current.revision != revision_) adopt_map(current);
+    } catch (const DecodeError& error) {
+      return fail_request(
+          fmt::format("the etcd key {} is not a cluster map: {}", key_, error.what()));
+    }
+    failure_cause_.clear();
+    is_request_pending_ = needs_read_ = false;
+    needs_plan_ = true;
+  }
+
+  // Every controller distributes what it learns, because the writer may have failed.
+  void adopt_map(const VersionedValue& current) {
+    const uint64_t previous_version = map_.version;
+    map_ = current.revision == 0 ? ClusterMap{} : decode<ClusterMap>(current.value);
+    revision_ = current.revision;
+    if (map_.version <= previous_version) return;
+    const ControllerMessage update = make_map_update(map_, previous_version);
+    for (const auto& [server, report] : monitor_.get_reports()) {
+      if (report.map_version < map_.version) send_to_server(server, update);
+    }
+    publisher_.publish_map();
+  }
+
+  const ControllerSettings settings_;
+  const std::string key_;
+  const Clock& clock_;
+  Network& network_;
+  ConsensusStore& store_;
+
+  ClusterMap map_;
+  int64_t revision_ = 0;
+  ServerMonitor monitor_;
+  MapPublisher publisher_;
+
+  bool is_request_pending_ = false;
+  bool needs_read_ = true;
+  bool needs_plan_ = false;
+  std::string failure_cause_;  // Of the last request; logged once.
+  Nanoseconds check_deadline_ns_ = kImmediateDeadline;
+  Nanoseconds retry_deadline_ns_ = kImmediateDeadline;
+  Nanoseconds takeover_deadline_ns_ = kInfiniteDeadline;
+};
+
+Controller::Controller(const ControllerSettings& settings, const Clock& clock, Network& network,
+                       ConsensusStore& store)
+    : components_(std::make_unique<Components>(settings, clock, network, store)) {}
+
+Controller::~Controller() = default;
+
+void Controller::handle_message(const Peer& sender, std::string_view message) {
+  components_->handle_message(sender, message);
+}
+
+void Controller::handle_disconnect(NodeId node, std::string_view /*cause*/) {
+  components_->handle_disconnect(node);
+}
+
+Nanoseconds Controller::finish_turn() { return components_->finish_turn(); }
+
+const ClusterMap& Controller::get_cluster_map() const { return components_->get_map(); }
+
+bool Controller::is_active() const { return components_->is_active(); }
+
+}  // namespace canopy

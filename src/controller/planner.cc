@@ -1,0 +1,76 @@
+#include "controller/planner.h"
+
+#include <fmt/core.h>
+
+#include "controller/placement.h"
+#include "controller/shard_planner.h"
+
+namespace canopy {
+namespace {
+
+void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
+  ServerEntry& entry = plan.map.servers[server];
+  const ServerReport* report = monitor.find_report(server);
+  if (report != nullptr &&
+      (entry.changed_version == 0 || report->incarnation != entry.incarnation)) {
+    entry = {report->address, report->failure_domain, true, report->incarnation};
+    plan.events.push_back(fmt::format("server {}: registered at {}", server, entry.address));
+    plan.justifies_takeover = true;
+  } else if (entry.is_up ? monitor.is_down(server) : report != nullptr) {
+    entry.is_up = !entry.is_up;
+    plan.events.push_back(fmt::format("server {}: {}", server, entry.is_up ? "up" : "down"));
+  } else {
+    return;
+  }
+  entry.changed_version = plan.map.version;
+}
+
+void create_shards(ClusterMap& map) {
+  for (std::vector<ServerId>& members : place_initial_shards(map.servers)) {
+    const ServerId primary = members.front();
+    map.shards.push_back({.epoch = 1,
+                          .primary = primary,
+                          .primary_incarnation = map.servers[primary].incarnation,
+                          .preferred_members = std::move(members),
+                          .changed_version = map.version});
+  }
+}
+
+void plan_shards(Plan& plan, const ServerMonitor& monitor) {
+  ShardPlanner planner(plan.map, monitor);
+  for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
+    const std::optional<std::string> reason = planner.plan_shard(shard);
+    if (!reason) continue;
+    ShardEntry& entry = plan.map.shards[shard];
+    entry.changed_version = plan.map.version;
+    plan.events.push_back(fmt::format("shard {}, epoch {}, primary {}: {}", shard, entry.epoch,
+                                      entry.primary, *reason));
+    plan.justifies_takeover = true;
+  }
+}
+
+}  // namespace
+
+std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
+                                  const ControllerSettings& settings) {
+  const bool is_new_cluster = map.version == 0;
+  Plan plan{.map = map};
+  ++plan.map.version;
+  plan.map.active_controller = settings.index;
+  if (is_new_cluster) plan.map.servers.resize(settings.initial_server_count);
+
+  for (ServerId server = 0; server < plan.map.servers.size(); ++server) {
+    // Placement needs every failure domain, and any one server may hold data that etcd has lost.
+    if (is_new_cluster && monitor.find_report(server) == nullptr) return std::nullopt;
+    plan_server(plan, server, monitor);
+  }
+  if (is_new_cluster) {
+    create_shards(plan.map);
+  } else {
+    plan_shards(plan, monitor);
+  }
+  if (plan.events.empty()) return std::nullopt;
+  return plan;
+}
+
+}  // namespace canopy

@@ -1,0 +1,208 @@
+#include "controller/shard_planner.h"
+
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "controller/placement.h"
+#include "replication/membership.h"
+
+namespace canopy {
+namespace {
+
+template <typename Predicate>
+std::vector<ServerId> filter_servers(std::vector<ServerId> servers, Predicate is_kept) {
+  std::erase_if(servers, std::not_fn(is_kept));
+  return servers;
+}
+
+template <typename CostFunction>
+ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
+  return *absl::c_min_element(
+      servers, [&](ServerId left, ServerId right) { return get_cost(left) < get_cost(right); });
+}
+
+std::vector<ServerId> list_ready_members(const ShardEntry& entry, const ReplicaReport& primary) {
+  return filter_servers(primary.ready_backups,
+                        [&](ServerId backup) { return contains_server(entry.members, backup); });
+}
+
+}  // namespace
+
+ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
+    : map_(map),
+      monitor_(monitor),
+      primary_counts_(map.servers.size()),
+      replica_counts_(map.servers.size()) {
+  for (const ShardEntry& entry : map.shards) {
+    ++primary_counts_[entry.primary];
+    for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
+  }
+}
+
+const ReplicaReport* ShardPlanner::find_current_replica(ServerId server, ShardId shard) const {
+  const ReplicaReport* replica = monitor_.find_replica(server, shard);
+  const ShardEntry& entry = map_.shards[shard];
+  const bool is_current = replica != nullptr && replica->epoch == entry.epoch &&
+                          replica->entry_version == entry.changed_version;
+  return is_current ? replica : nullptr;
+}
+
+// A member change has a vote in one epoch only, so after a failure any member can be primary.
+void ShardPlanner::raise_epoch(ShardEntry& entry, ServerId primary) {
+  --primary_counts_[entry.primary];
+  ++primary_counts_[primary];
+  ++entry.epoch;
+  entry.primary = primary;
+  entry.primary_incarnation = map_.servers[primary].incarnation;
+  if (entry.change) entry.change->is_voting = false;
+}
+
+ServerId ShardPlanner::choose_primary(ShardId shard,
+                                      const std::vector<ServerId>& candidates) const {
+  const ShardEntry& entry = map_.shards[shard];
+  return choose_cheapest(candidates, [&](ServerId server) {
+    const ReplicaReport* found = monitor_.find_replica(server, shard);
+    const ReplicaReport replica = found == nullptr ? ReplicaReport{} : *found;
+    return std::tuple(!replica.is_eligible, !replica.is_intact,
+                      server != entry.preferred_members.front(), primary_counts_[server],
+                      ~replica.last.epoch, ~replica.last.index);
+  });
+}
+
+ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId old_primary = entry.primary;
+  const std::vector<ServerId>& members =
+      entry.members.empty() ? entry.preferred_members : entry.members;
+
+  // Replacing the primary helps only if its accusers can seal and commit without it.
+  const std::vector<ServerId> accusers = filter_servers(members, [&](ServerId member) {
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    return replica != nullptr && replica->epoch == entry.epoch && replica->suspects_primary &&
+           (replica->is_eligible || entry.members.empty());
+  });
+  if (accusers.size() >= get_majority(members.size())) {
+    raise_epoch(entry, choose_primary(shard, accusers));
+    return fmt::format("failover from server {}", old_primary);
+  }
+
+  const ServerReport* report = monitor_.find_report(old_primary);
+  if (report == nullptr || report->incarnation == entry.primary_incarnation) return std::nullopt;
+  const auto is_up = [&](ServerId member) { return monitor_.find_report(member) != nullptr; };
+  raise_epoch(entry, choose_primary(shard, filter_servers(members, is_up)));
+  return fmt::format("server {} has restarted", old_primary);
+}
+
+std::optional<ServerId> ShardPlanner::choose_substitute(const ShardEntry& entry,
+                                                        ServerId leaving) const {
+  std::vector<ServerId> candidates;
+  for (ServerId server = 0; server < map_.servers.size(); ++server) {
+    if (monitor_.find_report(server) != nullptr && !contains_server(entry.members, server)) {
+      candidates.push_back(server);
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  std::vector<ServerId> staying = entry.members;
+  std::erase(staying, leaving);
+  return choose_cheapest(candidates, [&](ServerId server) {
+    return std::tuple(!contains_server(entry.preferred_members, server),
+                      count_domain_conflicts(map_.servers, server, staying),
+                      replica_counts_[server]);
+  });
+}
+
+// Replaces a lost member, or else a substitute whose preferred member has returned.
+ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  std::vector<ServerId> replaceable = filter_servers(
+      primary.silent_backups, [&](ServerId backup) { return monitor_.is_lost(backup); });
+  const std::vector<ServerId> returned =
+      filter_servers(entry.preferred_members, [&](ServerId server) {
+        return !contains_server(entry.members, server) && monitor_.find_report(server) != nullptr;
+      });
+  if (replaceable.empty() && !returned.empty()) {
+    replaceable = filter_servers(entry.members, [&](ServerId member) {
+      return !contains_server(entry.preferred_members, member);
+    });
+  }
+  if (replaceable.empty()) return std::nullopt;
+  const ServerId leaving = choose_cheapest(replaceable, [&](ServerId member) {
+    return std::tuple(!contains_server(primary.silent_backups, member),
+                      count_domain_conflicts(map_.servers, member, returned) == 0);
+  });
+  const std::optional<ServerId> joining = choose_substitute(entry, leaving);
+  if (!joining) return std::nullopt;
+  entry.change = MemberChange{.leaving = leaving, .joining = *joining};
+  ++replica_counts_[*joining];
+  return fmt::format("server {} catches up to replace server {}", *joining, leaving);
+}
+
+ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const MemberChange change = *entry.change;
+  // Both conditions need the primary's word, so that controllers with different views agree.
+  const bool is_joining_down =
+      contains_server(primary.silent_backups, change.joining) && monitor_.is_down(change.joining);
+  const bool is_leaving_back = !contains_server(primary.silent_backups, change.leaving) &&
+                               monitor_.find_report(change.leaving) != nullptr &&
+                               contains_server(entry.preferred_members, change.leaving);
+  if (is_joining_down || is_leaving_back) {
+    entry.change.reset();
+    return fmt::format("server {} no longer replaces server {}", change.joining, change.leaving);
+  }
+
+  // The new epoch must seal a majority of the old members.
+  const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
+  if (ready_members.empty() || !contains_server(primary.ready_backups, change.joining) ||
+      find_current_replica(change.joining, shard) == nullptr) {
+    return std::nullopt;
+  }
+  raise_epoch(entry, entry.primary == change.leaving ? choose_primary(shard, ready_members)
+                                                     : entry.primary);
+  entry.change->is_voting = true;
+  return fmt::format("server {} votes in place of server {}", change.joining, change.leaving);
+}
+
+ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId old_primary = entry.primary;
+  const ServerId preferred = entry.preferred_members.front();
+  if (old_primary == preferred) return std::nullopt;
+  // A new epoch would restart that member's snapshot.
+  const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    return replica != nullptr && !replica->is_eligible;
+  });
+  const std::vector<ServerId> candidates =
+      filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
+        return find_current_replica(member, shard) != nullptr &&
+               (member == preferred || primary_counts_[member] + 1 < primary_counts_[old_primary]);
+      });
+  if (is_any_catching_up || candidates.empty()) return std::nullopt;
+  raise_epoch(entry, choose_primary(shard, candidates));
+  return fmt::format("planned handover from server {}", old_primary);
+}
+
+ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
+  if (Decision decision = plan_failover(shard)) return decision;
+  ShardEntry& entry = map_.shards[shard];
+  const ReplicaReport* primary = find_current_replica(entry.primary, shard);
+  if (primary == nullptr) return std::nullopt;
+
+  if (primary->successor && monitor_.find_report(*primary->successor) != nullptr) {
+    raise_epoch(entry, *primary->successor);
+    return "this primary has the most recent log";
+  }
+  if (primary->is_marker_durable && !is_activated(entry)) {
+    entry.members = list_voters(entry);
+    entry.change.reset();
+    return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
+  }
+  if (!primary->is_serving || !primary->is_eligible) return std::nullopt;
+  if (entry.change) return continue_change(shard, *primary);
+  if (Decision decision = start_change(shard, *primary)) return decision;
+  return plan_handover(shard, *primary);
+}
+
+}  // namespace canopy

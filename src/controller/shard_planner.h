@@ -1,0 +1,43 @@
+// Decides each shard's primary and members.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/server_monitor.h"
+
+namespace canopy {
+
+// Edits the shards of one map, whose server entries are current.
+class ShardPlanner {
+ public:
+  // The reason for a change that was made, or std::nullopt if none was.
+  using Decision = std::optional<std::string>;
+
+  ShardPlanner(ClusterMap& map, const ServerMonitor& monitor);
+
+  // Makes the most urgent change that the shard needs.
+  Decision plan_shard(ShardId shard);
+
+ private:
+  Decision plan_failover(ShardId shard);
+  // In these, `primary` is the report of the entry's primary.
+  Decision continue_change(ShardId shard, const ReplicaReport& primary);
+  Decision start_change(ShardId shard, const ReplicaReport& primary);
+  Decision plan_handover(ShardId shard, const ReplicaReport& primary);
+
+  // Null unless the replica has seen the shard's latest entry.
+  const ReplicaReport* find_current_replica(ServerId server, ShardId shard) const;
+  // `candidates` is not empty.
+  ServerId choose_primary(ShardId shard, const std::vector<ServerId>& candidates) const;
+  std::optional<ServerId> choose_substitute(const ShardEntry& entry, ServerId leaving) const;
+  void raise_epoch(ShardEntry& entry, ServerId primary);
+
+  ClusterMap& map_;
+  const ServerMonitor& monitor_;
+  std::vector<uint32_t> primary_counts_;  // Indexed by ServerId, as is `replica_counts_`.
+  std::vector<uint32_t> replica_counts_;
+};
+
+}  // namespace canopy

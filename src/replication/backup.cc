@@ -1,0 +1,179 @@
+#include "replication/backup.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint32_t kMaxTimeoutDoublingCount = 3;
+
+}  // namespace
+
+Backup::Backup(ReplicaContext& context, ServerId primary, uint32_t& unserved_epoch_count)
+    : context_(context),
+      primary_(primary),
+      unserved_epoch_count_(unserved_epoch_count),
+      heard_ns_(context.process.detector_clock.read_ns()) {
+  start_session();
+}
+
+void Backup::start_session() {
+  cancel_snapshot();
+  session_ = ++context_.process.last_session;
+  acknowledged_index_ = 0;
+  // The primary can be an earlier incarnation of this server.
+  needs_session_start_ = primary_ != context_.process.server;
+}
+
+void Backup::handle_message(ServerId /*sender*/, const ReplicationMessage& message) {
+  if (const auto* append = std::get_if<Append>(&message)) {
+    handle_append(*append);
+  } else if (const auto* request = std::get_if<SealRequest>(&message)) {
+    handle_seal_request(*request);
+  } else if (const auto* chunk = std::get_if<SnapshotChunk>(&message)) {
+    handle_snapshot_chunk(*chunk);
+  }
+}
+
+void Backup::handle_disconnect(ServerId server) {
+  if (server == primary_) is_disconnected_ = true;
+}
+
+void Backup::record_heartbeat(bool is_stalled) {
+  is_disconnected_ = false;
+  if (!is_stalled) heard_ns_ = context_.process.detector_clock.read_ns();
+}
+
+void Backup::handle_seal_request(const SealRequest& request) {
+  if (request.log.empty()) throw DecodeError("SealRequest::log is empty");
+  record_heartbeat(request.is_stalled);
+  const EntryLog& log = context_.store.get_log();
+  const uint64_t max_bytes = context_.process.settings.window_bytes;
+  SealReply reply{.is_eligible = context_.store.is_eligible(),
+                  .is_intact = context_.store.is_intact(),
+                  .last = log.get_last_position()};
+  const std::optional<uint64_t> common_index = log.find_common_index(request.log);
+  if (reply.last > request.log.front() && common_index &&
+      log.count_bytes(*common_index, reply.last.index) <= max_bytes) {
+    reply.excerpt = log.make_excerpt(*common_index, max_bytes);
+  }
+  mark_trace_point("replication.answer_seal");
+  if (!context_.is_congested(primary_)) context_.send_message(primary_, std::move(reply));
+}
+
+void Backup::handle_append(const Append& append) {
+  record_heartbeat(append.is_stalled);
+  if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
+  if (append.session != session_) {
+    needs_session_start_ = true;
+    return;
+  }
+  if (!context_.store.merge_excerpt(append.excerpt, append.committed_index)) {
+    mark_trace_point("replication.detect_gap");
+    start_session();
+    return;
+  }
+  if (!append.excerpt.entries.empty()) mark_trace_point("replication.receive_entries");
+  cancel_snapshot();
+  matched_index_ = std::max(matched_index_, append.excerpt.get_last_index());
+  if (catch_up_index_ == 0) catch_up_index_ = append.catch_up_index;
+  trim_index_ = append.trim_index;
+  round_ = std::max(round_, append.round);
+  needs_reply_ |= append.needs_reply;
+}
+
+void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
+  if (chunk.session != session_) return;
+  if (chunk.sequence == 0 && (!snapshot_ || chunk.transfer > snapshot_->get_transfer())) {
+    cancel_snapshot();
+    snapshot_.emplace(context_, primary_, chunk.transfer);
+  }
+  if (!snapshot_) return;
+  snapshot_->handle_chunk(chunk);
+  if (snapshot_->is_obsolete()) start_session();
+}
+
+void Backup::cancel_snapshot() {
+  if (snapshot_) snapshot_->cancel_transfer();
+  snapshot_.reset();
+}
+
+Nanoseconds Backup::advance_snapshot() {
+  if (!snapshot_) return kInfiniteDeadline;
+  const LogStore::CheckpointProgress progress = snapshot_->finish_turn();
+  if (progress == LogStore::CheckpointProgress::kFinished) {
+    snapshot_.reset();
+    start_session();
+  }
+  return progress == LogStore::CheckpointProgress::kCopying ? kImmediateDeadline
+                                                            : kInfiniteDeadline;
+}
+
+Nanoseconds Backup::update_suspicion() {
+  ProcessContext& process = context_.process;
+  const uint32_t failed_epoch_count = std::max(unserved_epoch_count_, 1U) - 1;
+  const Nanoseconds timeout_ns = process.settings.failure_timeout_ns
+                                 << std::min(failed_epoch_count, kMaxTimeoutDoublingCount);
+  const Nanoseconds remaining_ns = heard_ns_ + timeout_ns - process.detector_clock.read_ns();
+  const bool suspects_primary = is_disconnected_ || remaining_ns <= 0;
+  if (suspects_primary && !suspects_primary_) {
+    mark_trace_point("replication.suspect_primary");
+    context_.log_event(fmt::format("the primary, server {}, is {}", primary_,
+                                   is_disconnected_ ? "disconnected" : "silent or stalled"));
+  }
+  process.is_report_stale |= suspects_primary != suspects_primary_;
+  suspects_primary_ = suspects_primary;
+  return suspects_primary || remaining_ns > process.settings.heartbeat_interval_ns
+             ? kInfiniteDeadline
+             : process.clock.get_monotonic_ns() + remaining_ns;
+}
+
+void Backup::send_replies() {
+  const ReplicaStore& store = context_.store;
+  if (std::exchange(needs_session_start_, false)) {
+    context_.send_message(
+        primary_,
+        SessionStart{session_, store.get_log().make_summary(store.get_committed_index())});
+  }
+  const uint64_t durable_index = std::min(matched_index_, store.get_durable_index());
+  if (durable_index > acknowledged_index_) mark_trace_point("replication.acknowledge_entries");
+  if (std::exchange(needs_reply_, false) || durable_index > acknowledged_index_) {
+    acknowledged_index_ = durable_index;
+    context_.send_message(primary_,
+                          AppendReply{session_, durable_index, round_, store.is_eligible()});
+  }
+}
+
+Nanoseconds Backup::finish_turn() {
+  const Nanoseconds snapshot_deadline_ns = advance_snapshot();
+  if (catch_up_index_ > 0 && matched_index_ >= catch_up_index_ &&
+      context_.store.try_become_eligible(catch_up_index_)) {
+    context_.log_event("caught up");
+    needs_reply_ = context_.process.is_report_stale = true;
+  }
+  send_replies();
+  context_.store.trim_log(trim_index_, context_.process.settings.retained_log_bytes);
+  return std::min(snapshot_deadline_ns, update_suspicion());
+}
+
+void Backup::fill_report(ReplicaReport& report) const {
+  report.suspects_primary = suspects_primary_;
+}
+
+void Backup::fill_status(ReplicaStatus& status) const {
+  status.state = context_.store.is_eligible() ? ReplicaState::kBackup : ReplicaState::kCatchingUp;
+  if (!suspects_primary_) return;
+  status.problem = fmt::format(
+      "the primary, server {0}, is unreachable or makes no progress, and {1}; start server {0} or "
+      "see its status",
+      primary_,
+      context_.store.is_eligible()
+          ? "a failover needs etcd, a controller and two replicas that have caught up"
+          : "this replica cannot take over because it has not caught up since its start");
+}
+
+}  // namespace canopy

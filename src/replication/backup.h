@@ -1,0 +1,56 @@
+// The role of every replica but the primary.
+#pragma once
+
+#include <optional>
+
+#include "replication/replica_role.h"
+#include "replication/snapshot_receiver.h"
+
+namespace canopy {
+
+// Answers the seal, stores and acknowledges the primary's entries, and detects its failure.
+class Backup : public ReplicaRole {
+ public:
+  // `unserved_epoch_count` counts the epochs, this one included, since a primary last served; this
+  // role resets it. Each failed one doubles the timeout, so that a slow recovery can finish.
+  Backup(ReplicaContext& context, ServerId primary, uint32_t& unserved_epoch_count);
+
+  void handle_message(ServerId sender, const ReplicationMessage& message) override;
+  void handle_disconnect(ServerId server) override;
+  Nanoseconds finish_turn() override;
+  void end_epoch() override { cancel_snapshot(); }
+  void fill_report(ReplicaReport& report) const override;
+  void fill_status(ReplicaStatus& status) const override;
+
+ private:
+  void handle_seal_request(const SealRequest& request);
+  void handle_append(const Append& append);
+  void handle_snapshot_chunk(const SnapshotChunk& chunk);
+  void record_heartbeat(bool is_stalled);
+  void start_session();
+  void cancel_snapshot();
+  // Each returns a deadline, as finish_turn does.
+  Nanoseconds advance_snapshot();
+  Nanoseconds update_suspicion();
+  void send_replies();
+
+  ReplicaContext& context_;
+  ServerId primary_;
+  uint32_t& unserved_epoch_count_;
+
+  Nanoseconds heard_ns_;  // On the DetectorClock.
+  bool is_disconnected_ = false;
+  bool suspects_primary_ = false;
+
+  SessionId session_ = 0;
+  uint64_t matched_index_ = 0;  // The log equals the primary's through this entry.
+  uint64_t acknowledged_index_ = 0;
+  uint64_t catch_up_index_ = 0;  // The first one received in a session of this epoch.
+  uint64_t trim_index_ = 0;
+  uint64_t round_ = 0;
+  bool needs_session_start_ = false;
+  bool needs_reply_ = false;
+  std::optional<SnapshotReceiver> snapshot_;
+};
+
+}  // namespace canopy

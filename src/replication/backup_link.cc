@@ -1,0 +1,117 @@
+#include "replication/backup_link.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+BackupLink::BackupLink(ReplicaContext& context, ServerId backup)
+    : context_(context), backup_(backup), heard_ns_(context.process.detector_clock.read_ns()) {}
+
+bool BackupLink::is_ready() const {
+  return can_confirm() && current_since_ns_ &&
+         context_.process.detector_clock.read_ns() - *current_since_ns_ >=
+             context_.process.settings.handover_delay_ns;
+}
+
+void BackupLink::record_reply() {
+  heard_ns_ = context_.process.detector_clock.read_ns();
+  is_connected_ = true;
+}
+
+void BackupLink::end_session() {
+  session_ = 0;
+  durable_index_ = 0;
+  is_eligible_ = false;
+  snapshot_.reset();
+  current_since_ns_.reset();
+  needs_reply_ = true;
+}
+
+void BackupLink::handle_session_start(const SessionStart& start) {
+  record_reply();
+  if (start.session == session_) return;
+  end_session();
+  session_ = start.session;
+  if (const auto common_index = context_.store.get_log().find_common_index(start.log)) {
+    mark_trace_point("replication.begin_stream");
+    sent_index_ = window_index_ = *common_index;
+  } else {
+    mark_trace_point("replication.begin_snapshot");
+    context_.log_event(fmt::format("sending a snapshot to server {}", backup_));
+    snapshot_.emplace(context_, backup_, session_, ++transfer_count_);
+  }
+}
+
+bool BackupLink::handle_append_reply(const AppendReply& reply) {
+  record_reply();
+  if (reply.session != session_ || !is_streaming()) return false;
+  durable_index_ = std::max(durable_index_, reply.durable_index);
+  window_index_ = std::max(window_index_, durable_index_);
+  sent_index_ = std::max(sent_index_, durable_index_);
+  is_eligible_ = reply.is_eligible;
+  return is_eligible_;
+}
+
+void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
+  record_reply();
+  if (snapshot_) snapshot_->handle_reply(reply);
+}
+
+// The next Append reveals to the backup whether any was lost.
+void BackupLink::handle_disconnect() { needs_reply_ |= std::exchange(is_connected_, false); }
+
+void BackupLink::run_heartbeat() {
+  needs_reply_ = true;
+  if (snapshot_ && !is_silent()) snapshot_->retransmit_if_stalled();
+  if (!can_confirm() || is_silent() || durable_index_ < expected_index_) {
+    current_since_ns_.reset();
+  } else if (!current_since_ns_) {
+    current_since_ns_ = context_.process.detector_clock.read_ns();
+    snapshot_bytes_ = 0;
+  }
+  expected_index_ = context_.store.get_committed_index();
+}
+
+uint64_t BackupLink::get_send_budget() const {
+  const EntryLog& log = context_.store.get_log();
+  const uint64_t last_index = log.get_last_index();
+  if (!is_streaming() || !is_connected_ || sent_index_ == last_index) return 0;
+  const ReplicationSettings& settings = context_.process.settings;
+  const uint64_t used_bytes = log.count_bytes(window_index_, sent_index_);
+  if (used_bytes >= settings.window_bytes) return 0;
+  // One slice more than a turn produces, so that a backlog shrinks without a long turn.
+  return std::min(settings.window_bytes - used_bytes,
+                  settings.slice_bytes + log.count_bytes(last_index - 1, last_index));
+}
+
+void BackupLink::send_append(Append append) {
+  const uint64_t budget = get_send_budget();
+  append.needs_reply = std::exchange(needs_reply_, false);
+  if (budget == 0 && (!append.needs_reply || context_.is_congested(backup_))) return;
+  if (is_streaming()) {
+    append.session = session_;
+    append.excerpt = context_.store.get_log().make_excerpt(sent_index_, budget);
+    sent_index_ = append.excerpt.get_last_index();
+  }
+  context_.send_message(backup_, std::move(append));
+}
+
+bool BackupLink::finish_turn(const Append& header) {
+  const uint64_t required_index = snapshot_ ? snapshot_->get_sent_index() : window_index_;
+  if (session_ != 0 && required_index < context_.store.get_log().get_base_index()) {
+    mark_trace_point("replication.drop_lagging_backup");
+    end_session();
+  }
+  if (context_.process.is_heartbeat_due) run_heartbeat();
+  send_append(header);
+  if (!snapshot_ || !is_connected_) return get_send_budget() > 0;
+  const bool has_more_chunks = snapshot_->send_chunks();
+  snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
+  return has_more_chunks;
+}
+
+}  // namespace canopy

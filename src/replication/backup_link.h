@@ -1,0 +1,68 @@
+// The primary's stream to one backup.
+#pragma once
+
+#include <optional>
+
+#include "replication/replica_context.h"
+#include "replication/snapshot_sender.h"
+
+namespace canopy {
+
+// Sends entries within a window of unsynced bytes, or a snapshot if the log no longer has the
+// entries that the backup needs.
+class BackupLink {
+ public:
+  BackupLink(ReplicaContext& context, ServerId backup);
+
+  uint64_t get_durable_index() const { return durable_index_; }
+  bool is_silent() const { return context_.process.has_timed_out(heard_ns_); }
+  // Whether an answer of the backup would confirm the epoch.
+  bool can_confirm() const { return is_streaming() && is_connected_ && is_eligible_; }
+  // Whether the backup has been eligible and has kept up for `handover_delay_ns`.
+  bool is_ready() const;
+  // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
+  // a snapshot of this size.
+  uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
+
+  void handle_session_start(const SessionStart& start);
+  // Returns whether `reply` confirms its round.
+  bool handle_append_reply(const AppendReply& reply);
+  void handle_snapshot_reply(const SnapshotReply& reply);
+  void handle_disconnect();
+
+  // Makes this turn send a message that the backup answers without waiting for its disk.
+  void request_reply() { needs_reply_ = true; }
+  // `header` has the fields that are the same for all backups. Returns whether to call again at
+  // once.
+  bool finish_turn(const Append& header);
+
+ private:
+  bool is_streaming() const { return session_ != 0 && !snapshot_; }
+  // How many bytes of entries the next message may start; 0 if there is nothing to send.
+  uint64_t get_send_budget() const;
+  void record_reply();
+  void end_session();
+  void run_heartbeat();
+  void send_append(Append append);
+
+  ReplicaContext& context_;
+  ServerId backup_;
+  Nanoseconds heard_ns_;  // On the DetectorClock.
+  bool is_connected_ = false;
+  bool needs_reply_ = true;
+
+  SessionId session_ = 0;
+  uint64_t sent_index_ = 0;
+  uint64_t window_index_ = 0;  // The window begins after this entry.
+  uint64_t durable_index_ = 0;
+  bool is_eligible_ = false;
+
+  uint64_t transfer_count_ = 0;
+  std::optional<SnapshotSender> snapshot_;
+  uint64_t snapshot_bytes_ = 0;
+
+  uint64_t expected_index_ = 0;                  // The committed index at the previous heartbeat.
+  std::optional<Nanoseconds> current_since_ns_;  // On the DetectorClock.
+};
+
+}  // namespace canopy

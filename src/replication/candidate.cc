@@ -1,0 +1,120 @@
+#include "replication/candidate.h"
+
+#include <fmt/format.h>
+
+#include "replication/membership.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+Candidate::Candidate(ReplicaContext& context, std::vector<ServerId> members)
+    : context_(context),
+      members_(std::move(members)),
+      started_ns_(context.process.detector_clock.read_ns()) {
+  mark_trace_point("replication.begin_seal");
+  const ReplicaStore& store = context_.store;
+  promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
+                                        store.get_log().get_last_position()};
+  send_seal_requests();
+}
+
+void Candidate::send_seal_request(ServerId member) {
+  if (context_.is_congested(member)) return;
+  const ReplicaStore& store = context_.store;
+  context_.send_message(member,
+                        SealRequest{store.get_log().make_summary(store.get_committed_index()),
+                                    context_.process.has_timed_out(started_ns_)});
+}
+
+void Candidate::send_seal_requests() {
+  for (const ServerId member : members_) {
+    if (member != context_.process.server) send_seal_request(member);
+  }
+}
+
+void Candidate::handle_message(ServerId sender, const ReplicationMessage& message) {
+  if (!contains_server(members_, sender)) return;
+  if (const auto* reply = std::get_if<SealReply>(&message)) {
+    handle_seal_reply(sender, *reply);
+  } else if (std::holds_alternative<SessionStart>(message) && !promises_.contains(sender)) {
+    send_seal_request(sender);  // The member may have been unable to answer the first one.
+  }
+}
+
+void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
+  // A more recent log holds every entry of this one that can have been committed, so adopting it
+  // is safe before the seal is complete.
+  if (reply.excerpt && reply.last > context_.store.get_log().get_last_position()) {
+    if (!context_.store.merge_excerpt(*reply.excerpt, 0)) {
+      mark_trace_point("replication.repeat_seal");  // Another reply has changed the log.
+      send_seal_request(sender);
+      return;
+    }
+    mark_trace_point("replication.adopt_log");
+  }
+  promises_[sender] = {reply.is_eligible, reply.is_intact, reply.last};
+  context_.process.is_report_stale = true;
+}
+
+bool Candidate::is_sealed() const {
+  size_t promise_count = 0;
+  size_t eligible_count = 0;
+  size_t intact_count = 0;
+  for (const auto& [member, promise] : promises_) {
+    if (promise.last > context_.store.get_log().get_last_position()) continue;
+    ++promise_count;
+    eligible_count += promise.is_eligible;
+    intact_count += promise.is_intact;
+  }
+  const size_t quorum = get_seal_quorum(members_.size());
+  return eligible_count >= quorum || (promise_count == members_.size() && intact_count >= quorum);
+}
+
+Nanoseconds Candidate::finish_turn() {
+  if (context_.process.is_heartbeat_due) send_seal_requests();
+  return kInfiniteDeadline;
+}
+
+void Candidate::fill_report(ReplicaReport& report) const {
+  LogPosition most_recent = context_.store.get_log().get_last_position();
+  for (const auto& [member, promise] : promises_) {
+    if (promise.last <= most_recent) continue;
+    most_recent = promise.last;
+    report.successor = member;
+  }
+}
+
+std::string Candidate::describe_problem() const {
+  std::vector<ServerId> missing;
+  std::vector<ServerId> damaged;
+  for (const ServerId member : members_) {
+    const auto promise = promises_.find(member);
+    if (promise == promises_.end()) {
+      missing.push_back(member);
+    } else if (!promise->second.is_intact) {
+      damaged.push_back(member);
+    }
+  }
+  const size_t quorum = get_seal_quorum(members_.size());
+  if (members_.size() - damaged.size() < quorum) {
+    return fmt::format(
+        "recovery needs {} intact of {} replicas, but the data of server {} is empty or damaged, "
+        "so acknowledged writes may be missing; restore the original data directory of one of them",
+        quorum, members_.size(), fmt::join(damaged, " and server "));
+  }
+  if (!missing.empty()) {
+    return fmt::format(
+        "recovery needs {} replicas that have caught up since their start, or else all {}; start "
+        "or reconnect server {} (with an empty data directory if its disk is lost)",
+        quorum, members_.size(), fmt::join(missing, " and server "));
+  }
+  return "a replica with a more recent log must become primary; check that all replicas, etcd and "
+         "a controller are running";
+}
+
+void Candidate::fill_status(ReplicaStatus& status) const {
+  status.state = ReplicaState::kRecovering;
+  if (context_.process.has_timed_out(started_ns_)) status.problem = describe_problem();
+}
+
+}  // namespace canopy

@@ -1,0 +1,61 @@
+// The messages between servers and controllers. After MessageType::kControl, a server sends a
+// ServerReport and a controller sends a ControllerMessage.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "replication/map_update.h"
+#include "storage/log_store.h"
+
+namespace canopy {
+
+struct ReplicaReport {
+  ShardId shard = 0;
+  Epoch epoch = 0;             // 0 until the server is registered.
+  uint64_t entry_version = 0;  // The last ShardEntry::changed_version that the replica has seen.
+  bool is_eligible = false;
+  bool is_intact = false;
+  // Set only while `epoch` is 0 or the primary is suspected, so that writes change no report.
+  LogPosition last;
+
+  // From a backup.
+  bool suspects_primary = false;
+  // From a candidate: a member with a more recent log that cannot send the difference.
+  std::optional<ServerId> successor;
+  // From a primary.
+  bool is_marker_durable = false;  // On a majority of the voters.
+  bool is_serving = false;
+  std::vector<ServerId> ready_backups;  // Eligible, and have kept up for `handover_delay_ns`.
+  std::vector<ServerId> silent_backups;
+
+  bool operator==(const ReplicaReport&) const = default;
+};
+CANOPY_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
+              suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
+              silent_backups)
+
+// A server's whole state, so any report replaces all earlier ones. Sent to every controller.
+struct ServerReport {
+  uint64_t cluster_id = 0;
+  uint64_t incarnation = 0;
+  std::string address;
+  std::string failure_domain;
+  uint64_t map_version = 0;
+  std::vector<ReplicaReport> replicas;
+
+  bool operator==(const ServerReport&) const = default;
+};
+CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, map_version, replicas)
+
+// Why the controller does not register the server, and what to do.
+struct RegistrationRefusal {
+  std::string cause;
+};
+CANOPY_FIELDS(RegistrationRefusal, cause)
+
+using ControllerMessage = std::variant<MapUpdate, RegistrationRefusal>;
+
+}  // namespace canopy

@@ -1,0 +1,45 @@
+// The sets of servers and the quorum sizes that a ShardEntry implies.
+#pragma once
+
+#include <absl/algorithm/container.h>
+
+#include <vector>
+
+#include "model/cluster_map.h"
+
+namespace canopy {
+
+inline constexpr size_t kMaxMemberCount = 3;
+
+// The replicas that a commit needs.
+constexpr size_t get_majority(size_t member_count) { return member_count / 2 + 1; }
+
+// The fewest replicas that intersect every majority.
+constexpr size_t get_seal_quorum(size_t member_count) { return (member_count + 1) / 2; }
+
+inline bool contains_server(const std::vector<ServerId>& servers, ServerId server) {
+  return absl::c_linear_search(servers, server);
+}
+
+// Whether the voters are the set that the next primary must seal. An epoch commits nothing before
+// that. A new shard is a change from the empty set.
+inline bool is_activated(const ShardEntry& entry) {
+  return !entry.members.empty() && !(entry.change && entry.change->is_voting);
+}
+
+// The replicas whose syncs count toward a commit in the entry's epoch.
+inline std::vector<ServerId> list_voters(const ShardEntry& entry) {
+  if (entry.members.empty()) return entry.preferred_members;
+  std::vector<ServerId> voters = entry.members;
+  if (!is_activated(entry)) absl::c_replace(voters, entry.change->leaving, entry.change->joining);
+  return voters;
+}
+
+// The servers that hold a replica.
+inline std::vector<ServerId> list_hosts(const ShardEntry& entry) {
+  std::vector<ServerId> hosts = entry.members.empty() ? entry.preferred_members : entry.members;
+  if (entry.change) hosts.push_back(entry.change->joining);
+  return hosts;
+}
+
+}  // namespace canopy

@@ -1,0 +1,195 @@
+#include "replication/primary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "replication/membership.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+static_assert(get_majority(kMaxMemberCount) == 2, "The primary and one backup are a majority.");
+
+Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
+    : context_(context), disk_progress_ns_(context.process.detector_clock.read_ns()) {
+  mark_trace_point("replication.append_marker");
+  context_.store.append_marker(context_.epoch);
+  marker_index_ = context_.store.get_log().get_last_index();
+  set_members(entry);
+}
+
+void Primary::set_members(const ShardEntry& entry) {
+  voters_ = list_voters(entry);
+  is_activated_ = is_activated(entry);
+  CHECK_INVARIANT(contains_server(voters_, context_.process.server), "server={} voters={}",
+                  context_.process.server, fmt::join(voters_, ","));
+  std::vector<ServerId> backups = voters_;
+  std::erase(backups, context_.process.server);
+  if (entry.change) backups.push_back(entry.change->joining);
+  std::erase_if(links_, [&](const auto& link) { return !contains_server(backups, link.first); });
+  for (const ServerId backup : backups) links_.try_emplace(backup, context_, backup);
+}
+
+uint64_t Primary::get_uncommitted_bytes() const {
+  const EntryLog& log = context_.store.get_log();
+  return log.count_bytes(context_.store.get_committed_index(), log.get_last_index());
+}
+
+OutputBarrier Primary::append_turn(Changes changes, bool has_output) {
+  if (has_output) ++round_;
+  if (voters_.size() == 1) confirmed_round_ = round_;
+  if (!changes.redo.empty()) {
+    mark_trace_point("replication.append_entry");
+    context_.store.append_executed(context_.epoch, std::move(changes));
+  } else if (has_output) {
+    read_round_ = round_;
+  }
+  return {context_.store.get_log().get_last_index(), round_};
+}
+
+void Primary::handle_message(ServerId sender, const ReplicationMessage& message) {
+  const auto found = links_.find(sender);
+  if (found == links_.end()) return;
+  BackupLink& link = found->second;
+  if (const auto* reply = std::get_if<AppendReply>(&message)) {
+    if (link.handle_append_reply(*reply) && reply->round > confirmed_round_ &&
+        contains_server(voters_, sender)) {
+      confirmed_round_ = reply->round;
+      fastest_backup_ = sender;
+    }
+  } else if (const auto* start = std::get_if<SessionStart>(&message)) {
+    link.handle_session_start(*start);
+  } else if (const auto* snapshot_reply = std::get_if<SnapshotReply>(&message)) {
+    link.handle_snapshot_reply(*snapshot_reply);
+  }
+}
+
+void Primary::handle_disconnect(ServerId server) {
+  if (const auto link = links_.find(server); link != links_.end()) link->second.handle_disconnect();
+}
+
+// Entries of earlier epochs commit only together with the marker.
+void Primary::advance_commit() {
+  uint64_t highest_index = context_.store.get_durable_index();
+  uint64_t majority_index = voters_.size() == 1 ? highest_index : 0;
+  for (const auto& [backup, link] : links_) {
+    if (!contains_server(voters_, backup)) continue;
+    majority_index = std::max(majority_index, std::min(highest_index, link.get_durable_index()));
+    highest_index = std::max(highest_index, link.get_durable_index());
+  }
+  if (majority_index >= marker_index_ && !is_marker_durable_) {
+    mark_trace_point("replication.sync_marker");
+    is_marker_durable_ = context_.process.is_report_stale = true;
+  }
+  if (is_marker_durable_ && is_activated_) {
+    context_.store.commit_through(std::max(majority_index, marker_index_));
+  }
+}
+
+void Primary::begin_serving() {
+  mark_trace_point("replication.begin_serving");
+  context_.log_event(fmt::format("serving from index {}", marker_index_));
+  is_serving_ = context_.process.is_report_stale = true;
+  request_all_replies();  // Gives restarted backups their `catch_up_index`.
+}
+
+void Primary::check_health() {
+  has_majority_ = voters_.size() == 1 || absl::c_any_of(links_, [&](const auto& link) {
+                    return contains_server(voters_, link.first) && !link.second.is_silent();
+                  });
+
+  const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
+  const uint64_t durable_index = context_.store.get_durable_index();
+  if (std::exchange(checked_durable_index_, durable_index) != durable_index ||
+      durable_index >= context_.store.get_committed_index()) {
+    disk_progress_ns_ = now_ns;
+  }
+  is_disk_stalled_ = now_ns - disk_progress_ns_ >= context_.process.settings.disk_timeout_ns;
+}
+
+void Primary::request_all_replies() {
+  for (auto& [backup, link] : links_) link.request_reply();
+}
+
+// One request is outstanding at a time, and covers all reads before it.
+Nanoseconds Primary::request_confirmation() {
+  if (read_round_ <= confirmed_round_) return kInfiniteDeadline;
+  const Nanoseconds now_ns = context_.process.clock.get_monotonic_ns();
+  const auto fastest = links_.find(fastest_backup_);
+  const bool can_use_fastest = fastest != links_.end() && fastest->second.can_confirm();
+  if (requested_round_ <= confirmed_round_) {
+    mark_trace_point("replication.request_confirmation");
+    requested_round_ = round_;
+    confirmation_deadline_ns_ = now_ns + context_.process.settings.confirmation_timeout_ns;
+    if (can_use_fastest) fastest->second.request_reply();
+  }
+  if (confirmation_deadline_ns_ != kInfiniteDeadline &&
+      (now_ns >= confirmation_deadline_ns_ || !can_use_fastest)) {
+    mark_trace_point("replication.broadcast_confirmation");
+    confirmation_deadline_ns_ = kInfiniteDeadline;  // Heartbeats repeat the request.
+    request_all_replies();
+  }
+  return confirmation_deadline_ns_;
+}
+
+uint64_t Primary::trim_log() {
+  uint64_t trim_index = context_.store.get_durable_index();
+  uint64_t snapshot_bytes = 0;
+  for (const auto& [backup, link] : links_) {
+    trim_index = std::min(trim_index, link.get_durable_index());
+    snapshot_bytes = std::max(snapshot_bytes, link.get_snapshot_bytes());
+  }
+  context_.store.trim_log(trim_index,
+                          context_.process.settings.retained_log_bytes + snapshot_bytes);
+  return trim_index;
+}
+
+Nanoseconds Primary::finish_turn() {
+  ReplicaStore& store = context_.store;
+  advance_commit();
+  if (!is_serving_ && store.get_applied_index() >= marker_index_) begin_serving();
+  if (is_serving_) context_.process.is_report_stale |= store.try_become_eligible(marker_index_);
+  if (context_.process.is_heartbeat_due || !has_majority_) check_health();
+
+  Nanoseconds deadline_ns = request_confirmation();
+  const Append header{.committed_index = store.get_committed_index(),
+                      .trim_index = trim_log(),
+                      .catch_up_index = is_serving_ ? store.get_log().get_last_index() : 0,
+                      .round = round_,
+                      .is_stalled = !has_majority_ || is_disk_stalled_};
+  for (auto& [backup, link] : links_) {
+    if (link.finish_turn(header)) deadline_ns = kImmediateDeadline;
+  }
+  // The caller applies the marker after this turn.
+  return !is_serving_ && header.committed_index >= marker_index_ ? kImmediateDeadline : deadline_ns;
+}
+
+void Primary::fill_report(ReplicaReport& report) const {
+  report.is_marker_durable = is_marker_durable_;
+  report.is_serving = is_serving_ && has_majority_;
+  for (const auto& [backup, link] : links_) {
+    if (link.is_ready()) report.ready_backups.push_back(backup);
+    if (link.is_silent()) report.silent_backups.push_back(backup);
+  }
+}
+
+void Primary::fill_status(ReplicaStatus& status) const {
+  const bool is_available = is_serving_ && has_majority_ && context_.store.is_eligible();
+  status.state = is_available ? ReplicaState::kServing : ReplicaState::kRecovering;
+  if (!has_majority_) {
+    std::vector<ServerId> backups = voters_;
+    std::erase(backups, context_.process.server);
+    status.problem = fmt::format("no backup answers; start or reconnect server {}",
+                                 fmt::join(backups, " or server "));
+  } else if (is_marker_durable_ && !is_activated_) {
+    status.problem =
+        "the new members are not recorded in the cluster map yet; check that etcd and a controller "
+        "are running";
+  } else if (is_disk_stalled_) {
+    status.problem = "the disk of this server completes no sync; check the device";
+  }
+}
+
+}  // namespace canopy

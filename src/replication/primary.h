@@ -1,0 +1,80 @@
+// The role of an epoch's primary after the seal.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "replication/backup_link.h"
+#include "replication/replica_role.h"
+
+namespace canopy {
+
+// What the output of one turn waits for.
+struct OutputBarrier {
+  uint64_t index = 0;  // This entry must be committed.
+  uint64_t round = 0;  // A majority must have confirmed the epoch in this round or a later one.
+};
+
+// Commits the epoch's marker, and then one entry per turn. Entries are pipelined: none waits for
+// the commit of an earlier one, or for the local disk.
+class Primary : public ReplicaRole {
+ public:
+  Primary(ReplicaContext& context, const ShardEntry& entry);
+
+  // `entry` is a later version of the same epoch.
+  void set_members(const ShardEntry& entry);
+
+  // Whether the marker is committed and applied, so that the caller may change the state.
+  bool is_serving() const { return is_serving_; }
+  // False while too few voters answer.
+  bool has_majority() const { return has_majority_; }
+  uint64_t get_uncommitted_bytes() const;
+
+  // Logs the changes that one turn made to the state, if any. Requires is_serving().
+  OutputBarrier append_turn(Changes changes, bool has_output);
+  bool has_passed(const OutputBarrier& barrier) const {
+    return barrier.index <= context_.store.get_committed_index() &&
+           barrier.round <= confirmed_round_;
+  }
+
+  void handle_message(ServerId sender, const ReplicationMessage& message) override;
+  void handle_disconnect(ServerId server) override;
+  Nanoseconds finish_turn() override;
+  void end_epoch() override { context_.store.revert_uncommitted(); }
+  void fill_report(ReplicaReport& report) const override;
+  void fill_status(ReplicaStatus& status) const override;
+
+ private:
+  void advance_commit();
+  void begin_serving();
+  void check_health();
+  void request_all_replies();
+  // Returns a deadline, as finish_turn does.
+  Nanoseconds request_confirmation();
+  // Returns the index through which every replica is durable.
+  uint64_t trim_log();
+
+  ReplicaContext& context_;
+  std::vector<ServerId> voters_;
+  std::map<ServerId, BackupLink> links_;  // The other voters, and a joining replica.
+  bool is_activated_ = false;
+
+  uint64_t marker_index_ = 0;
+  bool is_marker_durable_ = false;
+  bool is_serving_ = false;
+
+  uint64_t round_ = 0;
+  uint64_t read_round_ = 0;  // The last round without an entry, which no sync will confirm.
+  uint64_t requested_round_ = 0;
+  uint64_t confirmed_round_ = 0;
+  ServerId fastest_backup_ = 0;  // It confirmed `confirmed_round_` first.
+  Nanoseconds confirmation_deadline_ns_ = kInfiniteDeadline;  // Monotonic.
+
+  bool has_majority_ = true;
+  bool is_disk_stalled_ = false;
+  uint64_t checked_durable_index_ = 0;
+  Nanoseconds disk_progress_ns_;  // On the DetectorClock.
+};
+
+}  // namespace canopy

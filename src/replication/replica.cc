@@ -1,0 +1,142 @@
+#include "replication/replica.h"
+
+#include <fmt/format.h>
+
+#include "replication/backup.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+Replica::Replica(ProcessContext& process, RecoveredReplica recovered,
+                 std::function<void()> stop_execution)
+    : context_{process, recovered.shard, ReplicaStore(std::move(recovered), process.log_store)},
+      stop_execution_(std::move(stop_execution)) {}
+
+template <typename NewRole, typename... Arguments>
+NewRole* Replica::assume_role(Arguments&&... arguments) {
+  candidate_ = nullptr;
+  primary_ = nullptr;
+  context_.process.is_report_stale = true;
+  role_ = std::make_unique<NewRole>(context_, std::forward<Arguments>(arguments)...);
+  return static_cast<NewRole*>(role_.get());
+}
+
+void Replica::end_epoch() {
+  if (primary_ != nullptr) {
+    mark_trace_point("replication.depose_primary");
+    if (primary_->is_serving()) unserved_epoch_count_ = 0;
+  }
+  stop_execution_();
+  if (role_) role_->end_epoch();
+}
+
+void Replica::begin_epoch(Epoch epoch) {
+  end_epoch();
+  context_.epoch = epoch;
+  ++unserved_epoch_count_;
+}
+
+void Replica::become_backup(Epoch epoch, ServerId primary) {
+  begin_epoch(epoch);
+  context_.log_event(fmt::format("backup of server {}", primary));
+  assume_role<Backup>(primary, unserved_epoch_count_);
+}
+
+void Replica::become_candidate(Epoch epoch) {
+  begin_epoch(epoch);
+  context_.log_event(fmt::format("primary; sealing servers [{}]", fmt::join(entry_.members, ", ")));
+  candidate_ = assume_role<Candidate>(entry_.members);
+}
+
+void Replica::apply_entry(const ShardEntry& entry) {
+  if (entry.epoch < context_.epoch || entry.changed_version == entry_.changed_version) return;
+  entry_ = entry;
+  ProcessContext& process = context_.process;
+  process.is_report_stale = true;
+  // A shard that has never served has nothing that an empty disk could have lost.
+  if (entry.members.empty()) context_.store.mark_intact();
+
+  if (entry.epoch == context_.epoch) {
+    if (primary_ != nullptr) primary_->set_members(entry);
+  } else if (entry.primary == process.server && entry.primary_incarnation == process.incarnation) {
+    become_candidate(entry.epoch);
+  } else {
+    become_backup(entry.epoch, entry.primary);
+  }
+}
+
+void Replica::remove_data() {
+  mark_trace_point("replication.remove_replica");
+  context_.log_event("no longer a member; removing the replica");
+  end_epoch();
+  context_.process.log_store.remove_replica(context_.shard);
+  context_.process.log_store.dispose_state(std::move(get_state()));
+  context_.process.is_report_stale = true;
+}
+
+void Replica::handle_message(ServerId sender, Epoch epoch, const ReplicationMessage& message) {
+  if (!role_) {
+    mark_trace_point("replication.ignore_before_registration");
+    return;
+  }
+  if (epoch > context_.epoch &&
+      (std::holds_alternative<SealRequest>(message) || std::holds_alternative<Append>(message))) {
+    become_backup(epoch, sender);
+  }
+  if (epoch == context_.epoch) {
+    role_->handle_message(sender, message);
+  } else {
+    mark_trace_point("replication.ignore_other_epoch");
+  }
+}
+
+void Replica::handle_disconnect(ServerId server) {
+  if (role_) role_->handle_disconnect(server);
+}
+
+Nanoseconds Replica::finish_turn() {
+  if (!role_) return kInfiniteDeadline;
+  context_.store.update_durable_index();
+  if (candidate_ != nullptr && candidate_->is_sealed()) primary_ = assume_role<Primary>(entry_);
+  return role_->finish_turn();
+}
+
+bool Replica::run_background_work() {
+  ReplicaStore& store = context_.store;
+  // A share of the backlog in addition to a slice keeps the backlog within a few turns' input,
+  // which bounds both memory and the work at a failover.
+  const uint64_t backlog_bytes =
+      store.get_log().count_bytes(store.get_stable_index(), store.get_committed_index());
+  const bool has_backlog =
+      store.apply_committed(context_.process.settings.slice_bytes + backlog_bytes / 16);
+  return store.run_checkpoint() || has_backlog;
+}
+
+ReplicaReport Replica::make_report() const {
+  ReplicaReport report{.shard = context_.shard,
+                       .epoch = context_.epoch,
+                       .entry_version = entry_.changed_version,
+                       .is_eligible = context_.store.is_eligible(),
+                       .is_intact = context_.store.is_intact()};
+  if (role_) role_->fill_report(report);
+  if (!role_ || report.suspects_primary) report.last = context_.store.get_log().get_last_position();
+  return report;
+}
+
+ReplicaStatus Replica::get_status() const {
+  ReplicaStatus status{.shard = context_.shard,
+                       .epoch = context_.epoch,
+                       .applied_index = context_.store.get_applied_index(),
+                       .committed_index = context_.store.get_committed_index(),
+                       .namespace_digest = get_state().get_namespace_digest(),
+                       .entry_count = get_state().get_record_count(Table::kEntry)};
+  if (role_) {
+    role_->fill_status(status);
+  } else {
+    status.problem =
+        "the server is not registered yet; check that etcd and a controller are running";
+  }
+  return status;
+}
+
+}  // namespace canopy

@@ -1,0 +1,68 @@
+// One replica of one shard.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/candidate.h"
+#include "replication/primary.h"
+
+namespace canopy {
+
+// Changes roles as epochs pass. Takes part in nothing until the first `apply_entry`. Performs no
+// I/O. Not thread-safe.
+class Replica {
+ public:
+  // `stop_execution` is called at the end of each epoch. It must drop every reference to the
+  // Primary and to the state, and revert the changes that it has not passed to append_turn.
+  Replica(ProcessContext& process, RecoveredReplica recovered,
+          std::function<void()> stop_execution);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  Epoch get_epoch() const { return context_.epoch; }
+  // Only a serving primary may change it.
+  StateStore& get_state() { return context_.store.get_state(); }
+  const StateStore& get_state() const { return context_.store.get_state(); }
+  bool is_candidate() const { return candidate_ != nullptr; }
+  // Null in other roles.
+  Primary* find_primary() const { return primary_; }
+
+  // `entry` is from a map that was written after this process started, so its epoch is at least
+  // any that an earlier incarnation promised.
+  void apply_entry(const ShardEntry& entry);
+  // Deletes the replica's data. Make no further call.
+  void remove_data();
+
+  void handle_message(ServerId sender, Epoch epoch, const ReplicationMessage& message);
+  void handle_disconnect(ServerId server);
+
+  // Advances the commit and sends this turn's messages. Returns the monotonic time by which it must
+  // be called again, if that precedes the next heartbeat.
+  Nanoseconds finish_turn();
+  // Applies committed entries and advances the checkpoint. Call after the turn's sync has been
+  // started, which this work then overlaps. Returns whether work remains for an immediate turn.
+  bool run_background_work();
+
+  ReplicaReport make_report() const;
+  ReplicaStatus get_status() const;
+
+ private:
+  void end_epoch();
+  void begin_epoch(Epoch epoch);
+  void become_backup(Epoch epoch, ServerId primary);
+  void become_candidate(Epoch epoch);
+  template <typename NewRole, typename... Arguments>
+  NewRole* assume_role(Arguments&&... arguments);
+
+  ReplicaContext context_;
+  std::function<void()> stop_execution_;
+  ShardEntry entry_;                   // Its epoch is behind if a message brought a later one.
+  uint32_t unserved_epoch_count_ = 0;  // See Backup.
+
+  std::unique_ptr<ReplicaRole> role_;
+  Candidate* candidate_ = nullptr;  // `role_`, or null.
+  Primary* primary_ = nullptr;      // `role_`, or null.
+};
+
+}  // namespace canopy

@@ -1,0 +1,30 @@
+#include "replication/replica_context.h"
+
+#include <fmt/core.h>
+
+#include "model/client_messages.h"
+
+namespace canopy {
+
+std::string_view ReplicaContext::encode_message(const ReplicationMessage& message) {
+  process.send_buffer.clear();
+  append_encoded(process.send_buffer, MessageType::kReplication, shard, epoch, message);
+  return process.send_buffer;
+}
+
+void ReplicaContext::send_message(ServerId destination, const ReplicationMessage& message) {
+  process.network.send(make_server_node(destination), TrafficClass::kReplication,
+                       encode_message(message));
+}
+
+bool ReplicaContext::is_congested(ServerId destination) const {
+  return process.network.get_queued_bytes(make_server_node(destination),
+                                          TrafficClass::kReplication) >
+         process.settings.window_bytes;
+}
+
+void ReplicaContext::log_event(std::string_view event) const {
+  process.log_event(fmt::format("shard {}, epoch {}: {}", shard, epoch, event));
+}
+
+}  // namespace canopy

@@ -1,0 +1,53 @@
+// What the replicas of a process, and the roles of one replica, share.
+#pragma once
+
+#include <random>
+#include <string>
+
+#include "replication/detector_clock.h"
+#include "replication/messages.h"
+#include "replication/replica_store.h"
+#include "replication/settings.h"
+
+namespace canopy {
+
+struct ProcessContext {
+  ServerId server = 0;
+  uint64_t incarnation = 0;
+  ReplicationSettings settings;
+  const Clock& clock;
+  Network& network;
+  LogStore& log_store;
+  EventLogger log_event;
+
+  DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
+  SessionId last_session = std::mt19937_64(incarnation)() >> 1;
+  // True in one turn per `heartbeat_interval_ns`.
+  bool is_heartbeat_due = false;
+  // A ReplicaReport may have changed, and should not wait for the next heartbeat.
+  bool is_report_stale = true;
+  std::string send_buffer;  // Reused, to save an allocation per message.
+
+  // Whether `failure_timeout_ns` has passed since `detector_ns`.
+  bool has_timed_out(Nanoseconds detector_ns) {
+    return detector_clock.read_ns() - detector_ns >= settings.failure_timeout_ns;
+  }
+};
+
+struct ReplicaContext {
+  ProcessContext& process;
+  ShardId shard = 0;
+  ReplicaStore store;
+  // The promise: the replica ignores earlier epochs. It needs no disk write, because a restarted
+  // process takes a newer one from etcd. 0 until then.
+  Epoch epoch = 0;
+
+  // The view is valid until the next call on any replica of the process.
+  std::string_view encode_message(const ReplicationMessage& message);
+  void send_message(ServerId destination, const ReplicationMessage& message);
+  // Whether the transport holds so much for `destination` that a heartbeat would only use memory.
+  bool is_congested(ServerId destination) const;
+  void log_event(std::string_view event) const;
+};
+
+}  // namespace canopy

@@ -1,0 +1,162 @@
+#include "replication/replica_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store)
+    : shard_(recovered.shard),
+      log_store_(log_store),
+      state_(std::move(recovered.state)),
+      log_(recovered.committed),
+      applied_index_(recovered.committed.index),
+      committed_index_(recovered.committed.index),
+      is_intact_(recovered.is_intact) {
+  for (RecoveredEntry& entry : recovered.entries) {
+    log_.append_entry(entry.epoch, {.redo = std::move(entry.redo)});
+  }
+  durable_index_ = log_.get_last_index();
+}
+
+void ReplicaStore::append_entry(Epoch epoch, Changes changes) {
+  const uint64_t index = log_.get_last_index() + 1;
+  pending_syncs_.push_back(
+      {log_store_.append_entry(shard_, {epoch, index}, committed_index_, changes.redo), index});
+  log_.append_entry(epoch, std::move(changes));
+}
+
+void ReplicaStore::append_marker(Epoch epoch) { append_entry(epoch, {}); }
+
+void ReplicaStore::append_executed(Epoch epoch, Changes changes) {
+  CHECK_INVARIANT(applied_index_ == log_.get_last_index(), "applied_index={} last_index={}",
+                  applied_index_, log_.get_last_index());
+  append_entry(epoch, std::move(changes));
+  ++applied_index_;
+}
+
+void ReplicaStore::truncate_after(uint64_t index) {
+  CHECK_INVARIANT(index >= std::max(committed_index_, applied_index_),
+                  "shard={} conflicts after index={}, with committed_index={} applied_index={}",
+                  shard_, index, committed_index_, applied_index_);
+  mark_trace_point("replication.truncate_log");
+  log_.truncate_after(index);
+  durable_index_ = std::min(durable_index_, index);
+  while (!pending_syncs_.empty() && pending_syncs_.back().index > index) pending_syncs_.pop_back();
+}
+
+bool ReplicaStore::merge_excerpt(const LogExcerpt& excerpt, uint64_t committed_index) {
+  if (!has_entry(excerpt.previous)) return false;
+  uint64_t index = excerpt.previous.index;
+  commit_through(std::min(committed_index, index));
+  for (const EntryView& entry : excerpt.entries) {
+    ++index;
+    if (!has_entry({entry.epoch, index})) {
+      if (index <= log_.get_last_index()) truncate_after(index - 1);
+      append_entry(entry.epoch, {.redo = std::string(entry.redo)});
+    }
+    commit_through(std::min(committed_index, index));
+  }
+  return true;
+}
+
+void ReplicaStore::commit_through(uint64_t index) {
+  while (committed_index_ < index) log_.release_undo(++committed_index_);
+}
+
+bool ReplicaStore::apply_committed(uint64_t max_bytes) {
+  const uint64_t start_index = applied_index_;
+  while (applied_index_ < committed_index_ &&
+         log_.count_bytes(start_index, applied_index_) < max_bytes) {
+    state_.apply_batch(log_.get_changes(++applied_index_).redo);
+  }
+  return applied_index_ < committed_index_;
+}
+
+void ReplicaStore::revert_uncommitted() {
+  if (applied_index_ <= committed_index_) return;
+  mark_trace_point("replication.undo_entries");
+  abort_checkpoint();
+  for (; applied_index_ > committed_index_; --applied_index_) {
+    apply_undo(state_, log_.get_changes(applied_index_).undo);
+  }
+}
+
+void ReplicaStore::trim_log(uint64_t index, uint64_t retained_bytes) {
+  const uint64_t stable_index = get_stable_index();
+  while (log_.get_base_index() < stable_index &&
+         (log_.get_base_index() < index ||
+          log_.count_bytes(log_.get_base_index(), stable_index) > retained_bytes)) {
+    log_.remove_first_entry();
+  }
+}
+
+void ReplicaStore::update_durable_index() {
+  while (!pending_syncs_.empty() &&
+         pending_syncs_.front().sequence <= log_store_.get_durable_sequence()) {
+    durable_index_ = pending_syncs_.front().index;
+    pending_syncs_.pop_front();
+  }
+}
+
+void ReplicaStore::mark_intact() {
+  if (!std::exchange(is_intact_, true)) intact_sequence_ = log_store_.mark_intact(shard_);
+}
+
+bool ReplicaStore::try_become_eligible(uint64_t catch_up_index) {
+  if (is_eligible_) return false;
+  mark_intact();
+  is_eligible_ =
+      durable_index_ >= catch_up_index && log_store_.get_durable_sequence() >= intact_sequence_;
+  if (is_eligible_) mark_trace_point("replication.become_eligible");
+  return is_eligible_;
+}
+
+bool ReplicaStore::run_checkpoint() {
+  if (are_checkpoints_suspended_) return false;
+  if (!is_checkpoint_running_) {
+    if (!log_store_.is_checkpoint_due(shard_, get_stable_index())) return false;
+    mark_trace_point("replication.begin_checkpoint");
+    log_store_.begin_checkpoint(shard_, log_.get_position(get_stable_index()));
+    is_checkpoint_running_ = true;
+    checkpoint_end_index_.reset();
+  }
+  if (!checkpoint_end_index_) {
+    const LogStore::CheckpointProgress progress = log_store_.advance_checkpoint(shard_, state_);
+    if (progress != LogStore::CheckpointProgress::kFinished) {
+      return progress == LogStore::CheckpointProgress::kCopying;
+    }
+    checkpoint_end_index_ = applied_index_;
+  }
+  if (committed_index_ >= *checkpoint_end_index_) {
+    mark_trace_point("replication.commit_checkpoint");
+    log_store_.commit_checkpoint(shard_, committed_index_);
+    is_checkpoint_running_ = false;
+  }
+  return false;
+}
+
+void ReplicaStore::abort_checkpoint() {
+  if (!std::exchange(is_checkpoint_running_, false)) return;
+  mark_trace_point("replication.abort_checkpoint");
+  log_store_.abort_checkpoint(shard_);
+}
+
+void ReplicaStore::suspend_checkpoints() {
+  abort_checkpoint();
+  are_checkpoints_suspended_ = true;
+}
+
+void ReplicaStore::install_snapshot(StateStore state, LogPosition position) {
+  CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
+                  position.index, committed_index_);
+  log_store_.dispose_state(std::exchange(state_, std::move(state)));
+  log_ = EntryLog(position);
+  applied_index_ = committed_index_ = position.index;
+  durable_index_ = 0;
+  pending_syncs_ = {{log_store_.install_checkpoint(shard_), position.index}};
+}
+
+}  // namespace canopy

@@ -1,0 +1,96 @@
+// The data of one replica, which outlasts its roles.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "replication/entry_log.h"
+#include "storage/log_store.h"
+
+namespace canopy {
+
+// Keeps the state, the log in memory and the LogStore consistent with each other. The state holds
+// the entries through the applied index, which exceeds the committed index only on a serving
+// primary. Not thread-safe.
+class ReplicaStore {
+ public:
+  ReplicaStore(RecoveredReplica recovered, LogStore& log_store);
+
+  StateStore& get_state() { return state_; }
+  const StateStore& get_state() const { return state_; }
+  const EntryLog& get_log() const { return log_; }
+  uint64_t get_applied_index() const { return applied_index_; }
+  uint64_t get_committed_index() const { return committed_index_; }
+  uint64_t get_durable_index() const { return durable_index_; }
+  // The last entry that is both applied and committed.
+  uint64_t get_stable_index() const { return std::min(applied_index_, committed_index_); }
+  // Whether the disk has held a complete log, as opposed to being empty, damaged or half filled.
+  bool is_intact() const { return is_intact_; }
+  // Whether the log is known to hold everything that any incarnation of this replica acknowledged.
+  bool is_eligible() const { return is_eligible_; }
+  // `position` is from a log that is at least as recent, and so shares all committed entries.
+  bool has_entry(LogPosition position) const {
+    return position.index < log_.get_base_index() || log_.contains_position(position);
+  }
+
+  // Appends an empty entry.
+  void append_marker(Epoch epoch);
+  // Appends changes that were made to the state.
+  void append_executed(Epoch epoch, Changes changes);
+  // Appends the entries of `excerpt` that the log lacks, in place of conflicting ones, and commits
+  // those through `committed_index`. Returns false, with no effect, if the log lacks `previous`.
+  [[nodiscard]] bool merge_excerpt(const LogExcerpt& excerpt, uint64_t committed_index);
+  void commit_through(uint64_t index);
+  // Applies committed entries until their size reaches `max_bytes`. Returns whether any remain.
+  bool apply_committed(uint64_t max_bytes);
+  // Takes the uncommitted entries out of the state. They stay in the log.
+  void revert_uncommitted();
+  // Drops committed entries from memory: those through `index`, and all beyond `retained_bytes`.
+  void trim_log(uint64_t index, uint64_t retained_bytes);
+  // Takes note of completed syncs.
+  void update_durable_index();
+
+  void mark_intact();
+  // The log matches a serving primary's through `catch_up_index`, which was that primary's last
+  // entry at some time after this process started. Returns whether this made the replica eligible;
+  // if it is not, call again after the next sync.
+  bool try_become_eligible(uint64_t catch_up_index);
+
+  // Starts a checkpoint if one is due, or advances it. Returns whether to call again at once.
+  bool run_checkpoint();
+  // Between these calls, the replica's one running checkpoint is that of a received snapshot.
+  void suspend_checkpoints();
+  void resume_checkpoints() { are_checkpoints_suspended_ = false; }
+  // Replaces the state and the log. The LogStore holds a finished checkpoint of `state`.
+  void install_snapshot(StateStore state, LogPosition position);
+
+ private:
+  struct PendingSync {
+    LogSequence sequence = 0;
+    uint64_t index = 0;
+  };
+
+  void append_entry(Epoch epoch, Changes changes);
+  void truncate_after(uint64_t index);
+  void abort_checkpoint();
+
+  ShardId shard_;
+  LogStore& log_store_;
+  StateStore state_;
+  EntryLog log_;
+  uint64_t applied_index_;
+  uint64_t committed_index_;
+  uint64_t durable_index_ = 0;
+  std::deque<PendingSync> pending_syncs_;
+
+  bool is_intact_;
+  bool is_eligible_ = false;
+  LogSequence intact_sequence_ = 0;
+
+  bool are_checkpoints_suspended_ = false;
+  bool is_checkpoint_running_ = false;
+  // Once the copy is finished: the last entry whose effects it may contain.
+  std::optional<uint64_t> checkpoint_end_index_;
+};
+
+}  // namespace canopy

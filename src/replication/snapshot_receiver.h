@@ -1,0 +1,38 @@
+// A backup's side of one snapshot transfer.
+#pragma once
+
+#include <optional>
+
+#include "replication/replica_context.h"
+
+namespace canopy {
+
+// Builds the snapshot in a second StateStore, writes that as a checkpoint, and installs it. Until
+// then the replica keeps and reports its old state.
+class SnapshotReceiver {
+ public:
+  SnapshotReceiver(ReplicaContext& context, ServerId primary, uint64_t transfer);
+
+  uint64_t get_transfer() const { return transfer_; }
+  // Whether the log has reached the snapshot, whose installation could then discard entries that
+  // were acknowledged.
+  bool is_obsolete() const { return position_ && context_.store.has_entry(*position_); }
+
+  // Ignores all but the next chunk of this transfer.
+  void handle_chunk(const SnapshotChunk& chunk);
+  // Acknowledges chunks and writes a slice of the checkpoint. kFinished means that the snapshot is
+  // installed; after that, or after cancel_transfer, make no further call.
+  LogStore::CheckpointProgress finish_turn();
+  void cancel_transfer();
+
+ private:
+  ReplicaContext& context_;
+  ServerId primary_;
+  uint64_t transfer_;
+  uint64_t chunk_count_ = 0;
+  bool needs_reply_ = false;
+  StateStore state_;
+  std::optional<LogPosition> position_;  // Set by the last chunk.
+};
+
+}  // namespace canopy

@@ -1,0 +1,75 @@
+#include "replication/snapshot_sender.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup, SessionId session,
+                               uint64_t transfer)
+    : context_(context),
+      backup_(make_server_node(backup)),
+      session_(session),
+      transfer_(transfer),
+      sent_index_(context.store.get_stable_index()),
+      progress_ns_(context.process.detector_clock.read_ns()) {}
+
+void SnapshotSender::handle_reply(const SnapshotReply& reply) {
+  if (reply.transfer != transfer_) return;
+  for (; acknowledged_count_ < reply.chunk_count && !window_.empty(); ++acknowledged_count_) {
+    window_bytes_ -= window_.front().size();
+    window_.pop_front();
+    progress_ns_ = context_.process.detector_clock.read_ns();
+  }
+}
+
+bool SnapshotSender::can_send() const {
+  return !scanner_.is_finished() && window_bytes_ < context_.process.settings.window_bytes;
+}
+
+void SnapshotSender::send_chunk(ChunkKind kind, std::string_view payload) {
+  const uint64_t sequence = acknowledged_count_ + window_.size();
+  const std::string& message = window_.emplace_back(
+      context_.encode_message(SnapshotChunk{session_, transfer_, sequence, kind, payload}));
+  window_bytes_ += message.size();
+  context_.process.network.send(backup_, TrafficClass::kBulk, message);
+}
+
+bool SnapshotSender::send_chunks() {
+  const ReplicaStore& store = context_.store;
+  while (can_send() && sent_index_ < store.get_stable_index()) {
+    send_chunk(ChunkKind::kRedo, store.get_log().get_changes(++sent_index_).redo);
+  }
+  if (!can_send()) return false;
+  mark_trace_point("replication.send_snapshot_slice");
+  const std::string batch =
+      scanner_.read_batch(store.get_state(), context_.process.settings.slice_bytes);
+  scanned_bytes_ += batch.size();
+  send_chunk(ChunkKind::kRedo, batch);
+  if (scanner_.is_finished()) send_last_chunks();
+  return can_send();
+}
+
+// Exceeds the window, because undo is released at the next commit.
+void SnapshotSender::send_last_chunks() {
+  const EntryLog& log = context_.store.get_log();
+  for (uint64_t index = context_.store.get_applied_index(); index > sent_index_; --index) {
+    mark_trace_point("replication.send_snapshot_undo");
+    send_chunk(ChunkKind::kUndo, log.get_changes(index).undo);
+  }
+  send_chunk(ChunkKind::kEnd, encode(log.get_position(sent_index_)));
+}
+
+void SnapshotSender::retransmit_if_stalled() {
+  ProcessContext& process = context_.process;
+  if (window_.empty() || !process.has_timed_out(progress_ns_) ||
+      process.network.get_queued_bytes(backup_, TrafficClass::kBulk) > 0) {
+    return;
+  }
+  mark_trace_point("replication.retransmit_snapshot");
+  progress_ns_ = process.detector_clock.read_ns();
+  for (const std::string& message : window_) {
+    process.network.send(backup_, TrafficClass::kBulk, message);
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,87 @@
+#include "server/controller_link.h"
+
+#include <absl/algorithm/container.h>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+bool is_waiting_for_controller(const ReplicaReport& report) {
+  return report.suspects_primary || report.successor ||
+         (report.is_marker_durable && !report.is_serving);
+}
+
+}  // namespace
+
+bool ControllerLink::has_own_incarnation() const {
+  return settings_.server < map_.servers.size() &&
+         map_.servers[settings_.server].incarnation == settings_.random_seed;
+}
+
+std::string ControllerLink::describe_problem() const {
+  if (is_registered_ || !refusal_cause_.empty()) return refusal_cause_;
+  return "no controller has registered this server; check that etcd and a controller are running, "
+         "and for a new cluster that all of its servers are";
+}
+
+MapChange ControllerLink::apply_update(const MapUpdate& update) {
+  MapChange change;
+  for (const auto& [server, entry] : update.servers) {
+    network_.set_address(make_server_node(server), entry.address);
+  }
+  for (const auto& [shard, entry] : update.shards) {
+    if (is_registered_) change.changed_shards.push_back(shard);
+    if (shard >= map_.shards.size() || entry.epoch != map_.shards[shard].epoch) {
+      change.new_epoch_shards.push_back(shard);
+    }
+  }
+  apply_map_update(map_, update);
+  refusal_cause_.clear();
+  if (!is_registered_ && has_own_incarnation()) {
+    mark_trace_point("server.complete_registration");
+    is_registered_ = true;
+    change.changed_shards.resize(map_.shards.size());
+    absl::c_iota(change.changed_shards, 0);
+  }
+  return change;
+}
+
+std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage& message) {
+  if (const auto* refusal = std::get_if<RegistrationRefusal>(&message)) {
+    if (std::exchange(refusal_cause_, refusal->cause) != refusal->cause) {
+      settings_.log_event(refusal->cause);
+    }
+    return std::nullopt;
+  }
+  const auto& update = std::get<MapUpdate>(message);
+  if (update.version <= map_.version) return std::nullopt;
+  if (update.base_version <= map_.version) return apply_update(update);
+  mark_trace_point("server.detect_map_gap");
+  report_deadline_ns_ = 0;  // A controller answers a report with what its sender lacks.
+  return std::nullopt;
+}
+
+void ControllerLink::send_report(std::vector<ReplicaReport> replicas, bool is_heartbeat_due) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const bool is_waiting =
+      !has_own_incarnation() || absl::c_any_of(replicas, is_waiting_for_controller);
+  if (replicas == reported_replicas_ && now_ns < report_deadline_ns_ &&
+      !(is_waiting && is_heartbeat_due)) {
+    return;
+  }
+  reported_replicas_ = replicas;
+  report_deadline_ns_ = now_ns + settings_.report_interval_ns;
+  const std::string message =
+      encode(MessageType::kControl, ServerReport{.cluster_id = settings_.cluster_id,
+                                                 .incarnation = settings_.random_seed,
+                                                 .address = settings_.address,
+                                                 .failure_domain = settings_.failure_domain,
+                                                 .map_version = map_.version,
+                                                 .replicas = std::move(replicas)});
+  for (uint32_t index = 0; index < settings_.controller_count; ++index) {
+    network_.send(make_controller_node(index), TrafficClass::kControl, message);
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,52 @@
+// A server's side of its exchange with the controllers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/control_messages.h"
+#include "server/server.h"
+
+namespace canopy {
+
+struct MapChange {
+  // The shards whose entries the replicas must be given.
+  std::vector<ShardId> changed_shards;
+  std::vector<ShardId> new_epoch_shards;
+};
+
+// Sends reports, and keeps the cluster map and the servers' Network addresses current.
+class ControllerLink {
+ public:
+  ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network)
+      : settings_(settings), clock_(clock), network_(network) {}
+
+  const ClusterMap& get_map() const { return map_; }
+  // For ServerStatus::problem.
+  std::string describe_problem() const;
+
+  // Returns std::nullopt if the map is unchanged. No shard counts as changed until the server is
+  // registered, and then all do.
+  std::optional<MapChange> handle_message(const ControllerMessage& message);
+  // Sends a report if it differs from the last one, or if one is due. Call at least once per
+  // heartbeat.
+  void send_report(std::vector<ReplicaReport> replicas, bool is_heartbeat_due);
+
+ private:
+  bool has_own_incarnation() const;
+  MapChange apply_update(const MapUpdate& update);
+
+  const ServerSettings& settings_;
+  const Clock& clock_;
+  Network& network_;
+  ClusterMap map_;
+  // A map has named this incarnation. That map was written after the process started, so receiving
+  // it is a linearizable read of every shard's epoch.
+  bool is_registered_ = false;
+  std::string refusal_cause_;
+  std::vector<ReplicaReport> reported_replicas_;
+  Nanoseconds report_deadline_ns_ = 0;
+};
+
+}  // namespace canopy

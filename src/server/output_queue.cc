@@ -1,0 +1,66 @@
+#include "server/output_queue.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint64_t kMaxSpareBytes = 4 << 20;
+constexpr size_t kMaxSpareCount = 256;
+
+}  // namespace
+
+void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
+  append_encoded(current_.bytes, MessageType::kShardMessages, shard);
+  current_.bytes.append(payload);
+  current_.messages.push_back({shard, current_.bytes.size()});
+}
+
+void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
+  current_.bytes.append(message);
+  current_.messages.push_back({route, current_.bytes.size()});
+}
+
+void OutputQueue::finish_turn(const OutputBarrier& barrier) {
+  if (!has_turn_output()) return;
+  current_.barrier = barrier;
+  held_bytes_ += current_.bytes.size();
+  held_turns_.push_back(std::exchange(current_, {}));
+  if (spare_turns_.empty()) return;
+  spare_bytes_ -= spare_turns_.back().bytes.capacity();
+  current_ = std::move(spare_turns_.back());
+  spare_turns_.pop_back();
+}
+
+void OutputQueue::release_messages(const Primary& primary, MessageRouter& router) {
+  while (!held_turns_.empty() && primary.has_passed(held_turns_.front().barrier)) {
+    mark_trace_point("server.release_output");
+    TurnOutput& turn = held_turns_.front();
+    size_t offset = 0;
+    for (const HeldMessage& message : turn.messages) {
+      const std::string_view bytes(turn.bytes.data() + offset, message.end_offset - offset);
+      offset = message.end_offset;
+      if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
+        router.send_to_client(*route, bytes);
+      } else {
+        router.send_to_shard(std::get<ShardId>(message.destination), bytes);
+      }
+    }
+    held_bytes_ -= turn.bytes.size();
+    recycle_buffers(std::move(turn));
+    held_turns_.pop_front();
+  }
+}
+
+void OutputQueue::recycle_buffers(TurnOutput turn) {
+  if (spare_turns_.size() == kMaxSpareCount ||
+      spare_bytes_ + turn.bytes.capacity() > kMaxSpareBytes) {
+    return;
+  }
+  turn.messages.clear();
+  turn.bytes.clear();
+  spare_bytes_ += turn.bytes.capacity();
+  spare_turns_.push_back(std::move(turn));
+}
+
+}  // namespace canopy

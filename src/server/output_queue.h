@@ -1,0 +1,50 @@
+// Output commit for one epoch of one shard.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "channel/shard_context.h"
+#include "replication/primary.h"
+#include "server/message_router.h"
+
+namespace canopy {
+
+// Collects each turn's messages in one buffer, and reuses the buffers. Destroying the queue drops
+// what it holds.
+class OutputQueue : public ShardOutput {
+ public:
+  void send_to_shard(ShardId shard, std::string_view payload) override;
+  void send_to_client(const ClientRoute& route, std::string_view message) override;
+
+  bool has_turn_output() const { return !current_.messages.empty(); }
+  // Of the finished turns.
+  uint64_t get_held_bytes() const { return held_bytes_; }
+
+  // The messages since the previous call wait for `barrier`.
+  void finish_turn(const OutputBarrier& barrier);
+  // Sends, in order, the messages whose barrier `primary` has passed.
+  void release_messages(const Primary& primary, MessageRouter& router);
+
+ private:
+  struct HeldMessage {
+    std::variant<ShardId, ClientRoute> destination;
+    size_t end_offset = 0;  // In TurnOutput::bytes.
+  };
+  struct TurnOutput {
+    OutputBarrier barrier;
+    std::vector<HeldMessage> messages;
+    std::string bytes;
+  };
+
+  void recycle_buffers(TurnOutput turn);
+
+  TurnOutput current_;
+  std::deque<TurnOutput> held_turns_;
+  uint64_t held_bytes_ = 0;
+  std::vector<TurnOutput> spare_turns_;
+  uint64_t spare_bytes_ = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,256 @@
+#include "server/server.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "replication/map_publisher.h"
+#include "replication/membership.h"
+#include "runtime/trace_point.h"
+#include "server/controller_link.h"
+#include "server/shard_host.h"
+
+namespace canopy {
+namespace {
+
+[[noreturn]] void reject_message_type(MessageType type, std::string_view sender) {
+  throw DecodeError(fmt::format("a server does not accept message type {} from {}",
+                                static_cast<int>(type), sender));
+}
+
+}  // namespace
+
+class Server::Components {
+ public:
+  Components(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk)
+      : settings_(settings),
+        network_(network),
+        log_store_(settings.log, clock, disk),
+        process_{.server = settings.server,
+                 .incarnation = settings.random_seed,
+                 .settings = settings.replication,
+                 .clock = clock,
+                 .network = network,
+                 .log_store = log_store_,
+                 .log_event = settings.log_event},
+        controller_link_(settings_, clock, network),
+        publisher_(get_map(), network),
+        router_(settings.server, get_map(), network) {
+    for (RecoveredReplica& replica :
+         log_store_.recover_replicas(settings.cluster_id, settings.server)) {
+      add_host(std::move(replica));
+    }
+    if (!log_store_.get_damage_report().empty()) settings.log_event(log_store_.get_damage_report());
+  }
+
+  const ClusterMap& get_map() const { return controller_link_.get_map(); }
+
+  ShardHost* find_host(ShardId shard) const {
+    const auto host = hosts_.find(shard);
+    return host == hosts_.end() ? nullptr : host->second.get();
+  }
+
+  ServerStatus get_status() const {
+    ServerStatus status{.busy_ns = process_.clock.get_busy_ns(),
+                        .log_bytes = log_store_.get_log_bytes(),
+                        .sync_count = log_store_.get_sync_count(),
+                        .problem = controller_link_.describe_problem()};
+    for (const auto& [shard, host] : hosts_) {
+      status.replicas.push_back(host->get_replica().get_status());
+    }
+    settings_.add_process_usage(status);
+    return status;
+  }
+
+  void handle_message(const Peer& sender, std::string_view message) {
+    Decoder decoder(message);
+    const auto type = decoder.read<MessageType>();
+    if (sender.role != Role::kServer || sender.node.kind == NodeKind::kClient) {
+      handle_client_message(sender, type, decoder);
+    } else if (sender.node.kind == NodeKind::kServer) {
+      handle_server_message(sender, type, decoder);
+    } else if (type == MessageType::kControl) {
+      handle_controller_message(decode<ControllerMessage>(decoder.get_remainder()));
+    } else {
+      reject_message_type(type, "a controller");
+    }
+  }
+
+  void handle_disconnect(NodeId node) {
+    publisher_.remove_subscriber(node);
+    if (node.kind != NodeKind::kServer) return;
+    for (const auto& [shard, host] : hosts_) host->get_replica().handle_disconnect(node.index);
+  }
+
+  Nanoseconds finish_turn() {
+    const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+    process_.is_heartbeat_due = now_ns >= heartbeat_deadline_ns_;
+    if (process_.is_heartbeat_due) {
+      heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
+    }
+    deliver_local_messages();
+
+    Nanoseconds deadline_ns = heartbeat_deadline_ns_;
+    for (const auto& [shard, host] : hosts_)
+      deadline_ns = std::min(deadline_ns, host->finish_turn());
+    log_store_.finish_turn();
+    for (const auto& [shard, host] : hosts_) {
+      if (host->get_replica().run_background_work()) deadline_ns = kImmediateDeadline;
+    }
+    deadline_ns = std::min(deadline_ns, log_store_.finish_turn());
+
+    if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
+    update_backpressure();
+    return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
+  }
+
+ private:
+  ShardHost* add_host(RecoveredReplica replica) {
+    std::unique_ptr<ShardHost>& host = hosts_[replica.shard];
+    host = std::make_unique<ShardHost>(HostContext{settings_, get_map(), process_, router_},
+                                       std::move(replica));
+    return host.get();
+  }
+
+  void handle_client_message(const Peer& sender, MessageType type, Decoder& decoder) {
+    const bool is_administrative =
+        type == MessageType::kAdminRequest || type == MessageType::kServerStatusRequest;
+    if (is_administrative && sender.role == Role::kClient) {
+      if (type == MessageType::kAdminRequest) decoder.read<ShardId>();
+      const AdminReply reply = AdminError{
+          .message = "this request needs an administrator key, but was made with a client key"};
+      network_.send(sender.node, TrafficClass::kClient,
+                    encode(MessageType::kAdminReply, decoder.read_varint(), reply));
+    } else if (type == MessageType::kClientRequest || type == MessageType::kAdminRequest) {
+      handle_shard_input(sender, type, decoder);
+    } else if (type == MessageType::kServerStatusRequest) {
+      network_.send(sender.node, TrafficClass::kClient,
+                    encode(MessageType::kServerStatus, decoder.read_varint(), get_status()));
+    } else if (type == MessageType::kSubscribeClusterMap) {
+      publisher_.add_subscriber(sender.node);
+    } else {
+      reject_message_type(type, "a client");
+    }
+  }
+
+  void handle_server_message(const Peer& sender, MessageType type, Decoder& decoder) {
+    if (type == MessageType::kReplication) {
+      ShardHost* host = find_host(decoder.read<ShardId>());
+      const auto epoch = decoder.read<Epoch>();
+      if (host == nullptr) return;
+      host->get_replica().handle_message(sender.node.index, epoch,
+                                         decode<ReplicationMessage>(decoder.get_remainder()));
+    } else if (type == MessageType::kShardMessages) {
+      handle_shard_input(sender, type, decoder);
+    } else if (type == MessageType::kRelayedReply) {
+      const auto client = decoder.read<NodeId>();
+      network_.send(client, TrafficClass::kClient, decoder.get_remainder());
+    } else {
+      reject_message_type(type, "a server");
+    }
+  }
+
+  void handle_shard_input(const Peer& sender, MessageType type, Decoder& decoder) {
+    const ShardInput input{type, sender, decoder.read<ShardId>(), decoder.get_remainder()};
+    if (ShardHost* host = find_host(input.shard)) {
+      host->handle_input(input);
+    } else {
+      refuse_input(input, network_);
+    }
+  }
+
+  void handle_controller_message(const ControllerMessage& message) {
+    process_.is_report_stale = true;
+    const std::optional<MapChange> change = controller_link_.handle_message(message);
+    if (!change) return;
+    for (const ShardId shard : change->changed_shards) apply_shard_entry(shard);
+    for (const auto& [shard, host] : hosts_) {
+      host->handle_map_change(change->new_epoch_shards);
+      if (shard < get_map().shards.size()) connect_to_members(get_map().shards[shard]);
+    }
+    publisher_.publish_map();
+  }
+
+  void apply_shard_entry(ShardId shard) {
+    const ShardEntry& entry = get_map().shards[shard];
+    ShardHost* host = find_host(shard);
+    if (contains_server(list_hosts(entry), settings_.server)) {
+      if (host == nullptr) host = add_host({.shard = shard});
+      host->get_replica().apply_entry(entry);
+    } else if (host != nullptr && entry.epoch >= host->get_replica().get_epoch()) {
+      // With a later epoch than `entry`, the replica may be a member again.
+      host->get_replica().remove_data();
+      hosts_.erase(shard);
+    }
+  }
+
+  // Keeps the handshake between two backups out of a failover.
+  void connect_to_members(const ShardEntry& entry) {
+    for (const ServerId member : entry.members) {
+      if (member == settings_.server || !get_map().servers[member].is_up) continue;
+      network_.open_connection(make_server_node(member), TrafficClass::kReplication);
+    }
+  }
+
+  void deliver_local_messages() {
+    const std::string messages = router_.take_local_messages();
+    for (Decoder decoder(messages); !decoder.is_at_end();) {
+      handle_message({make_server_node(settings_.server), Role::kServer},
+                     decoder.read<std::string_view>());
+    }
+  }
+
+  void send_report() {
+    std::vector<ReplicaReport> reports;
+    reports.reserve(hosts_.size());
+    for (const auto& [shard, host] : hosts_) reports.push_back(host->get_replica().make_report());
+    controller_link_.send_report(std::move(reports), process_.is_heartbeat_due);
+  }
+
+  void update_backpressure() {
+    const bool is_overloaded =
+        log_store_.get_unsynced_bytes() > settings_.max_pending_bytes ||
+        absl::c_any_of(hosts_, [](const auto& host) { return host.second->is_overloaded(); });
+    if (std::exchange(are_clients_paused_, is_overloaded) == is_overloaded) return;
+    if (is_overloaded) mark_trace_point("server.pause_clients");
+    network_.set_clients_paused(is_overloaded);
+  }
+
+  const ServerSettings settings_;
+  Network& network_;
+  LogStore log_store_;
+  ProcessContext process_;
+  ControllerLink controller_link_;
+  MapPublisher publisher_;
+  MessageRouter router_;
+  std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
+  Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
+  bool are_clients_paused_ = false;
+};
+
+Server::Server(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk)
+    : components_(std::make_unique<Components>(settings, clock, network, disk)) {}
+
+Server::~Server() = default;
+
+void Server::handle_message(const Peer& sender, std::string_view message) {
+  components_->handle_message(sender, message);
+}
+
+void Server::handle_disconnect(NodeId node, std::string_view /*cause*/) {
+  components_->handle_disconnect(node);
+}
+
+Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
+
+ServerStatus Server::get_status() const { return components_->get_status(); }
+
+const ClusterMap& Server::get_cluster_map() const { return components_->get_map(); }
+
+const StateStore* Server::find_replica_state(ShardId shard) const {
+  const ShardHost* host = components_->find_host(shard);
+  return host == nullptr ? nullptr : &host->get_replica().get_state();
+}
+
+}  // namespace canopy

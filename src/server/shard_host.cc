@@ -1,0 +1,162 @@
+#include "server/shard_host.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/trace_point.h"
+#include "server/output_queue.h"
+#include "shard/shard.h"
+
+namespace canopy {
+
+// What exists for one epoch of service.
+struct ShardHost::Execution {
+  Execution(const HostContext& context, ShardId shard_id, Replica& replica)
+      : store(replica.get_state()),
+        shard({.shard = shard_id,
+               .epoch = replica.get_epoch(),
+               .shard_count = static_cast<uint32_t>(context.map.shards.size()),
+               .random_seed = context.settings.random_seed ^ (replica.get_epoch() << 32 | shard_id),
+               .settings = context.settings.shard,
+               .clock = context.process.clock,
+               .store = store,
+               .output = output},
+              context.settings.balancer) {}
+
+  LoggedStore store;
+  OutputQueue output;
+  Shard shard;
+};
+
+ShardHost::ShardHost(const HostContext& context, RecoveredReplica recovered)
+    : context_(context),
+      shard_(recovered.shard),
+      replica_(context.process, std::move(recovered), [this] { stop_execution(); }) {}
+
+ShardHost::~ShardHost() = default;
+
+bool ShardHost::is_primary_with_majority() const {
+  return replica_.find_primary() != nullptr && replica_.find_primary()->has_majority();
+}
+
+uint64_t ShardHost::get_pending_bytes() const {
+  return replica_.find_primary()->get_uncommitted_bytes() + execution_->output.get_held_bytes();
+}
+
+// A shard without a majority refuses requests instead, so that the server stays reachable.
+bool ShardHost::is_overloaded() const {
+  return execution_ && is_primary_with_majority() &&
+         (get_pending_bytes() > context_.settings.max_pending_bytes ||
+          execution_->shard.get_waiting_count() > context_.settings.max_waiting_count);
+}
+
+void ShardHost::execute_input(const ShardInput& input) {
+  const ClientRoute route{input.sender.node, context_.settings.server};
+  if (input.type == MessageType::kClientRequest) {
+    execution_->shard.handle_client_request(route, input.sender.role, input.payload);
+  } else if (input.type == MessageType::kAdminRequest) {
+    execution_->shard.handle_admin_request(route, input.payload);
+  } else {
+    execution_->shard.handle_shard_messages(input.payload);
+  }
+}
+
+void ShardHost::handle_input(const ShardInput& input) {
+  if (is_executing_ && held_inputs_.empty()) {
+    execute_input(input);
+    return;
+  }
+  // A backup holds other shards' messages too, because their map can be newer than its own.
+  const bool may_serve_soon = input.type == MessageType::kShardMessages ||
+                              replica_.is_candidate() || is_primary_with_majority();
+  if (!may_serve_soon || held_bytes_ > context_.settings.max_pending_bytes) {
+    refuse_input(input, context_.process.network);
+    return;
+  }
+  mark_trace_point("server.hold_input");
+  held_bytes_ += sizeof(HeldInput) + input.payload.size();
+  held_inputs_.push_back({.input = {input.type, input.sender, input.shard},
+                          .payload = std::string(input.payload),
+                          .deadline_ns = context_.process.clock.get_monotonic_ns() +
+                                         context_.settings.hold_timeout_ns});
+}
+
+Nanoseconds ShardHost::drain_held_inputs() {
+  for (; !held_inputs_.empty(); held_inputs_.pop_front()) {
+    HeldInput& held = held_inputs_.front();
+    if (!is_executing_ && held.deadline_ns > context_.process.clock.get_monotonic_ns()) {
+      return held.deadline_ns;
+    }
+    held_bytes_ -= sizeof(HeldInput) + held.payload.size();
+    held.input.payload = held.payload;
+    try {
+      if (is_executing_) {
+        execute_input(held.input);
+      } else {
+        refuse_input(held.input, context_.process.network);
+      }
+    } catch (const DecodeError& error) {
+      // The transport reports this to the sender when it repeats the message.
+      context_.settings.log_event(
+          fmt::format("shard {}: dropped a malformed message: {}", shard_, error.what()));
+    }
+  }
+  return kInfiniteDeadline;
+}
+
+void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) {
+  if (!execution_) return;
+  execution_->shard.handle_cluster_map(context_.map);
+  for (const ShardId shard : new_epoch_shards) execution_->shard.handle_epoch_change(shard);
+}
+
+void ShardHost::start_execution() {
+  mark_trace_point("server.start_shard");
+  execution_ = std::make_unique<Execution>(context_, shard_, replica_);
+  execution_->shard.handle_cluster_map(context_.map);
+}
+
+void ShardHost::stop_execution() {
+  if (replica_.is_candidate() || replica_.find_primary() != nullptr) {
+    for (HeldInput& held : held_inputs_) held.deadline_ns = kImmediateDeadline;
+  }
+  if (!execution_) return;
+  const Changes unlogged = execution_->store.take_changes();
+  execution_.reset();
+  is_executing_ = false;
+  if (unlogged.redo.empty()) return;
+  mark_trace_point("server.undo_unfinished_turn");
+  apply_undo(replica_.get_state(), unlogged.undo);
+}
+
+Nanoseconds ShardHost::run_shard() {
+  if (!is_executing_) return kInfiniteDeadline;
+  const Nanoseconds deadline_ns = execution_->shard.finish_turn();
+  execution_->output.finish_turn(replica_.find_primary()->append_turn(
+      execution_->store.take_changes(), execution_->output.has_turn_output()));
+  return deadline_ns;
+}
+
+Nanoseconds ShardHost::finish_turn() {
+  Nanoseconds deadline_ns = drain_held_inputs();
+  deadline_ns = std::min(deadline_ns, run_shard());
+  deadline_ns = std::min(deadline_ns, replica_.finish_turn());
+  const Primary* primary = replica_.find_primary();
+  if (primary == nullptr || !primary->is_serving()) return deadline_ns;
+
+  if (!execution_) {
+    start_execution();
+    is_executing_ = true;
+    return finish_turn();  // Logs the constructor's changes before any scan can see them.
+  }
+  execution_->output.release_messages(*primary, context_.router);
+  // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
+  const bool was_executing = std::exchange(
+      is_executing_,
+      primary->has_majority() && get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
+  if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
+  return is_executing_ && !was_executing ? kImmediateDeadline : deadline_ns;
+}
+
+}  // namespace canopy

@@ -1,0 +1,72 @@
+// Runs a Shard on a Replica while that is the serving primary.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "replication/replica.h"
+#include "server/message_router.h"
+#include "server/server.h"
+#include "server/shard_input.h"
+
+namespace canopy {
+
+// What the ShardHosts of a server share.
+struct HostContext {
+  const ServerSettings& settings;
+  const ClusterMap& map;
+  ProcessContext& process;
+  MessageRouter& router;
+};
+
+class ShardHost {
+ public:
+  ShardHost(const HostContext& context, RecoveredReplica recovered);
+  ~ShardHost();
+
+  Replica& get_replica() { return replica_; }
+  const Replica& get_replica() const { return replica_; }
+
+  // Executes `input`, holds it while the replica may be about to serve, or refuses it. Throws
+  // DecodeError.
+  void handle_input(const ShardInput& input);
+  // The cluster map has changed, and shows new epochs for `new_epoch_shards`.
+  void handle_map_change(const std::vector<ShardId>& new_epoch_shards);
+
+  // Turns the shard's turn into a log entry, runs the replica, and releases committed output.
+  // Returns the monotonic time by which it must be called again.
+  Nanoseconds finish_turn();
+
+  // Whether the server must pause its clients.
+  bool is_overloaded() const;
+
+ private:
+  struct Execution;
+  struct HeldInput {
+    ShardInput input;  // Without its payload.
+    std::string payload;
+    Nanoseconds deadline_ns = 0;
+  };
+
+  bool is_primary_with_majority() const;
+  uint64_t get_pending_bytes() const;
+  void execute_input(const ShardInput& input);
+  void start_execution();
+  void stop_execution();
+  // Each returns a deadline, as finish_turn does.
+  Nanoseconds drain_held_inputs();
+  Nanoseconds run_shard();
+
+  HostContext context_;
+  ShardId shard_;
+  Replica replica_;
+  std::unique_ptr<Execution> execution_;
+  // False also while an Execution is suspended, because its output could only accumulate. Only
+  // finish_turn sets it, so no suspension divides a turn.
+  bool is_executing_ = false;
+  std::deque<HeldInput> held_inputs_;
+  uint64_t held_bytes_ = 0;
+};
+
+}  // namespace canopy

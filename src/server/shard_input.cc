@@ -1,0 +1,28 @@
+#include "server/shard_input.h"
+
+#include <fmt/core.h>
+
+#include "model/admin_messages.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+void refuse_input(const ShardInput& input, Network& network) {
+  mark_trace_point("server.refuse_input");
+  Decoder decoder(input.payload);
+  if (input.type == MessageType::kClientRequest) {
+    decoder.read_varint();  // The generation.
+    const ReplyHeader header{
+        .id = decoder.read<AttemptId>(), .status = ReplyStatus::kNotPrimary, .shard = input.shard};
+    network.send(input.sender.node, TrafficClass::kClient,
+                 encode(MessageType::kClientReply, header));
+  } else if (input.type == MessageType::kAdminRequest) {
+    const AdminReply reply = AdminError{
+        .is_retryable = true,
+        .message = fmt::format("the server is not the serving primary of shard {}", input.shard)};
+    network.send(input.sender.node, TrafficClass::kClient,
+                 encode(MessageType::kAdminReply, decoder.read_varint(), reply));
+  }
+}
+
+}  // namespace canopy

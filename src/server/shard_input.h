@@ -1,0 +1,23 @@
+// A message that is addressed to a shard's primary.
+#pragma once
+
+#include <string_view>
+
+#include "model/client_messages.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+struct ShardInput {
+  // kClientRequest, kAdminRequest or kShardMessages.
+  MessageType type = MessageType::kClientRequest;
+  Peer sender;
+  ShardId shard = 0;
+  std::string_view payload;  // What follows the ShardId.
+};
+
+// Tells a client that `input` was not executed, because this server is not the serving primary.
+// Messages between shards get no answer; their channels retransmit. Throws DecodeError.
+void refuse_input(const ShardInput& input, Network& network);
+
+}  // namespace canopy

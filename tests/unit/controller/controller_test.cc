@@ -1,0 +1,194 @@
+#include "controller/controller.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "controller/placement.h"
+#include "model/client_messages.h"
+#include "replication/control_messages.h"
+#include "replication/membership.h"
+
+namespace canopy {
+namespace {
+
+using testing::HasSubstr;
+
+// A manual clock, an etcd that answers in the next turn, and a network that records refusals.
+class FakeEnvironment : public Clock, public Network, public ConsensusStore {
+ public:
+  Nanoseconds get_monotonic_ns() const override { return now_ns; }
+  Nanoseconds get_wall_ns() const override { return now_ns; }
+  Nanoseconds get_busy_ns() const override { return 0; }
+
+  void set_address(NodeId, const std::string&) override {}
+  void send(NodeId, TrafficClass, std::string_view bytes) override {
+    const auto message = decode<ControllerMessage>(bytes.substr(1));
+    if (const auto* refusal = std::get_if<RegistrationRefusal>(&message)) {
+      refusal_cause = refusal->cause;
+    }
+  }
+  bool is_connected(NodeId, TrafficClass) const override { return true; }
+  size_t get_queued_bytes(NodeId, TrafficClass) const override { return 0; }
+  void set_clients_paused(bool) override {}
+
+  void read_value(const std::string&,
+                  std::function<void(std::optional<VersionedValue>)> callback) override {
+    completion = [this, callback] { callback(stored); };
+  }
+  void compare_and_swap(const std::string&, int64_t expected_revision, std::string value,
+                        std::function<void(std::optional<SwapResult>)> callback) override {
+    const bool is_swapped = expected_revision == stored.revision;
+    if (is_swapped) stored = {std::move(value), expected_revision + 1};
+    completion = [=, this] { callback(SwapResult{is_swapped, stored}); };
+  }
+
+  Nanoseconds now_ns = kSecond;
+  std::string refusal_cause;
+  VersionedValue stored;
+  std::function<void()> completion;
+};
+
+// Server N is in rack N % 3.
+class ControllerTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kServerCount = 9;
+
+  const ClusterMap& get_map() const { return controller.get_cluster_map(); }
+
+  // What `server` reports if all servers but `down_servers` are healthy.
+  ServerReport make_report(ServerId server) const {
+    ServerReport report{.incarnation = 1,
+                        .address = fmt::format("host:{}", server),
+                        .failure_domain = fmt::format("rack-{}", server % 3),
+                        .map_version = get_map().version};
+    for (ShardId shard = 0; shard < get_map().shards.size(); ++shard) {
+      const ShardEntry& entry = get_map().shards[shard];
+      if (!contains_server(list_hosts(entry), server)) continue;
+      ReplicaReport replica{shard, entry.epoch, entry.changed_version, true, true};
+      replica.suspects_primary = down_servers.contains(entry.primary);
+      replica.is_marker_durable = replica.is_serving = entry.primary == server;
+      for (const ServerId host : list_hosts(entry)) {
+        if (host == server || !replica.is_serving) continue;
+        (down_servers.contains(host) ? replica.silent_backups : replica.ready_backups)
+            .push_back(host);
+      }
+      report.replicas.push_back(replica);
+    }
+    return report;
+  }
+
+  void send_report(ServerId server, const ServerReport& report) {
+    controller.handle_message({make_server_node(server), Role::kServer},
+                              encode(MessageType::kControl, report));
+  }
+
+  void run_turns() {
+    for (controller.finish_turn(); environment.completion; controller.finish_turn()) {
+      std::exchange(environment.completion, nullptr)();
+    }
+  }
+
+  void run_for(Nanoseconds duration_ns) {
+    for (const Nanoseconds end_ns = environment.now_ns + duration_ns; environment.now_ns < end_ns;
+         environment.now_ns += 500 * kMillisecond) {
+      for (ServerId server = 0; server < kServerCount; ++server) {
+        if (!down_servers.contains(server)) send_report(server, make_report(server));
+      }
+      run_turns();
+    }
+  }
+
+  FakeEnvironment environment;
+  Controller controller{
+      {.initial_server_count = kServerCount}, environment, environment, environment};
+  std::set<ServerId> down_servers;
+};
+
+TEST_F(ControllerTest, CreatesShardsOnceAllServersHaveReportedAndThenWritesNothing) {
+  down_servers = {4};
+  run_for(5 * kSecond);
+  EXPECT_EQ(get_map().version, 0);
+  down_servers = {};
+  run_for(60 * kSecond);
+  EXPECT_EQ(get_map().version, 2);
+  EXPECT_THAT(get_map().shards[8].members, testing::ElementsAre(8, 0, 1));
+}
+
+TEST_F(ControllerTest, ReplacesLostServerAfterDelayWithinItsFailureDomain) {
+  run_for(5 * kSecond);
+  down_servers = {4};
+  run_for(25 * kSecond);
+  EXPECT_FALSE(get_map().servers[4].is_up);
+  EXPECT_THAT(get_map().shards[4].members, testing::Contains(4));
+  run_for(10 * kSecond);
+  std::map<ServerId, int> replica_counts;
+  for (const ShardEntry& entry : get_map().shards) {
+    std::set<int> racks;
+    for (const ServerId member : entry.members) {
+      racks.insert(member % 3);
+      EXPECT_LE(++replica_counts[member], member == 4 ? 0 : 5);
+    }
+    EXPECT_EQ(racks.size(), 3);
+  }
+}
+
+TEST_F(ControllerTest, DoesNotCountItsOwnPauseAsSilenceOfServers) {
+  run_for(5 * kSecond);
+  environment.now_ns += 100 * kSecond;
+  run_turns();
+  EXPECT_EQ(get_map().version, 2);
+}
+
+TEST_F(ControllerTest, RefusesToCreateShardsOverDataThatEtcdHasLost) {
+  for (ServerId server = 0; server < kServerCount; ++server) {
+    ServerReport report = make_report(server);
+    if (server == 7) report.replicas.push_back({.shard = 7, .last = {1, 100}});
+    send_report(server, report);
+  }
+  run_turns();
+  EXPECT_EQ(environment.stored.revision, 0);
+  EXPECT_THAT(environment.refusal_cause, HasSubstr("server 7 has seen a later cluster map"));
+}
+
+TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
+  environment.stored = {"\xff", 3};
+  run_for(5 * kSecond);
+  EXPECT_EQ(environment.stored.revision, 3);
+}
+
+TEST_F(ControllerTest, RefusesUnknownServerAndOtherCluster) {
+  run_for(5 * kSecond);
+  send_report(20, make_report(20));
+  EXPECT_THAT(environment.refusal_cause, HasSubstr("only servers 0 to 8"));
+  EXPECT_THROW(send_report(0, {.cluster_id = 5}), DecodeError);
+}
+
+std::vector<ServerEntry> make_servers(uint32_t server_count, uint32_t servers_per_rack) {
+  std::vector<ServerEntry> servers(server_count);
+  for (ServerId server = 0; server < server_count; ++server) {
+    servers[server].failure_domain = fmt::format("rack-{}", server / servers_per_rack);
+  }
+  return servers;
+}
+
+TEST(PlacementTest, SpreadsReplicasEvenlyOverAvailableDomains) {
+  for (const uint32_t servers_per_rack : {1, 20, 250, 500, 1000}) {
+    const auto shards = place_initial_shards(make_servers(1000, servers_per_rack));
+    std::vector<int> replica_counts(1000);
+    for (ShardId shard = 0; shard < shards.size(); ++shard) {
+      std::set<uint32_t> racks;
+      for (const ServerId member : shards[shard]) {
+        ++replica_counts[member];
+        racks.insert(member / servers_per_rack);
+      }
+      ASSERT_EQ(shards[shard].front(), shard);
+      ASSERT_EQ(racks.size(), std::min(3U, 1000 / servers_per_rack));
+    }
+    EXPECT_THAT(replica_counts, testing::Each(3));
+  }
+}
+
+}  // namespace
+}  // namespace canopy

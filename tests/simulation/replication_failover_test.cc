@@ -139,18 +139,20 @@ TEST_F(FailoverTest, DeposedPrimaryUndoesUncommittedEntriesWithoutSnapshot) {
   EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
 }
 
-// Server 0 restarts first, and so becomes the candidate, with a log that lacks 30 entries.
+// Server 0 restarts without 30 entries, and is the only candidate that the controller can reach.
 class LaggingCandidateTest : public FailoverTest {
  protected:
   void restart_with_lagging_candidate() {
     start_cluster();
-    const SimulatedDisk::Snapshot old_disk = cluster->get_disk(0).take_snapshot();
+    for (const ServerId backup : {1, 2}) {
+      cluster->get_network().block_link(make_server_node(backup), make_controller_node(0));
+    }
+    cluster->run_for(3 * kSecond);
     cluster->set_disk_stalled(0, true);
     create_files(30);
-    crash_all_servers();
-    restart_with_disk(0, old_disk);
-    cluster->run_for(kSecond);
-    restart_all_servers();
+    restart_with_disk(0, cluster->get_disk(0).take_snapshot());
+    cluster->run_for(100 * kMillisecond);
+    heal_partitions();
     EXPECT_EQ(cluster->list_directory("/").size(), 30);
   }
 };

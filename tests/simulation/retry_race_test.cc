@@ -1,0 +1,101 @@
+// Races between the attempts of one mutation.
+#include "simulation/scripted_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using RetryRaceTest = ScriptedTest;
+
+// Each mutation would fail if it executed twice. Reported against an HDFS client:
+// https://github.com/Kimahriman/hdfs-native/issues/318
+TEST(LostReplyTest, RetryReturnsTheOriginalResult) {
+  const std::map<std::string, std::function<void(ScriptedCluster&)>> events{
+      {"migration", [](ScriptedCluster& cluster) { cluster.move_subtree("/a", kSpareShard); }},
+      {"failover", [](ScriptedCluster& cluster) { cluster.crash_server(kShardA); }},
+      {"power loss", [](ScriptedCluster& cluster) { cluster.cycle_all_power(); }},
+      {"ancestor rename",
+       [](ScriptedCluster& cluster) { cluster.require_success(make_rename("/a", "/c/a")); }},
+      {"clock jump", [](ScriptedCluster& cluster) {
+         cluster.get_host(make_server_node(kShardA)).shift_wall_clock(100'000 * kSecond);
+         cluster.require_success(make_create("/a/later"));
+         cluster.run_for(90 * kSecond);  // Includes a sweep of the retry table.
+       }}};
+  for (const auto& [name, apply_event] : events) {
+    for (const Request& request : {make_create("/a/g"), make_unlink("/a/f"),
+                                   make_rename("/a/f", "/a/g"), make_rename("/a/f", "/b/g")}) {
+      SCOPED_TRACE(name + ": " + checker::format_call({request}));
+      ScriptedCluster cluster;
+      cluster.require_success(make_create("/a/f"));
+      const auto future = cluster.execute_and_lose_reply(request);
+      apply_event(cluster);
+      cluster.release_messages();
+      EXPECT_EQ(cluster.wait_for_error(future), 0);
+      EXPECT_GT(cluster.get_trace_point_count("retry.found_result"), 0);
+      cluster.repair_and_verify();
+    }
+  }
+}
+
+TEST_F(RetryRaceTest, RetryWaitsOnAPendingRecordThatHasMigrated) {
+  const KeyRange range = fetch_subtree_range("/a");
+  require_success(make_create("/a/f"));
+  hold_shard_messages(kShardA, kShardB);
+  const auto rename = start_request(make_rename("/a/f", "/b/g"));
+  ASSERT_TRUE(is_blocked(rename));
+  move_range(range, kSpareShard);
+  EXPECT_EQ(get_trace_point_count("retry.exported_pending"), 1);
+  EXPECT_EQ(wait_for_trace_point("retry.found_pending"), make_server_node(kSpareShard));
+  release_messages();
+  EXPECT_EQ(wait_for_error(rename), 0);
+}
+
+TEST_F(RetryRaceTest, LateOriginalFindsTheErrorThatItsRetransmissionReceived) {
+  require_success(make_create("/a/f"));
+  move_subtree("/a", kSpareShard);
+  require_success(make_stat("/a/f"));
+  // The subject client's cache is stale. A later attempt enters through another server.
+  hold_shard_messages(kShardA, kSpareShard);
+  EXPECT_EQ(wait_for_error(start_request(make_create("/a/f"))), EEXIST);
+  require_success(make_unlink("/a/f"));
+  release_messages();
+  wait_for_trace_point("retry.found_result");
+  EXPECT_THAT(list_directory("/a"), IsEmpty());
+}
+
+struct RetryExpiryTest : ScriptedTest {
+  RetryExpiryTest() : ScriptedTest(make_scripted_options({.retry_retention_ns = 2 * kSecond})) {}
+};
+
+TEST_F(RetryExpiryTest, ImporterRefusesARetryWhoseRecordTheExporterDropped) {
+  const auto create = execute_and_lose_reply(make_create("/a/f"));
+  require_success(make_unlink("/a/f"));
+  run_for(3 * kSecond);
+  ASSERT_EQ(count_records(kShardA, Table::kRetry), 0);
+  move_subtree("/a", kSpareShard);
+  release_messages();
+  EXPECT_EQ(wait_for_trace_point("retry.refused"), make_server_node(kSpareShard));
+  EXPECT_EQ(wait_for_error(create), kOutcomeUnknown);
+  EXPECT_THAT(list_directory("/a"), IsEmpty());
+}
+
+TEST_F(RetryExpiryTest, RefusedFirstAttemptIsReissued) {
+  run_for(kSecond);
+  require_success(make_create("/a/f"));
+  require_success(make_create("/a/g"));
+  run_for(3 * kSecond);
+  EXPECT_EQ(wait_for_error(start_request(make_create("/a/h"))), 0);
+  EXPECT_EQ(get_trace_point_count("client.reissue"), 1);
+}
+
+TEST_F(RetryExpiryTest, PendingRecordOutlivesTheRetention) {
+  require_success(make_create("/a/f"));
+  hold_shard_messages(kShardA, kShardB);
+  const auto rename = start_request(make_rename("/a/f", "/b/g"));
+  run_for(5 * kSecond);
+  EXPECT_EQ(count_records(kShardA, Table::kRetry), 1);
+  release_messages();
+  EXPECT_EQ(wait_for_error(rename), 0);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

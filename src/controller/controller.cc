@@ -93,11 +93,10 @@ class Controller::Components {
     if (previous == nullptr || previous->address != report.address) {
       network_.set_address(make_server_node(server), report.address);
     }
-    if (map_.version > 0 && server >= map_.servers.size()) {
+    if (map_.version > 0 && report.map_version == map_.version && server > map_.servers.size()) {
       send_to_server(server, RegistrationRefusal{fmt::format(
-                                 "the server id is {}, but the cluster has only servers 0 to {}",
-                                 server, map_.servers.size() - 1)});
-      return;
+                                 "server ids must be consecutive: start server {} before server {}",
+                                 map_.servers.size(), server)});
     }
     if (report.map_version < map_.version) {
       send_to_server(server, make_map_update(map_, report.map_version));

@@ -4,6 +4,7 @@
 
 #include "controller/placement.h"
 #include "controller/shard_planner.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -25,14 +26,13 @@ void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
   entry.changed_version = plan.map.version;
 }
 
-void create_shards(ClusterMap& map) {
-  for (std::vector<ServerId>& members : place_initial_shards(map.servers)) {
-    const ServerId primary = members.front();
-    map.shards.push_back({.epoch = 1,
-                          .primary = primary,
-                          .primary_incarnation = map.servers[primary].incarnation,
-                          .preferred_members = std::move(members),
-                          .changed_version = map.version});
+// Admits the servers with the next ids, if enough are up for the replicas of their shards.
+void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
+  size_t up_count = absl::c_count_if(
+      monitor.get_reports(), [&](const auto& report) { return report.first < map.servers.size(); });
+  while (monitor.is_up(map.servers.size()) &&
+         ++up_count >= std::min(kMaxMemberCount, map.servers.size() + 1)) {
+    map.servers.emplace_back();
   }
 }
 
@@ -47,6 +47,7 @@ void plan_shards(Plan& plan, const ServerMonitor& monitor) {
                                       entry.primary, *reason));
     plan.justifies_takeover = true;
   }
+  while (plan.map.shards.size() < plan.map.servers.size()) planner.add_shard();
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
   ++plan.map.version;
   plan.map.active_controller = settings.index;
   if (is_new_cluster) plan.map.servers.resize(settings.initial_server_count);
+  add_servers(plan.map, monitor);
 
   for (ServerId server = 0; server < plan.map.servers.size(); ++server) {
     // Placement needs every failure domain, and any one server may hold data that etcd has lost.
@@ -65,7 +67,9 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
     plan_server(plan, server, monitor);
   }
   if (is_new_cluster) {
-    create_shards(plan.map);
+    for (std::vector<ServerId>& members : place_initial_shards(plan.map.servers)) {
+      plan.map.shards.push_back(make_new_shard(plan.map, std::move(members)));
+    }
   } else {
     plan_shards(plan, monitor);
   }

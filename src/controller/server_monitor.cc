@@ -44,7 +44,7 @@ Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {
 }
 
 bool ServerMonitor::is_down(ServerId server) const {
-  return !reports_.contains(server) &&
+  return !is_up(server) &&
          (heard_ns_.contains(server) || checked_ns_ >= settings_.report_timeout_ns);
 }
 

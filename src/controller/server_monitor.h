@@ -28,6 +28,7 @@ class ServerMonitor {
   const ServerReport* find_report(ServerId server) const;
   const ReplicaReport* find_replica(ServerId server, ShardId shard) const;
   // A server can be neither up nor down just after this controller has started.
+  bool is_up(ServerId server) const { return reports_.contains(server); }
   bool is_down(ServerId server) const;
   // Whether the server has been down for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;

@@ -29,15 +29,26 @@ std::vector<ServerId> list_ready_members(const ShardEntry& entry, const ReplicaR
 
 }  // namespace
 
+ShardEntry make_new_shard(const ClusterMap& map, std::vector<ServerId> preferred_members) {
+  const ServerId primary = preferred_members.front();
+  return {.epoch = 1,
+          .primary = primary,
+          .primary_incarnation = map.servers[primary].incarnation,
+          .preferred_members = std::move(preferred_members),
+          .changed_version = map.version};
+}
+
 ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
     : map_(map),
       monitor_(monitor),
       primary_counts_(map.servers.size()),
       replica_counts_(map.servers.size()) {
-  for (const ShardEntry& entry : map.shards) {
-    ++primary_counts_[entry.primary];
-    for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
-  }
+  for (const ShardEntry& entry : map.shards) count_replicas(entry);
+}
+
+void ShardPlanner::count_replicas(const ShardEntry& entry) {
+  ++primary_counts_[entry.primary];
+  for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
 }
 
 const ReplicaReport* ShardPlanner::find_current_replica(ServerId server, ShardId shard) const {
@@ -89,37 +100,45 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
 
   const ServerReport* report = monitor_.find_report(old_primary);
   if (report == nullptr || report->incarnation == entry.primary_incarnation) return std::nullopt;
-  const auto is_up = [&](ServerId member) { return monitor_.find_report(member) != nullptr; };
+  const auto is_up = [&](ServerId member) { return monitor_.is_up(member); };
   raise_epoch(entry, choose_primary(shard, filter_servers(members, is_up)));
   return fmt::format("server {} has restarted", old_primary);
 }
 
-std::optional<ServerId> ShardPlanner::choose_substitute(const ShardEntry& entry,
-                                                        ServerId leaving) const {
+std::optional<ServerId> ShardPlanner::choose_new_member(const ShardEntry& entry,
+                                                        std::optional<ServerId> leaving) const {
+  std::vector<ServerId> hosts = list_hosts(entry);
   std::vector<ServerId> candidates;
   for (ServerId server = 0; server < map_.servers.size(); ++server) {
-    if (monitor_.find_report(server) != nullptr && !contains_server(entry.members, server)) {
-      candidates.push_back(server);
-    }
+    if (monitor_.is_up(server) && !contains_server(hosts, server)) candidates.push_back(server);
   }
   if (candidates.empty()) return std::nullopt;
-  std::vector<ServerId> staying = entry.members;
-  std::erase(staying, leaving);
+  std::erase(hosts, leaving);
   return choose_cheapest(candidates, [&](ServerId server) {
     return std::tuple(!contains_server(entry.preferred_members, server),
-                      count_domain_conflicts(map_.servers, server, staying),
-                      replica_counts_[server]);
+                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
   });
 }
 
-// Replaces a lost member, or else a substitute whose preferred member has returned.
-ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaReport& primary) {
-  ShardEntry& entry = map_.shards[shard];
+void ShardPlanner::add_shard() {
+  const auto primary = static_cast<ServerId>(map_.shards.size());
+  ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, {primary}));
+  while (entry.preferred_members.size() < kMaxMemberCount) {
+    const std::optional<ServerId> member = choose_new_member(entry, std::nullopt);
+    if (!member) break;
+    entry.preferred_members.push_back(*member);
+  }
+  count_replicas(entry);
+}
+
+// A lost member, or else a substitute whose preferred member has returned.
+std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& entry,
+                                                            const ReplicaReport& primary) const {
   std::vector<ServerId> replaceable = filter_servers(
       primary.silent_backups, [&](ServerId backup) { return monitor_.is_lost(backup); });
   const std::vector<ServerId> returned =
       filter_servers(entry.preferred_members, [&](ServerId server) {
-        return !contains_server(entry.members, server) && monitor_.find_report(server) != nullptr;
+        return !contains_server(entry.members, server) && monitor_.is_up(server);
       });
   if (replaceable.empty() && !returned.empty()) {
     replaceable = filter_servers(entry.members, [&](ServerId member) {
@@ -127,41 +146,49 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
     });
   }
   if (replaceable.empty()) return std::nullopt;
-  const ServerId leaving = choose_cheapest(replaceable, [&](ServerId member) {
+  return choose_cheapest(replaceable, [&](ServerId member) {
     return std::tuple(!contains_server(primary.silent_backups, member),
                       count_domain_conflicts(map_.servers, member, returned) == 0);
   });
-  const std::optional<ServerId> joining = choose_substitute(entry, leaving);
+}
+
+ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const std::optional<ServerId> leaving = choose_leaving_member(entry, primary);
+  if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
+  const std::optional<ServerId> joining = choose_new_member(entry, leaving);
   if (!joining) return std::nullopt;
   entry.change = MemberChange{.leaving = leaving, .joining = *joining};
   ++replica_counts_[*joining];
-  return fmt::format("server {} catches up to replace server {}", *joining, leaving);
+  return fmt::format("server {} catches up to become a member", *joining);
 }
 
 ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {
   ShardEntry& entry = map_.shards[shard];
-  const MemberChange change = *entry.change;
-  // Both conditions need the primary's word, so that controllers with different views agree.
+  const std::optional<ServerId> leaving = entry.change->leaving;
+  const ServerId joining = entry.change->joining;
+  // Both conditions need the primary's report, so that controllers with different views agree.
   const bool is_joining_down =
-      contains_server(primary.silent_backups, change.joining) && monitor_.is_down(change.joining);
-  const bool is_leaving_back = !contains_server(primary.silent_backups, change.leaving) &&
-                               monitor_.find_report(change.leaving) != nullptr &&
-                               contains_server(entry.preferred_members, change.leaving);
+      contains_server(primary.silent_backups, joining) && monitor_.is_down(joining);
+  const bool is_leaving_back = leaving && !contains_server(primary.silent_backups, *leaving) &&
+                               monitor_.is_up(*leaving) &&
+                               contains_server(entry.preferred_members, *leaving);
   if (is_joining_down || is_leaving_back) {
     entry.change.reset();
-    return fmt::format("server {} no longer replaces server {}", change.joining, change.leaving);
+    return fmt::format("server {} no longer joins", joining);
   }
 
   // The new epoch must seal a majority of the old members.
   const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
-  if (ready_members.empty() || !contains_server(primary.ready_backups, change.joining) ||
-      find_current_replica(change.joining, shard) == nullptr) {
+  if (ready_members.size() + 1 < get_majority(entry.members.size()) ||
+      !contains_server(primary.ready_backups, joining) ||
+      find_current_replica(joining, shard) == nullptr) {
     return std::nullopt;
   }
-  raise_epoch(entry, entry.primary == change.leaving ? choose_primary(shard, ready_members)
-                                                     : entry.primary);
+  raise_epoch(entry,
+              entry.primary == leaving ? choose_primary(shard, ready_members) : entry.primary);
   entry.change->is_voting = true;
-  return fmt::format("server {} votes in place of server {}", change.joining, change.leaving);
+  return fmt::format("the voters are servers {}", fmt::join(list_voters(entry), ", "));
 }
 
 ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaReport& primary) {
@@ -190,12 +217,14 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
   if (primary == nullptr) return std::nullopt;
 
-  if (primary->successor && monitor_.find_report(*primary->successor) != nullptr) {
+  if (primary->successor && monitor_.is_up(*primary->successor)) {
     raise_epoch(entry, *primary->successor);
     return "this primary has the most recent log";
   }
   if (primary->is_marker_durable && !is_activated(entry)) {
     entry.members = list_voters(entry);
+    if (entry.change && !entry.change->leaving)
+      entry.preferred_members.push_back(entry.change->joining);
     entry.change.reset();
     return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
   }

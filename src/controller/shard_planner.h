@@ -9,6 +9,9 @@
 
 namespace canopy {
 
+// A shard that has never served, in its first epoch.
+ShardEntry make_new_shard(const ClusterMap& map, std::vector<ServerId> preferred_members);
+
 // Edits the shards of one map, whose server entries are current.
 class ShardPlanner {
  public:
@@ -17,6 +20,8 @@ class ShardPlanner {
 
   ShardPlanner(ClusterMap& map, const ServerMonitor& monitor);
 
+  // Creates the shard of the first server that has none.
+  void add_shard();
   // Makes the most urgent change that the shard needs.
   Decision plan_shard(ShardId shard);
 
@@ -31,7 +36,12 @@ class ShardPlanner {
   const ReplicaReport* find_current_replica(ServerId server, ShardId shard) const;
   // `candidates` is not empty.
   ServerId choose_primary(ShardId shard, const std::vector<ServerId>& candidates) const;
-  std::optional<ServerId> choose_substitute(const ShardEntry& entry, ServerId leaving) const;
+  // A server that is up and holds no replica of `entry`, if there is one.
+  std::optional<ServerId> choose_new_member(const ShardEntry& entry,
+                                            std::optional<ServerId> leaving) const;
+  std::optional<ServerId> choose_leaving_member(const ShardEntry& entry,
+                                                const ReplicaReport& primary) const;
+  void count_replicas(const ShardEntry& entry);
   void raise_epoch(ShardEntry& entry, ServerId primary);
 
   ClusterMap& map_;

@@ -20,9 +20,9 @@ struct ServerEntry {
 };
 CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version)
 
-// The replacement of one member of a shard.
+// The addition or replacement of one member of a shard.
 struct MemberChange {
-  ServerId leaving = 0;
+  std::optional<ServerId> leaving;
   ServerId joining = 0;
   // False while `joining` catches up without a vote. True in the epoch that commits its marker with
   // `joining` in place of `leaving`; that epoch serves once `members` has been changed.

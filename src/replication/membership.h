@@ -31,7 +31,10 @@ inline bool is_activated(const ShardEntry& entry) {
 inline std::vector<ServerId> list_voters(const ShardEntry& entry) {
   if (entry.members.empty()) return entry.preferred_members;
   std::vector<ServerId> voters = entry.members;
-  if (!is_activated(entry)) absl::c_replace(voters, entry.change->leaving, entry.change->joining);
+  if (!is_activated(entry)) {
+    std::erase(voters, entry.change->leaving);
+    voters.push_back(entry.change->joining);
+  }
   return voters;
 }
 

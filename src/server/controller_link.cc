@@ -20,7 +20,8 @@ bool ControllerLink::has_own_incarnation() const {
 }
 
 std::string ControllerLink::describe_problem() const {
-  if (is_registered_ || !refusal_cause_.empty()) return refusal_cause_;
+  if (clock_.get_monotonic_ns() < refusal_expiry_ns_) return refusal_cause_;
+  if (is_registered_) return {};
   return "no controller has registered this server; check that etcd and a controller are running, "
          "and for a new cluster that all of its servers are";
 }
@@ -37,7 +38,6 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
     }
   }
   apply_map_update(map_, update);
-  refusal_cause_.clear();
   if (!is_registered_ && has_own_incarnation()) {
     mark_trace_point("server.complete_registration");
     is_registered_ = true;
@@ -49,6 +49,7 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
 
 std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage& message) {
   if (const auto* refusal = std::get_if<RegistrationRefusal>(&message)) {
+    refusal_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_interval_ns;
     if (std::exchange(refusal_cause_, refusal->cause) != refusal->cause) {
       settings_.log_event(refusal->cause);
     }

@@ -45,6 +45,7 @@ class ControllerLink {
   // it is a linearizable read of every shard's epoch.
   bool is_registered_ = false;
   std::string refusal_cause_;
+  Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
   std::vector<ReplicaReport> reported_replicas_;
   Nanoseconds report_deadline_ns_ = 0;
 };

@@ -1,4 +1,4 @@
-// Replacement of lost servers, and the cost of a large cluster.
+// Added and lost servers, and the cost of a large cluster.
 #include "simulation/replication_fixture.h"
 
 namespace canopy::simulation {
@@ -127,6 +127,22 @@ TEST_F(MembershipTest, SealsOldMembersIfPrimaryFailsDuringChange) {
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 3));
   cluster->restart_server(0);
   wait_until_restored();
+}
+
+TEST_F(MembershipTest, GrowsFromOneServerToThreeReplicasPerShard) {
+  options.server_count = 1;
+  start_cluster();
+  start_writers(1, 10 * kMillisecond);
+  for (ServerId server = 1; server < 5; ++server) {
+    cluster->add_server();
+    cluster->run_for(2 * kSecond);
+    ASSERT_TRUE(cluster->is_healthy());
+    for (const ShardEntry& entry : cluster->get_cluster_map().shards) {
+      EXPECT_EQ(entry.members.size(), std::min(server + 1, 3U));
+    }
+  }
+  cluster->move_subtree("/", 4);
+  EXPECT_LT(stop_writers(), 30 * kMillisecond);
 }
 
 TEST_F(MembershipTest, IdleTrafficPerServerIsIndependentOfClusterSize) {

@@ -161,7 +161,7 @@ TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
 TEST_F(ControllerTest, RefusesUnknownServerAndOtherCluster) {
   run_for(5 * kSecond);
   send_report(20, make_report(20));
-  EXPECT_THAT(environment.refusal_cause, HasSubstr("only servers 0 to 8"));
+  EXPECT_THAT(environment.refusal_cause, HasSubstr("start server 9 before server 20"));
   EXPECT_THROW(send_report(0, {.cluster_id = 5}), DecodeError);
 }
 

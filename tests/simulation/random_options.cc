@@ -39,7 +39,16 @@ void vary_shard_settings(SettingRandomizer& randomizer, ShardSettings& shard) {
 }
 
 void vary_balancer_settings(SettingRandomizer& randomizer, BalancerSettings& balancer) {
-  VARY_SETTING(balancer.is_enabled, false);
+  VARY_SETTING(balancer.is_enabled, false, true);
+  balancer.sample_stride = 1;
+  balancer.burst_access_count = 16;
+  VARY_SETTING(balancer.min_hot_rate, 20, 100);
+  VARY_SETTING(balancer.hot_ratio, 1.2);
+  VARY_SETTING(balancer.import_hold_ns, 10 * kMillisecond);
+  VARY_SETTING(balancer.operator_hold_ns, kMillisecond, 100 * kMillisecond);
+  VARY_SETTING(balancer.max_range_record_count, 8, 32);
+  VARY_SETTING(balancer.merge_row_count, 1);
+  balancer.merge_hold_ns = 50 * kMillisecond;
 }
 
 void vary_replication_settings(SettingRandomizer& randomizer, ReplicationSettings& replication) {

@@ -28,9 +28,9 @@ Result<bool> is_ancestor(PathResolver& resolver, const Side& side, const Side& o
   return resolver.is_within(other.get_directory(), side.node->get_inode_number());
 }
 
-Status check_names(const OperationContext& context, const Side& source, const Side& destination) {
+Status check_trailing_slashes(const OperationContext& context, const Side& source,
+                              const Side& destination) {
   const bool is_exchange = context.has_flag(kExchange);
-  if (is_exchange && !destination.node) return {ENOENT};
   const bool is_destination_directory =
       is_exchange ? destination.is_directory() : source.is_directory();
   if ((source.parent.has_trailing_slash && !source.is_directory()) ||
@@ -131,10 +131,11 @@ Status execute_rename(OperationContext& context) {
     ASSIGN_OR_RETURN(node, read_entry_node(execution, destination.entry));
     destination.node = std::move(node);
   }
-  RETURN_IF_ERROR(check_names(context, source, destination));
+  if (is_exchange && !destination.node) return {ENOENT};
   if (closes_cycle) return {EINVAL};
   ASSIGN_OR_RETURN(replaces_ancestor, is_ancestor(context.resolver, destination, source));
   if (replaces_ancestor) return {is_exchange ? EINVAL : ENOTEMPTY};
+  RETURN_IF_ERROR(check_trailing_slashes(context, source, destination));
   if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
     return {};
   RETURN_IF_ERROR(check_permissions(context, source, destination));

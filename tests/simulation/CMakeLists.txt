@@ -7,11 +7,12 @@ list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 add_library(canopy_simulation STATIC ${sources})
 target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench)
 
-add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
+add_executable(simulation_test ${test_sources})
 target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtest_main)
 target_compile_definitions(simulation_test
                            PRIVATE CANOPY_SIMULATOR_PATH="$<TARGET_FILE:canopy_simulator>")
 add_dependencies(simulation_test canopy_simulator)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
-add_executable(canopy_simulator EXCLUDE_FROM_ALL simulator_main.cc)
+add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)

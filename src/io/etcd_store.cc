@@ -63,10 +63,9 @@ void block_sigpipe() {
 
 class EtcdStore::Worker {
  public:
-  Worker(EventLoop& loop, const EtcdConfiguration& configuration)
-      : loop_(loop), endpoints_(configuration.endpoints) {
-    for (const std::string& endpoint : endpoints_) {
-      clients_.push_back(make_client(endpoint, configuration.tls));
+  Worker(EventLoop& loop, const EtcdConfiguration& configuration) : loop_(loop) {
+    for (const std::string& address : configuration.endpoints) {
+      endpoints_.push_back({address, make_client(address, configuration.tls)});
     }
     asio::post(thread_, block_sigpipe);
   }
@@ -80,9 +79,9 @@ class EtcdStore::Worker {
       std::optional<Result> result;
       try {
         result = parse_response(send_request(path, request));
-        record_success();
+        record_outcome("");
       } catch (const std::exception& error) {
-        record_failure(error.what());
+        record_outcome(error.what());
       }
       loop_.post(
           [callback = std::move(callback), result = std::move(result)] { callback(result); });
@@ -90,8 +89,15 @@ class EtcdStore::Worker {
   }
 
  private:
+  struct Endpoint {
+    std::string address;
+    std::unique_ptr<httplib::SSLClient> client;
+    std::string last_failure;
+  };
+
   Json send_request(const char* path, const Json& request) {
-    const auto result = clients_[endpoint_index_]->Post(path, request.dump(), "application/json");
+    const auto result =
+        endpoints_[endpoint_index_].client->Post(path, request.dump(), "application/json");
     if (!result) throw std::runtime_error("HTTPS error: " + httplib::to_string(result.error()));
     Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
     if (result->status != 200 || !response.contains("header")) {
@@ -101,25 +107,18 @@ class EtcdStore::Worker {
     return response;
   }
 
-  void record_success() {
-    if (std::exchange(failure_count_, 0) > 0) {
-      spdlog::info("etcd at {} is available", endpoints_[endpoint_index_]);
-    }
-  }
-
-  // Logs each endpoint once per outage.
-  void record_failure(std::string_view cause) {
-    if (failure_count_++ < endpoints_.size()) {
-      spdlog::warn("etcd at {} is unavailable: {}", endpoints_[endpoint_index_], cause);
-    }
-    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  // Logs only changes. `failure` is empty after a success.
+  void record_outcome(const std::string& failure) {
+    Endpoint& endpoint = endpoints_[endpoint_index_];
+    if (!failure.empty()) endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+    if (std::exchange(endpoint.last_failure, failure) == failure) return;
+    if (failure.empty()) return spdlog::info("etcd at {} is available", endpoint.address);
+    spdlog::warn("etcd at {} is unavailable: {}", endpoint.address, failure);
   }
 
   EventLoop& loop_;
-  std::vector<std::string> endpoints_;
-  std::vector<std::unique_ptr<httplib::SSLClient>> clients_;  // One per endpoint.
+  std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;
-  size_t failure_count_ = 0;  // Since the last success.
   asio::thread_pool thread_{1};
 };
 

@@ -1,0 +1,159 @@
+// `canopy cluster up|start|down`: a whole cluster on this machine.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+
+#include <thread>
+
+#include "cli/cluster/ports.h"
+#include "cli/cluster/readiness.h"
+#include "cli/command.h"
+#include "cli/report_output.h"
+#include "io/configuration.h"
+#include "io/files.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::chrono::milliseconds kListenPollInterval(5);
+
+struct ClusterOptions {
+  std::string directory;
+  std::optional<uint32_t> server_count;
+  std::optional<std::string> balancer;
+  ServerId server = 0;
+  bool is_json = false;
+
+  std::filesystem::path get_directory() const { return std::filesystem::absolute(directory); }
+};
+
+// Serializes the commands on one cluster.
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  FileDescriptor descriptor = open_file(directory, O_RDONLY | O_DIRECTORY);
+  check_system_call(flock(descriptor.get(), LOCK_EX), "flock");
+  return descriptor;
+}
+
+PortReservation assign_ports(ClusterLayout& layout) {
+  PortReservation reservation = reserve_ports(layout.get_port_count());
+  layout.first_port = reservation.first_port;
+  layout.write_configuration();
+  return reservation;
+}
+
+bool is_any_port_listening(const ClusterLayout& layout) {
+  for (uint32_t offset = 0; offset < layout.get_port_count(); ++offset) {
+    if (is_port_listening(layout.first_port + offset)) return true;
+  }
+  return false;
+}
+
+PortReservation prepare_new_cluster(const ClusterOptions& options, ClusterLayout& layout) {
+  layout = {.directory = options.get_directory(),
+            .server_count = options.server_count.value_or(kMinServerCount),
+            .is_balancer_enabled = options.balancer != "off"};
+  layout.create_directory();
+  return assign_ports(layout);
+}
+
+PortReservation prepare_existing_cluster(const ClusterOptions& options, ClusterLayout& layout) {
+  layout = ClusterLayout::load_from(options.get_directory());
+  if (options.server_count && options.server_count != layout.server_count) {
+    throw CommandError(ExitCode::kUsage,
+                       fmt::format("--servers {}: the cluster in {} has {} servers",
+                                   *options.server_count, options.directory, layout.server_count));
+  }
+  const std::vector<Daemon> daemons = layout.get_all_daemons();
+  const bool is_stopped =
+      std::none_of(daemons.begin(), daemons.end(), std::mem_fn(&Daemon::is_running));
+  if (options.balancer && (options.balancer == "on") != layout.is_balancer_enabled) {
+    if (!is_stopped) {
+      throw CommandError(ExitCode::kUsage,
+                         "--balancer: run `canopy cluster down` before changing it");
+    }
+    layout.is_balancer_enabled = !layout.is_balancer_enabled;
+    layout.write_configuration();
+  }
+  if (!is_stopped || !is_any_port_listening(layout)) return {};
+  fmt::print(stderr, "another process uses a port of this cluster; rewriting its configuration\n");
+  return assign_ports(layout);
+}
+
+void run_cluster_up(const ClusterOptions& options) {
+  std::filesystem::create_directories(options.get_directory());
+  const FileDescriptor lock = lock_directory(options.get_directory());
+  ClusterLayout layout;
+  const PortReservation reservation = ClusterLayout::exists_in(options.get_directory())
+                                          ? prepare_existing_cluster(options, layout)
+                                          : prepare_new_cluster(options, layout);
+  std::vector<Daemon> started_daemons;
+  try {
+    for (const Daemon& daemon : layout.get_all_daemons()) {
+      if (!daemon.is_running()) started_daemons.emplace_back(daemon).start();
+    }
+    wait_until_serving(layout);
+  } catch (const std::exception&) {
+    Daemon::stop_all(started_daemons);
+    throw;
+  }
+  const std::string file = layout.get_client_configuration_file();
+  if (options.is_json) {
+    fmt::print("{}\n", format_json({{"server_count", layout.server_count}, {"config", file}}));
+  } else {
+    fmt::print("{} servers are running. Client configuration: {}\n", layout.server_count, file);
+  }
+}
+
+void run_cluster_start(const ClusterOptions& options) {
+  const FileDescriptor lock = lock_directory(options.get_directory());
+  const ClusterLayout layout = ClusterLayout::load_from(options.get_directory());
+  if (options.server >= layout.server_count) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--server {}: the cluster has servers 0 to {}",
+                                                     options.server, layout.server_count - 1));
+  }
+  const Daemon daemon = layout.get_servers()[options.server];
+  if (daemon.is_running())
+    return fmt::print(stderr, "server {} is already running\n", options.server);
+  daemon.start();
+  flock(lock.get(), LOCK_UN);  // Recovery from a large data directory can take a minute.
+  do {
+    std::this_thread::sleep_for(kListenPollInterval);
+    daemon.check_running();
+  } while (!is_port_listening(layout.get_server_port(options.server)));
+}
+
+void run_cluster_down(const ClusterOptions& options) {
+  const FileDescriptor lock = lock_directory(options.get_directory());
+  const ClusterLayout layout = ClusterLayout::load_from(options.get_directory());
+  Daemon::stop_all(layout.get_controllers());  // First, so that no failover starts.
+  Daemon::stop_all(layout.get_all_daemons());
+}
+
+void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_options*/) {
+  CLI::App* group = program.add_subcommand("cluster", "Run a whole cluster on this machine");
+  group->require_subcommand(1);
+  auto options = std::make_shared<ClusterOptions>();
+  const auto add_command = [&](const char* name, const char* description, auto* run_command) {
+    CLI::App* command = group->add_subcommand(name, description);
+    command->add_option("DIR", options->directory, "Holds configuration, keys, data and logs")
+        ->required();
+    return command->callback([options, run_command] { run_command(*options); });
+  };
+
+  CLI::App* up = add_command("up", "Create or resume a cluster; returns once all shards serve",
+                             run_cluster_up);
+  up->add_option("--servers", options->server_count, "Number of servers (new cluster: 3)")
+      ->check(CLI::Range(kMinServerCount, kMaxServerCount));
+  up->add_option("--balancer", options->balancer, "Automatic migration (new cluster: on)")
+      ->check(CLI::IsMember({"on", "off"}));
+  up->add_flag("--json", options->is_json, "Print the result as JSON");
+  add_command("start", "Start a stopped server; does not wait for a quorum", run_cluster_start)
+      ->add_option("--server", options->server, "Server ID")
+      ->required();
+  add_command("down", "Stop all processes and keep the data", run_cluster_down);
+}
+
+const CommandGroup kClusterCommands(add_cluster_commands);
+
+}  // namespace
+}  // namespace canopy

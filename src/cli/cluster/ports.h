@@ -1,0 +1,27 @@
+// TCP ports on 127.0.0.1.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "io/file_descriptor.h"
+
+namespace canopy {
+
+// Consecutive ports that no other reservation can get while this one exists. A process that sets
+// SO_REUSEADDR can listen on them.
+struct PortReservation {
+  uint16_t first_port = 0;
+  std::vector<FileDescriptor> sockets;
+};
+
+// Picks random ports. Avoids the ephemeral range, in which any outgoing connection could take the
+// port of a restarting process. Throws std::runtime_error.
+PortReservation reserve_ports(uint32_t port_count);
+
+bool is_port_listening(uint16_t port);
+
+// Returns "127.0.0.1:<port>".
+std::string format_loopback_address(uint16_t port);
+
+}  // namespace canopy

@@ -1,0 +1,60 @@
+#include "cli/cluster/readiness.h"
+
+#include <fmt/core.h>
+
+#include "cli/command.h"
+#include "cli/report_output.h"
+#include "client/admin/cluster_health.h"
+#include "client/client_runtime.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kServingTimeoutNs = 300 * kSecond;
+constexpr Nanoseconds kRedundancyTimeoutNs = 30 * kSecond;
+constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
+
+// Returns the most severe finding, if there is any.
+std::optional<HealthFinding> check_health(BlockingClient& client) {
+  const ClusterMap& map = client.get_core().get_cluster_map();
+  if (map.version == 0) return {{Health::kUnavailable, "there is no cluster map yet"}};
+  const auto findings = assess_health(map, client.fetch_server_statuses(kSecond));
+  if (!findings.empty()) return findings[0];
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    if (map.shards[shard].primary == shard) continue;
+    return {{Health::kDegraded, fmt::format("server {} has not taken its shard back", shard)}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void wait_until_serving(const ClusterLayout& layout) {
+  const auto configuration = load_client_configuration(layout.get_client_configuration_file());
+  ClientRuntime runtime(configuration, TlsContext(configuration.tls));
+  BlockingClient client(runtime.get_core(), runtime.get_clock(),
+                        std::bind_front(&ClientRuntime::run_until, &runtime));
+  const std::vector<Daemon> daemons = layout.get_all_daemons();
+  ProgressLine progress;
+  Nanoseconds deadline_ns = client.get_monotonic_ns() + kServingTimeoutNs;
+  while (true) {
+    const std::optional<HealthFinding> finding = check_health(client);
+    for (const Daemon& daemon : daemons) daemon.check_running();
+    if (!finding) return;
+
+    const Nanoseconds now_ns = client.get_monotonic_ns();
+    const bool is_serving = finding->severity != Health::kUnavailable;
+    if (is_serving) deadline_ns = std::min(deadline_ns, now_ns + kRedundancyTimeoutNs);
+    if (now_ns >= deadline_ns) {
+      progress.erase_line();
+      if (is_serving) return fmt::print(stderr, "all shards serve, but {}\n", finding->cause);
+      throw CommandError(
+          ExitCode::kUnavailable,
+          fmt::format("timed out: {}; see {}/*/log", finding->cause, layout.directory.string()));
+    }
+    progress.show_progress("waiting: " + finding->cause);
+    runtime.run_until([] { return false; }, now_ns + kPollIntervalNs);
+  }
+}
+
+}  // namespace canopy

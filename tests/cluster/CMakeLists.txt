@@ -1,0 +1,7 @@
+# Tests against real processes. Every source file here is part of the program cluster_test.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(cluster_test ${sources})
+add_dependencies(cluster_test canopy)
+target_compile_definitions(cluster_test PRIVATE CANOPY_PROGRAM="$<TARGET_FILE:canopy>")
+target_link_libraries(cluster_test canopy_cli GTest::gmock GTest::gtest_main)
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS cluster PROCESSORS 2)

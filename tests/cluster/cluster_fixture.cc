@@ -1,0 +1,106 @@
+#include "cluster/cluster_fixture.h"
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "io/files.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kPrintedLogSize = 3000;
+
+std::string check_success(const CommandResult& result) {
+  if (result.exit_code != 0) throw std::runtime_error(testing::PrintToString(result));
+  return result.output;
+}
+
+Arguments concatenate(Arguments first, const Arguments& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+}  // namespace
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(2);
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return true;
+}
+
+testing::Matcher<CommandResult> fails_with(int exit_code, const std::string& error_text) {
+  return AllOf(testing::Field("exit_code", &CommandResult::exit_code, exit_code),
+               testing::Field("errors", &CommandResult::errors, testing::HasSubstr(error_text)));
+}
+
+void ClusterTest::TearDown() {
+  if (!std::filesystem::exists(get_cluster_directory() / "cluster.toml")) return;
+  stop_cluster();
+  for (const auto& entry : std::filesystem::directory_iterator(get_cluster_directory())) {
+    if (!std::filesystem::exists(entry.path() / "log")) continue;
+    const std::string log = read_log(entry.path().filename());
+    // A failover would otherwise hide the crash of a process.
+    for (const char* symptom : {"invariant violated", "Sanitizer", "runtime error:"}) {
+      EXPECT_EQ(log.find(symptom), std::string::npos) << log.substr(log.find(symptom));
+    }
+    if (!HasFailure()) continue;
+    fmt::print("==> {}/log <==\n{}\n", entry.path().filename().string(),
+               log.substr(log.size() - std::min(log.size(), kPrintedLogSize)));
+  }
+}
+
+Subprocess ClusterTest::start_canopy(const Arguments& arguments) const {
+  const std::string variable = "CANOPY_CONFIG=" + get_client_configuration().string();
+  return Subprocess(concatenate({"env", variable, CANOPY_PROGRAM}, arguments));
+}
+
+CommandResult ClusterTest::run_canopy(const Arguments& arguments) const {
+  return start_canopy(arguments).wait_for_exit();
+}
+
+std::string ClusterTest::check_canopy(const Arguments& arguments) const {
+  return check_success(run_canopy(arguments));
+}
+
+void ClusterTest::start_cluster(uint32_t server_count, const Arguments& options) const {
+  check_canopy(concatenate(
+      {"cluster", "up", get_cluster_directory(), "--servers", std::to_string(server_count)},
+      options));
+}
+
+void ClusterTest::stop_cluster() const {
+  check_canopy({"cluster", "down", get_cluster_directory()});
+}
+
+CommandResult ClusterTest::run_cluster_start(ServerId server) const {
+  return run_canopy(
+      {"cluster", "start", get_cluster_directory(), "--server", std::to_string(server)});
+}
+
+void ClusterTest::start_server(ServerId server) const { check_success(run_cluster_start(server)); }
+
+void ClusterTest::wait_until_healthy() const {
+  std::string report;
+  const bool is_healthy = wait_until([&] {
+    report = run_canopy({"status", "--json"}).output;
+    return nlohmann::json::parse(report).at("health") == "healthy";
+  });
+  if (!is_healthy) throw std::runtime_error("the cluster did not become healthy: " + report);
+}
+
+pid_t ClusterTest::get_pid(const std::string& process_name) const {
+  return std::stoi(read_small_file(get_cluster_directory() / process_name / "pid"));
+}
+
+void ClusterTest::send_signal(const std::string& process_name, int signal) const {
+  check_system_call(kill(get_pid(process_name), signal), "kill");
+}
+
+std::string ClusterTest::read_log(const std::string& process_name) const {
+  return read_small_file(get_cluster_directory() / process_name / "log", SIZE_MAX);
+}
+
+}  // namespace canopy

@@ -1,0 +1,57 @@
+// Tests of the canopy program and of local clusters of real processes.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <functional>
+
+#include "base/ids.h"
+#include "cluster/subprocess.h"
+#include "support/temporary_directory.h"
+
+namespace canopy {
+
+using Arguments = std::vector<std::string>;
+
+// Polls `condition`. Returns false if it stays false for two minutes.
+[[nodiscard]] bool wait_until(const std::function<bool()>& condition);
+
+// Matches a CommandResult whose stderr contains `error_text`.
+testing::Matcher<CommandResult> fails_with(int exit_code, const std::string& error_text);
+
+// Each test has a scratch directory. A cluster that the test starts is stopped afterwards; if the
+// test fails, the ends of the cluster's logs are printed.
+class ClusterTest : public testing::Test {
+ protected:
+  void TearDown() override;
+
+  const TemporaryDirectory& get_scratch() const { return scratch_; }
+  std::filesystem::path get_cluster_directory() const { return scratch_.get_path() / "cluster"; }
+  std::filesystem::path get_client_configuration() const {
+    return get_cluster_directory() / "client.toml";
+  }
+
+  // These run `canopy ARGUMENTS` with CANOPY_CONFIG set to the cluster's client.toml.
+  Subprocess start_canopy(const Arguments& arguments) const;
+  CommandResult run_canopy(const Arguments& arguments) const;
+  // Returns stdout. Throws, which fails the test, unless the exit code is 0.
+  std::string check_canopy(const Arguments& arguments) const;
+
+  void start_cluster(uint32_t server_count, const Arguments& options = {}) const;
+  void stop_cluster() const;
+  CommandResult run_cluster_start(ServerId server) const;
+  void start_server(ServerId server) const;
+  // Until `canopy status` reports a healthy cluster. Throws after a timeout.
+  void wait_until_healthy() const;
+
+  // `process_name` is a directory of the cluster, such as "server-0", "controller-1" or "etcd".
+  pid_t get_pid(const std::string& process_name) const;
+  void send_signal(const std::string& process_name, int signal) const;
+  std::string read_log(const std::string& process_name) const;
+
+ private:
+  TemporaryDirectory scratch_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,122 @@
+#include "io/etcd_store.h"
+
+#include <httplib.h>
+
+#include "cli/cluster/ports.h"
+#include "cli/cluster/private_etcd.h"
+#include "cluster/cluster_fixture.h"
+#include "support/network_node.h"
+
+namespace canopy {
+namespace {
+
+using namespace std::string_literals;
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::signal(SIGPIPE, SIG_IGN);
+    generate_cluster_keys(get_path() / "keys");
+    node_.emplace(get_key_files(get_path() / "keys", "server"), make_controller_node(0));
+    write_etcd_files(etcd_.get_directory(), ports_.first_port, ports_.first_port + 1);
+    open_store({address_}, controller_keys_);
+    start_etcd();
+  }
+  void TearDown() override { stop_etcd(); }
+
+  const std::filesystem::path& get_path() const { return directory_.get_path(); }
+  void open_store(const std::vector<std::string>& endpoints, const TlsFiles& keys) {
+    store_.emplace(node_->loop, EtcdConfiguration{endpoints, keys});
+  }
+  void start_etcd() {
+    etcd_.start();
+    ASSERT_TRUE(wait_until([&] {
+      etcd_.check_running();
+      return try_read().has_value();
+    }));
+  }
+  void stop_etcd() { Daemon::stop_all({&etcd_, 1}); }
+
+  template <typename Result>
+  std::optional<Result> wait_for_result(const auto& submit_request) {
+    std::optional<std::optional<Result>> result;
+    submit_request([&](std::optional<Result> value) { result.emplace(std::move(value)); });
+    EXPECT_TRUE(run_nodes_until({&*node_}, [&] { return result.has_value(); }));
+    return result.value();
+  }
+  std::optional<VersionedValue> try_read() {
+    return wait_for_result<VersionedValue>(
+        [&](auto callback) { store_->read_value("key", callback); });
+  }
+  SwapResult swap_value(int64_t revision, const std::string& value) {
+    const auto submit = [&](auto callback) {
+      store_->compare_and_swap("key", revision, value, callback);
+    };
+    return wait_for_result<SwapResult>(submit).value();
+  }
+
+  bool is_admitted(uint16_t port, const TlsFiles& keys) {
+    httplib::SSLClient client("127.0.0.1", port, keys.certificate_file, keys.key_file);
+    client.set_ca_cert_path(controller_keys_.ca_file);
+    return static_cast<bool>(client.Get("/version"));
+  }
+
+  const TemporaryDirectory directory_;
+  const PortReservation ports_ = reserve_ports(3);
+  const std::string address_ = format_loopback_address(ports_.first_port);
+  const Daemon etcd_ = make_etcd_daemon(get_path() / "etcd");
+  const TlsFiles controller_keys_ = get_key_files(get_path() / "etcd/keys", "controller");
+  std::optional<NetworkNode> node_;
+  std::optional<EtcdStore> store_;
+};
+
+TEST_F(EtcdStoreTest, SwapsOnlyAtExpectedRevision) {
+  const std::string binary_value = "\0\xff\n\""s + std::string(200'000, '\x80');
+  EXPECT_EQ(try_read().value().revision, 0);
+  EXPECT_FALSE(swap_value(7, "absent key").is_swapped);
+  const SwapResult first = swap_value(0, binary_value);
+  ASSERT_TRUE(first.is_swapped);
+
+  const SwapResult conflict = swap_value(0, "conflict");
+  EXPECT_FALSE(conflict.is_swapped);
+  EXPECT_EQ(conflict.current.revision, first.current.revision);
+  EXPECT_TRUE(conflict.current.value == binary_value);
+
+  const SwapResult second = swap_value(first.current.revision, "");
+  EXPECT_TRUE(second.is_swapped);
+  EXPECT_EQ(try_read().value().revision, second.current.revision);
+  EXPECT_EQ(try_read().value().value, "");
+}
+
+TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
+  ASSERT_TRUE(swap_value(0, "durable").is_swapped);
+  stop_etcd();
+  EXPECT_FALSE(try_read());
+  start_etcd();
+  EXPECT_EQ(try_read().value().value, "durable");
+}
+
+TEST_F(EtcdStoreTest, MovesToNextEndpointAfterFailure) {
+  open_store({format_loopback_address(ports_.first_port + 2), address_}, controller_keys_);
+  EXPECT_FALSE(try_read());
+  EXPECT_TRUE(try_read());
+  EXPECT_TRUE(try_read());
+}
+
+TEST_F(EtcdStoreTest, VerifiesCertificateOfEtcd) {
+  TlsFiles keys = controller_keys_;
+  keys.ca_file = get_path() / "keys/ca.crt";
+  open_store({address_}, keys);
+  EXPECT_FALSE(try_read());
+}
+
+TEST_F(EtcdStoreTest, PrivateEtcdAdmitsOnlyControllerKeyOnBothPorts) {
+  for (const int port : {ports_.first_port + 0, ports_.first_port + 1}) {
+    EXPECT_TRUE(is_admitted(port, controller_keys_));
+    EXPECT_FALSE(is_admitted(port, {}));
+    EXPECT_FALSE(is_admitted(port, get_key_files(get_path() / "keys", "server")));
+  }
+}
+
+}  // namespace
+}  // namespace canopy

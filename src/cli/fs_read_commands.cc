@@ -71,10 +71,15 @@ std::string format_attributes(const std::string& path, const Attributes& attribu
       format_timestamp(attributes.mtime_ns), format_timestamp(attributes.ctime_ns));
 }
 
-std::string format_long_entry(const std::string& name, const Attributes& attributes) {
+std::string format_long_entry(const DirectoryEntry& entry) {
+  if (!entry.attributes) {
+    return fmt::format("{:?<10} {}", get_file_type_name(entry.file_type).letter,
+                       format_name(entry.name));
+  }
+  const Attributes& attributes = *entry.attributes;
   return fmt::format("{} {:3} {:5} {:5} {:10} {} {}", format_mode(attributes.mode),
                      attributes.link_count, attributes.uid, attributes.gid, attributes.size,
-                     format_timestamp(attributes.mtime_ns), format_name(name));
+                     format_timestamp(attributes.mtime_ns), format_name(entry.name));
 }
 
 void run_stat(ClientSession& session, const FsArguments& arguments) {
@@ -117,7 +122,11 @@ ReportJson make_listing_json(const std::string& path, const Response& listing) {
   set_bytes_field(object, "path", path);
   ReportJson& entries = object["entries"] = ReportJson::array();
   for (const DirectoryEntry& entry : listing.entries) {
-    entries.push_back(make_attributes_json("name", entry.name, *entry.attributes));
+    if (entry.attributes) {
+      entries.push_back(make_attributes_json("name", entry.name, *entry.attributes));
+    } else {
+      set_bytes_field(entries.emplace_back(), "name", entry.name);
+    }
   }
   return object;
 }
@@ -133,8 +142,7 @@ void run_ls(ClientSession& session, const FsArguments& arguments) {
     } else {
       if (arguments.paths.size() > 1) session.print_line(format_name(path) + ":");
       for (const DirectoryEntry& entry : listing.entries) {
-        session.print_line(arguments.is_long ? format_long_entry(entry.name, *entry.attributes)
-                                             : format_name(entry.name));
+        session.print_line(arguments.is_long ? format_long_entry(entry) : format_name(entry.name));
       }
     }
   }

@@ -17,7 +17,6 @@ struct IncompletePage {
 
   void deliver_if_complete() {
     if (outstanding_count > 0) return;
-    std::erase_if(response.entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
     callback(response.error == 0 ? std::move(response) : Response{.error = response.error});
   }
 

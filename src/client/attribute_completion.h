@@ -5,8 +5,9 @@
 
 namespace canopy {
 
-// Returns a callback for the page. It stats the incomplete entries by handle, drops those that were
-// removed in the meantime, and passes the page to `callback`.
+// Returns a callback for the page. It stats the incomplete entries by handle and passes the page to
+// `callback`. An entry whose inode was removed in the meantime stays, without attributes: a rename
+// may have replaced it, in which case its name existed throughout.
 std::function<void(Response)> make_attribute_completer(ClientCore& core,
                                                        std::shared_ptr<LocationCache> cache,
                                                        Credentials credentials,

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/wire_format.h"
+
 namespace canopy {
 namespace {
 
@@ -88,8 +90,7 @@ void ClientRuntime::handle_message(const Peer& sender, std::string_view message)
 }
 
 void ClientRuntime::handle_disconnect(NodeId node, std::string_view cause) {
-  last_network_error_ = fmt::format(
-      "{} {}: {}", node.kind == NodeKind::kServer ? "server" : "controller", node.index, cause);
+  last_network_error_ = fmt::format("{}: {}", format_node(node), cause);
   core_.handle_disconnect(node, cause);
 }
 

@@ -195,7 +195,7 @@ TEST_F(ClientCoreTest, RefusesOversizedInputInLaterTurn) {
   EXPECT_THAT(requests, IsEmpty());
 }
 
-TEST_F(ClientCoreTest, CompletesRemoteAttributesAndDropsStaleEntries) {
+TEST_F(ClientCoreTest, CompletesRemoteAttributesAndKeepsStaleEntries) {
   warm_cache(kOwner);
   submit_request(
       {.operation = Operation::kReaddir, .location = {{}, "/"}, .flags = kWithAttributes});
@@ -213,6 +213,7 @@ TEST_F(ClientCoreTest, CompletesRemoteAttributesAndDropsStaleEntries) {
   EXPECT_EQ(responses[0].next_cookie, 77U);
   EXPECT_THAT(responses[0].entries,
               ElementsAre(Field(&DirectoryEntry::name, "local"),
+                          Field(&DirectoryEntry::attributes, std::nullopt),
                           Field(&DirectoryEntry::attributes, Attributes{.size = 42})));
 }
 

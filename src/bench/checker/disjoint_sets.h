@@ -13,6 +13,8 @@ class DisjointSets {
     std::iota(parents_.begin(), parents_.end(), 0);
   }
 
+  void add_element() { parents_.push_back(parents_.size()); }
+
   uint32_t find_representative(uint32_t element) const {
     while (parents_[element] != element) element = parents_[element] = parents_[parents_[element]];
     return element;

@@ -1,0 +1,206 @@
+// Each test has a correct history, and the anomaly that the checker must tell from it.
+#include "bench/checker/checker.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+namespace canopy::checker {
+namespace {
+
+using enum Operation;
+using testing::HasSubstr;
+
+Response make_file(uint64_t number, uint32_t link_count = 1) {
+  return {.attributes = {number, S_IFREG, link_count}, .handle = std::to_string(number)};
+}
+
+Response make_directory(uint64_t number) { return {.attributes = {number, S_IFDIR, 1}}; }
+
+// The file "a" has inode number 10, "b" has 11, and so on.
+Response make_page(std::string_view names, uint64_t next_cookie = 0) {
+  Response response{.next_cookie = next_cookie};
+  for (const char name : names) response.entries.push_back({{name}, name - 'a' + 10U, S_IFREG});
+  return response;
+}
+
+Request make_request(Operation operation, const char* path, const char* destination = "") {
+  return {operation, {.path = path}, {.path = destination}};
+}
+
+class CheckerTest : public testing::Test {
+ protected:
+  Call& add_call(int64_t start, int64_t end, const Request& request,
+                 const Response& response = {}) {
+    return calls_.emplace_back(Call{request, response, start, end});
+  }
+
+  void add_files(std::string_view names) {
+    for (const DirectoryEntry& entry : make_page(names).entries) {
+      add_call(0, 0, make_request(kMknod, entry.name.c_str()), make_file(entry.inode_number));
+    }
+  }
+
+  CheckResult run_check(const CheckSettings& settings = {}) const {
+    return check_history(std::vector(calls_.begin(), calls_.end()), settings);
+  }
+
+  // Expects the history to be linearizable, but not after `anomaly` is assigned to `field`.
+  template <typename Field>
+  void expect_anomaly(Field& field, std::type_identity_t<Field> anomaly) {
+    EXPECT_EQ(run_check().explanation, "");
+    std::swap(field, anomaly);
+    EXPECT_EQ(run_check().verdict, Verdict::kViolation);
+    std::swap(field, anomaly);
+  }
+
+ private:
+  std::deque<Call> calls_;
+};
+
+TEST_F(CheckerTest, RejectsLostCreate) {
+  add_call(1, 5, make_request(kMknod, "a"), make_file(10));
+  expect_anomaly(add_call(5, 9, make_request(kStat, "a"), {ENOENT}).start_time, 6);
+}
+
+TEST_F(CheckerTest, RejectsTwoWinnersOfOneName) {
+  add_call(1, 5, make_request(kMknod, "a"), make_file(10));
+  expect_anomaly(add_call(1, 2, make_request(kMknod, "a"), {EEXIST}).response, make_file(11));
+}
+
+TEST_F(CheckerTest, RejectsRetryThatExecutedTwice) {
+  add_files("a");
+  Call& unlink = add_call(1, 5, make_request(kUnlink, "a"));
+  add_call(6, 7, make_request(kStat, "a"), {ENOENT});
+  expect_anomaly(unlink.response.error, ENOENT);
+}
+
+TEST_F(CheckerTest, RejectsHalfAppliedRename) {
+  add_files("a");
+  add_call(1, 9, make_request(kRename, "a", "b"));
+  Call& first = add_call(2, 3, make_request(kStat, "b"), make_file(10));
+  Call& second = add_call(4, 5, make_request(kStat, "a"), {ENOENT});
+  expect_anomaly(second.response, make_file(10));
+  std::swap(first.request, second.request);
+  std::swap(first.response, second.response);
+  expect_anomaly(second.response, {ENOENT});
+}
+
+TEST_F(CheckerTest, RejectsDirectoryCycle) {
+  add_call(0, 0, make_request(kMkdir, "a"), make_directory(10));
+  add_call(0, 0, make_request(kMkdir, "b"), make_directory(11));
+  add_call(1, 9, make_request(kRename, "a", "b/a"));
+  expect_anomaly(add_call(1, 9, make_request(kRename, "b", "a/b"), {ENOENT}).response.error, 0);
+}
+
+TEST_F(CheckerTest, RejectsCreateThroughRenamedAncestor) {
+  add_call(0, 0, make_request(kMkdir, "a"), make_directory(10));
+  add_call(1, 2, make_request(kRename, "a", "b"));
+  expect_anomaly(add_call(2, 9, make_request(kMknod, "a/file"), make_file(11)).start_time, 3);
+}
+
+TEST_F(CheckerTest, RejectsStalePermission) {
+  add_call(1, 2, {kSetattr, {.path = "/"}, {}, kSetMode}, make_directory(kRootInodeNumber));
+  Call& lookup = add_call(3, 4, make_request(kStat, "a"), {EACCES});
+  lookup.request.credentials = {101, 201};
+  expect_anomaly(lookup.response.error, ENOENT);
+}
+
+TEST_F(CheckerTest, RejectsCreateInRemovedDirectory) {
+  add_call(0, 0, make_request(kMkdir, "a"), make_directory(10));
+  add_call(1, 9, make_request(kMknod, "a/file"), make_file(11));
+  expect_anomaly(add_call(1, 2, make_request(kRmdir, "a"), {ENOTEMPTY}).response.error, 0);
+}
+
+TEST_F(CheckerTest, RejectsChangedOrReusedInodeNumberAndHandle) {
+  add_files("a");
+  Call& stat = add_call(1, 1, make_request(kStat, "a"), make_file(10));
+  expect_anomaly(stat.response, make_file(12));
+  add_call(2, 2, make_request(kUnlink, "a"));
+  Call& create = add_call(3, 3, make_request(kMknod, "a"), make_file(11));
+  expect_anomaly(create.response, make_file(10));
+  expect_anomaly(create.response.handle, "10");
+}
+
+TEST_F(CheckerTest, FollowsHandleThroughRenameUntilLastUnlink) {
+  add_files("a");
+  add_call(1, 1, make_request(kRename, "a", "b"));
+  Call& link = add_call(2, 2, make_request(kLink, "b", "c"), make_file(10, 2));
+  expect_anomaly(link.response.attributes.link_count, 1);
+  add_call(3, 3, make_request(kUnlink, "b"));
+  expect_anomaly(add_call(4, 4, {kStat, {"10"}}, make_file(10)).response, {ESTALE});
+  add_call(5, 5, make_request(kUnlink, "c"));
+  expect_anomaly(add_call(6, 6, {kStat, {"10"}}, {ESTALE}).response, make_file(10));
+}
+
+TEST_F(CheckerTest, PredictsOnlyExplicitTimes) {
+  add_files("a");
+  Response response = make_file(10);
+  response.attributes.mtime_ns = 7;
+  add_call(1, 1, {kSetattr, {.path = "a"}, {}, kSetMtime}, response).request.mtime_ns = 7;
+  response.attributes.atime_ns = response.attributes.ctime_ns = 99;
+  expect_anomaly(add_call(2, 2, make_request(kStat, "a"), response).response.attributes.mtime_ns,
+                 8);
+}
+
+TEST_F(CheckerTest, AppliesUnknownOutcomeAtMostOnceAndOnlyAfterItsStart) {
+  Call& create = add_call(1, 2, make_request(kMknod, "a"), {kOutcomeUnknown});
+  add_call(3, 3, make_request(kStat, "a"), {ENOENT});
+  add_call(4, 4, make_request(kStat, "a"), make_file(10));
+  expect_anomaly(create.start_time, 5);
+  add_call(6, 6, make_request(kUnlink, "a"));
+  expect_anomaly(add_call(7, 7, make_request(kStat, "a"), {ENOENT}).response, make_file(11));
+}
+
+TEST_F(CheckerTest, RejectsSinglePageThatIsNotAtomic) {
+  add_call(2, 3, make_request(kMknod, "a"), make_file(10));
+  add_call(4, 5, make_request(kMknod, "b"), make_file(11));
+  Call& listing = add_call(1, 9, make_request(kReaddir, "/"), make_page("a"));
+  expect_anomaly(listing.response, make_page("b"));
+  expect_anomaly(listing.response, make_page("aa"));
+}
+
+TEST_F(CheckerTest, ReadsAttributesOfListedEntriesSeparately) {
+  add_files("ab");
+  add_call(0, 0, make_request(kMkdir, "z"), make_directory(20));
+  add_call(2, 3, make_request(kLink, "a", "z/a"), make_file(10, 2));
+  add_call(4, 5, make_request(kLink, "b", "z/b"), make_file(11, 2));
+  Call& listing = add_call(1, 9, {kReaddir, {.path = "/"}, {}, kWithAttributes});
+  listing.response.entries = {{"a", 10, S_IFREG, "", make_file(10, 1).attributes},
+                              {"b", 11, S_IFREG, "", make_file(11, 2).attributes},
+                              {"z", 20, S_IFDIR, "", make_directory(20).attributes}};
+  expect_anomaly(listing.start_time, 4);
+  expect_anomaly(listing.response.entries[0].attributes, std::nullopt);
+}
+
+TEST_F(CheckerTest, RequiresEachStableEntryOnceInPagedListing) {
+  add_files("abcd");
+  add_call(1, 2, make_request(kReaddir, "/"), make_page("a", 77));
+  add_call(3, 3, make_request(kUnlink, "b"));
+  add_call(3, 3, make_request(kMknod, "e"), make_file(14));
+  Call& page = add_call(4, 5, make_request(kReaddir, "/"), make_page("cd"));
+  page.request.cookie = 77;
+  expect_anomaly(page.response, make_page("c"));
+  expect_anomaly(page.response, make_page("acd"));
+  expect_anomaly(page.response, make_page("bcd"));
+}
+
+TEST_F(CheckerTest, ExplainsViolationWithRelatedCallsOnly) {
+  add_files("ab");
+  add_call(1, 2, make_request(kStat, "a"), {ENOENT});
+  const std::string explanation = run_check().explanation;
+  EXPECT_THAT(explanation, HasSubstr(R"([1, 2] client 0: stat("a") as 0:0 -> ENOENT)"));
+  EXPECT_THAT(explanation, HasSubstr(R"(mknod("a"))"));
+  EXPECT_THAT(explanation, Not(HasSubstr(R"(mknod("b"))")));
+}
+
+TEST_F(CheckerTest, IsInconclusiveWhenWorkLimitIsReached) {
+  add_files("abcdefghij");
+  add_call(1, 2, make_request(kStat, "a"), {ENOENT});
+  EXPECT_EQ(run_check({.work_limit = 100}).verdict, Verdict::kInconclusive);
+  EXPECT_EQ(run_check().verdict, Verdict::kViolation);
+}
+
+}  // namespace
+}  // namespace canopy::checker

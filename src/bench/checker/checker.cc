@@ -136,8 +136,9 @@ class HistoryBuilder {
     add_handle(call.response.handle, call.response.attributes.inode_number, call);
     if (!(call.request.flags & kWithAttributes)) return;
     for (const DirectoryEntry& entry : call.response.entries) {
-      if (!entry.attributes || entry.attributes->inode_number != entry.inode_number) {
-        return report_violation("An entry of this page lacks the attributes of its inode", call);
+      if (!entry.attributes) continue;  // The inode was removed after its entry was read.
+      if (entry.attributes->inode_number != entry.inode_number) {
+        return report_violation("An entry of this page has the attributes of another inode", call);
       }
       add_handle(entry.handle, entry.inode_number, call);
       observations_.push_back(

@@ -14,11 +14,11 @@ Fingerprint hash_integers(Integers... integers) {
   return extend_fingerprint(0, {reinterpret_cast<const char*>(words.data()), sizeof(words)});
 }
 
-Fingerprint hash_inode(InodeId id, const ModelInode& inode) {
+Fingerprint hash_inode(InodeId id, uint64_t inode_number, const ModelInode& inode) {
   const Attributes& attributes = inode.attributes;
-  Fingerprint result =
-      hash_integers(id, inode.parent, attributes.mode, attributes.link_count, attributes.uid,
-                    attributes.gid, attributes.size, attributes.atime_ns, attributes.mtime_ns);
+  Fingerprint result = hash_integers(id, inode_number, inode.parent, attributes.mode,
+                                     attributes.link_count, attributes.uid, attributes.gid,
+                                     attributes.size, attributes.atime_ns, attributes.mtime_ns);
   for (const auto& [name, value] : inode.xattrs) {
     result = extend_fingerprint(extend_fingerprint(result, name), value);
   }
@@ -85,6 +85,17 @@ void FileSystemState::revert_to_version(size_t version) {
   }
 }
 
+// Only the number of a removed inode can affect a later call. Omitting the rest lets the search
+// recognize more orders as equivalent.
+Fingerprint FileSystemState::hash_node(InodeId id) const {
+  const Node* node = nodes_[id].get();
+  if (node == nullptr) return 0;
+  if (node->inode.attributes.link_count == 0) {
+    return node->inode_number == 0 ? 0 : hash_integers(node->inode_number);
+  }
+  return hash_inode(id, node->inode_number, node->inode);
+}
+
 void FileSystemState::apply_change(Change change) {
   std::visit([this](auto& logged) { swap_value(logged); },
              undo_log_.emplace_back(std::move(change)));
@@ -92,8 +103,7 @@ void FileSystemState::apply_change(Change change) {
 
 void FileSystemState::swap_value(InodeChange& change) {
   std::unique_ptr<Node>& node = nodes_[change.id];
-  if (node) fingerprint_ ^= hash_inode(change.id, node->inode);
-  if (change.inode) fingerprint_ ^= hash_inode(change.id, *change.inode);
+  fingerprint_ ^= hash_node(change.id);
   if (!change.inode) {
     node.reset();
   } else if (node) {
@@ -102,6 +112,7 @@ void FileSystemState::swap_value(InodeChange& change) {
     node = std::make_unique<Node>(Node{.inode = std::move(*change.inode)});
     change.inode.reset();
   }
+  fingerprint_ ^= hash_node(change.id);
 }
 
 void FileSystemState::swap_value(EntryChange& change) {
@@ -117,14 +128,14 @@ void FileSystemState::swap_value(EntryChange& change) {
 
 void FileSystemState::swap_value(NumberChange& change) {
   uint64_t& current = nodes_[change.id]->inode_number;
-  // Exactly one of the two numbers is 0.
-  fingerprint_ ^= hash_integers(change.id, current | change.inode_number);
+  fingerprint_ ^= hash_node(change.id);
   if (current == 0) {
     inodes_by_number_.emplace(change.inode_number, change.id);
   } else {
     inodes_by_number_.erase(current);
   }
   std::swap(current, change.inode_number);
+  fingerprint_ ^= hash_node(change.id);
 }
 
 }  // namespace canopy::checker

@@ -92,6 +92,7 @@ class FileSystemState {
   };
   using Change = std::variant<InodeChange, EntryChange, NumberChange>;
 
+  Fingerprint hash_node(InodeId id) const;
   void apply_change(Change change);
   // Each swaps the value in `change` with the current one, so a second call undoes the first.
   void swap_value(InodeChange& change);

@@ -57,7 +57,8 @@ uint64_t compare_entry_attributes(FileSystemState& state, const Outcome& listing
   if (id == kNoInode && listing.error == 0) {
     id = state.find_entry(listing.inode, observation.call.request.name);
   }
-  return id == kNoInode ? kErrorDistance : compare_attributes(state, id, observation);
+  if (id == kNoInode || state.get_inode(id).attributes.link_count == 0) return kErrorDistance;
+  return compare_attributes(state, id, observation);
 }
 
 uint64_t compare_response(FileSystemState& state, const Outcome& outcome,

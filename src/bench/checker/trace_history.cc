@@ -49,6 +49,11 @@ bool parse_value(TraceCall call, std::string_view value, Observation& observatio
 
 }  // namespace
 
+bool TraceHistory::CallSummary::may_read_entry_count() const {
+  return call == kRmdir || call == kRename ||
+         (call == kReaddir && has_succeeded && has_exact_count);
+}
+
 bool TraceHistory::CallSummary::may_create_inode() const {
   return may_write && (call == kCreate || call == kMkdir || call == kSymlink);
 }
@@ -115,19 +120,18 @@ Footprint TraceHistory::get_footprint(uint32_t index) const {
   };
   const auto add_entry_writes = [&](PathId path) {
     add_write(kEntry, path);
-    add_write(kEntryCount, paths_.get_parent(path));
+    const PathId directory = paths_.get_parent(path);
+    if (get_inode_summary(directory).has_entry_count_reader) add_write(kEntryCount, directory);
   };
   add_read(kAttributes, kRootPath);
   add_path_reads(call.path);
   if (call.destination != call.path) add_path_reads(call.destination);
   const ClassSummary& inode = get_inode_summary(call.path);
-  const bool returns_count = call.has_succeeded && call.has_exact_count;
   if (call.call == kStat && call.has_succeeded) {
     footprint.binding = get_variable(kAttributes, call.path);
+    if (call.has_exact_count && inode.has_hard_link) add_read(kLinkCount, call.path);
   }
-  if (call.call == kStat && returns_count && inode.has_hard_link) add_read(kLinkCount, call.path);
-  if (get_inode_summary(call.destination).has_directory &&
-      (call.call == kRmdir || call.call == kRename || (call.call == kReaddir && returns_count))) {
+  if (get_inode_summary(call.destination).has_directory && call.may_read_entry_count()) {
     add_read(kEntryCount, call.destination);
   }
   if (!call.may_write) return footprint;
@@ -217,6 +221,9 @@ void TraceHistory::summarize_classes() {
   class_summaries_.assign(paths_.get_path_count(), {});
   class_summaries_[kRootPath] = {.inode_count = 1, .has_directory = true};
   for (const CallSummary& call : calls_) {
+    if (call.may_read_entry_count()) {
+      class_summaries_[paths_.get_inode_class(call.destination)].has_entry_count_reader = true;
+    }
     if (!call.may_insert_entry()) continue;
     ++class_summaries_[paths_.get_entry_class(call.destination)].insertion_count;
     ClassSummary& inode = class_summaries_[paths_.get_inode_class(call.path)];

@@ -48,6 +48,7 @@ class TraceHistory : public History {
     bool may_write = false;
     bool has_exact_count = true;
 
+    bool may_read_entry_count() const;  // Of `destination`.
     bool may_create_inode() const;
     bool may_insert_entry() const;  // At `destination`.
     bool may_remove_entry() const;  // At `path`.
@@ -60,6 +61,7 @@ class TraceHistory : public History {
     bool has_directory = false;
     bool has_symlink = false;
     bool has_hard_link = false;
+    bool has_entry_count_reader = false;
   };
 
   TraceOperation get_operation(uint32_t index) const;

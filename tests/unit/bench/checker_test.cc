@@ -171,7 +171,7 @@ TEST_F(CheckerTest, ReadsAttributesOfListedEntriesSeparately) {
                               {"b", 11, S_IFREG, "", make_file(11, 2).attributes},
                               {"z", 20, S_IFDIR, "", make_directory(20).attributes}};
   expect_anomaly(listing.start_time, 4);
-  expect_anomaly(listing.response.entries[0].attributes, std::nullopt);
+  expect_anomaly(listing.response.entries[0].attributes, make_file(11).attributes);
 }
 
 TEST_F(CheckerTest, RequiresEachStableEntryOnceInPagedListing) {

@@ -7,6 +7,7 @@ namespace {
 
 // Two samples of one distribution, of 128 and 384 slots, are about 0.12 apart.
 constexpr double kMinSampleDistance = 0.4;
+constexpr double kRisingRatio = 1.25;  // Between two consecutive sustained windows.
 // A burst that saturates the process is assumed to be this many times the measured rate.
 constexpr double kSaturatedDemandFactor = 3;
 // Below this busy fraction, the shards of one process do not delay each other.
@@ -64,19 +65,25 @@ bool HeatDetector::has_new_distribution(const LoadWindow& window) const {
                                  context_.sampler.list_samples(first_access)) >= kMinSampleDistance;
 }
 
-bool HeatDetector::is_overloaded() const {
+bool HeatDetector::is_demand_rising() const {
   const LoadWindow window = context_.meter.find_window(context_.settings.sustained_window_ns);
-  // A stall and its backlog saturate the process too, but leave the sustained rate unchanged.
-  const double preceding_rate = context_.meter.find_preceding_window(window).get_access_rate();
-  const bool is_rising =
-      window.get_access_rate() > context_.settings.saturated_hot_ratio * preceding_rate;
-  return context_.is_saturated(is_rising ? context_.find_report_window() : window);
+  return window.get_access_rate() >
+         kRisingRatio * context_.meter.find_preceding_window(window).get_access_rate();
+}
+
+bool HeatDetector::is_overloaded() const {
+  const BalancerSettings& settings = context_.settings;
+  return context_.is_saturated(context_.meter.find_window(
+      is_demand_rising() ? settings.report_window_ns : settings.sustained_window_ns));
 }
 
 std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const LoadWindow burst = context_.find_burst_window();
-  // The backlog after a stall has the rate of a burst, but the keys of the earlier load.
-  if (has_new_distribution(burst)) return make_hot_spot(burst, true);
+  // The backlog after a stall has the rate of a burst, but it has the keys of the earlier load and
+  // leaves the sustained rate unchanged.
+  if ((context_.is_saturated(burst) && is_demand_rising()) || has_new_distribution(burst)) {
+    return make_hot_spot(burst, true);
+  }
 
   LoadWindow sustained = context_.meter.find_window(context_.settings.sustained_window_ns);
   sustained.begin.access_count =

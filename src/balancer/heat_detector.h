@@ -39,6 +39,7 @@ class HeatDetector {
   // The rate above which the shard is hot, given the busy fraction of `window`.
   double compute_threshold(const LoadWindow& window) const;
   bool has_new_distribution(const LoadWindow& window) const;
+  bool is_demand_rising() const;
   bool is_overloaded() const;
   HotSpot make_hot_spot(const LoadWindow& window, bool is_burst) const;
 

@@ -7,6 +7,11 @@
 
 namespace canopy {
 
+std::string check_absolute_path(const std::string& path) {
+  return path.starts_with('/') ? ""
+                               : fmt::format(R"("{}" does not start with "/")", escape_text(path));
+}
+
 ClientSession::ClientSession(const ClientConfiguration& configuration,
                              const TlsContext& tls_context)
     : runtime_(configuration, tls_context),

@@ -45,6 +45,10 @@ class ClientSession {
   std::string last_error_;  // Not printed yet: it becomes the message of the CommandError.
 };
 
+// A CLI11 validator: returns an error message, or the empty string. The namespace has no working
+// directory.
+std::string check_absolute_path(const std::string& path);
+
 // Adds subcommands that run in a ClientSession to one parent command.
 template <typename Arguments>
 struct SessionCommands {

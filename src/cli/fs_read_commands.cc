@@ -186,20 +186,20 @@ void run_readlink(ClientSession& session, const FsArguments& arguments) {
 void add_fs_read_commands(const FsCommands& commands) {
   FsArguments& arguments = *commands.arguments;
   CLI::App* stat = commands.add_report("stat", "Show attributes", run_stat);
-  stat->add_option("PATH", arguments.paths)->required();
+  stat->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
   add_request_flag(*stat, arguments, "-L,--dereference", kFollowSymlink, "Follow a final symlink");
 
   CLI::App* ls = commands.add_report("ls", "List directories, sorted by name", run_ls);
-  ls->add_option("PATH", arguments.paths, "Default: /");
+  ls->add_option("PATH", arguments.paths, "Default: /")->check(check_absolute_path);
   ls->add_flag("-l,--long", arguments.is_long, "Show attributes");
 
   CLI::App* find = commands.add_report("find", "List a path and everything below it", run_find);
-  find->add_option("PATH", arguments.path)->required();
+  find->add_option("PATH", arguments.path)->check(check_absolute_path)->required();
   find->add_flag("--tsv", arguments.is_tsv, "Print type and path, as in final.tsv")
       ->excludes("--json");
 
   CLI::App* readlink = commands.add_report("readlink", "Show symlink targets", run_readlink);
-  readlink->add_option("PATH", arguments.paths)->required();
+  readlink->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
 }
 
 }  // namespace canopy

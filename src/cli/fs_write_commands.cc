@@ -152,35 +152,39 @@ CLI::Option* add_parsed_option(CLI::App& command, FsArguments& arguments, const 
 
 void add_entry_commands(const FsCommands& commands, FsArguments& arguments) {
   CLI::App* mkdir = commands.add_command("mkdir", "Create directories", run_mkdir);
-  mkdir->add_option("PATH", arguments.paths)->required();
+  mkdir->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
   mkdir->add_flag("-p,--parents", arguments.creates_parents,
                   "Create missing parents, and accept an existing directory");
   add_parsed_option(*mkdir, arguments, "-m,--mode", parse_mode, "Octal mode; default: 755");
 
   CLI::App* create = commands.add_command("create", "Create files that do not exist", run_create);
-  create->add_option("PATH", arguments.paths)->required();
+  create->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
   add_parsed_option(*create, arguments, "-m,--mode", parse_mode, "Octal mode; default: 644");
 
   CLI::App* mv = commands.add_command("mv", "Rename atomically, as rename(2) does", run_mv);
-  mv->add_option("SOURCE", arguments.path)->required();
-  mv->add_option("DESTINATION", arguments.destination, "The new path")->required();
+  mv->add_option("SOURCE", arguments.path)->check(check_absolute_path)->required();
+  mv->add_option("DESTINATION", arguments.destination, "The new path")
+      ->check(check_absolute_path)
+      ->required();
   add_request_flag(*mv, arguments, "-n,--no-replace", kNoReplace, "Fail if DESTINATION exists");
   add_request_flag(*mv, arguments, "--exchange", kExchange, "Swap two existing paths")
       ->excludes("--no-replace");
 
   CLI::App* ln = commands.add_command("ln", "Create a hard link or a symlink", run_ln);
   ln->add_option("TARGET", arguments.path)->required();
-  ln->add_option("LINK", arguments.destination, "The new path")->required();
+  ln->add_option("LINK", arguments.destination, "The new path")
+      ->check(check_absolute_path)
+      ->required();
   ln->add_flag("-s,--symbolic", arguments.is_symbolic, "Create a symlink");
 
   CLI::App* rm = commands.add_command("rm", "Remove files", run_rm);
-  rm->add_option("PATH", arguments.paths)->required();
+  rm->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
   rm->add_flag("-r,-R,--recursive", arguments.is_recursive,
                "Remove directories with their contents");
   rm->add_flag("-f,--force", arguments.is_forced, "Ignore paths that do not exist");
 
   CLI::App* rmdir = commands.add_command("rmdir", "Remove empty directories", run_rmdir);
-  rmdir->add_option("PATH", arguments.paths)->required();
+  rmdir->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
 }
 
 void add_attribute_commands(const FsCommands& commands, FsArguments& arguments) {
@@ -191,7 +195,7 @@ void add_attribute_commands(const FsCommands& commands, FsArguments& arguments) 
   CLI::App* truncate = commands.add_command("truncate", "Set the size of files", run_truncate);
   add_parsed_option(*truncate, arguments, "-s,--size", parse_size, "In bytes")->required();
   for (CLI::App* command : {chmod, chown, truncate}) {
-    command->add_option("PATH", arguments.paths)->required();
+    command->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();
   }
 }
 

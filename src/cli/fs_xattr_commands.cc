@@ -53,7 +53,7 @@ void add_fs_xattr_commands(const FsCommands& commands) {
   CLI::App* set = commands.add_command("set", "Set a value", run_set);
   CLI::App* remove = commands.add_command("remove", "Remove an attribute", run_remove);
   for (CLI::App* command : {list, get, set, remove}) {
-    command->add_option("PATH", arguments.path)->required();
+    command->add_option("PATH", arguments.path)->check(check_absolute_path)->required();
     if (command != list)
       command->add_option("NAME", arguments.name, "Such as user.md5")->required();
   }

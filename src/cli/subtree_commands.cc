@@ -138,7 +138,9 @@ void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options
   CLI::App* pin = commands.add_report("pin", "Stop the balancer from moving a subtree", run_pin);
   CLI::App* unpin = commands.add_report("unpin", "Remove a pin", run_unpin);
   for (CLI::App* command : {owner, move, pin, unpin}) {
-    command->add_option("PATH", arguments.path, "A directory")->required();
+    command->add_option("PATH", arguments.path, "A directory")
+        ->check(check_absolute_path)
+        ->required();
   }
   for (CLI::App* command : {move, pin}) {
     command->add_option("--to", arguments.shard, "Move to this shard, normally served by server ID")

@@ -3,6 +3,13 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+// Extra capacity while a fetch is outstanding. Without it, a path that needs more grants than the
+// cache holds would evict its own prefix and never resolve.
+constexpr size_t kFetchReserveCount = 2 * kMaxPathSize;
+
+}  // namespace
 
 RemoteWait& GrantCache::fetch_grant(std::string_view key, bool is_prefetch) {
   if (const auto found = fetches_.find(key); found != fetches_.end()) return found->second.wait;
@@ -53,7 +60,9 @@ void GrantCache::handle_epoch_change() {
 }
 
 Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns) {
-  while (grants_.size() > transport_.context.settings.grant_cache_capacity) {
+  const size_t capacity = transport_.context.settings.grant_cache_capacity +
+                          (fetches_.empty() ? 0 : kFetchReserveCount);
+  while (grants_.size() > capacity) {
     mark_trace_point("grant.evicted");
     handle_revocation(grants_.front().key);
   }

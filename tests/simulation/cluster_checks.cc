@@ -75,7 +75,7 @@ std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard
   return {};
 }
 
-void run_fsck(SimulatedCluster& cluster) {
+std::vector<ShardSnapshot> take_snapshots(SimulatedCluster& cluster) {
   std::vector<ShardSnapshot> snapshots;
   for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
     const ShardStatus status = cluster.fetch_shard_status(shard);
@@ -84,6 +84,22 @@ void run_fsck(SimulatedCluster& cluster) {
     snapshots.push_back({status.owned_rows, read_table(state, Table::kEntry),
                          read_table(state, Table::kInode), read_table(state, Table::kLock),
                          status.waiting_count});
+  }
+  return snapshots;
+}
+
+void run_fsck(SimulatedCluster& cluster) {
+  const Nanoseconds limit_ns = cluster.get_now_ns() + SimulatedCluster::kDefaultTimeout;
+  std::vector<ShardSnapshot> snapshots;
+  // The balancer may start a move during the scan, and a superseded attempt may still be running.
+  for (bool is_stable = false; !is_stable && cluster.get_now_ns() < limit_ns;) {
+    wait_until_quiescent(cluster);
+    const uint64_t handoff_count = cluster.get_trace_point_count("migration.exported");
+    snapshots = take_snapshots(cluster);
+    is_stable = handoff_count == cluster.get_trace_point_count("migration.exported") &&
+                std::all_of(snapshots.begin(), snapshots.end(), [](const ShardSnapshot& shard) {
+                  return shard.parked_count == 0 && shard.locks.empty();
+                });
   }
   for (const FsckProblem& problem : check_snapshot(snapshots)) {
     throw SimulationFailure(
@@ -155,7 +171,6 @@ void wait_until_quiescent(SimulatedCluster& cluster) {
 }
 
 void verify_cluster(SimulatedCluster& cluster) {
-  wait_until_quiescent(cluster);
   run_fsck(cluster);
   if (!cluster.get_options().records_history) return;
   read_whole_tree(cluster);

@@ -6,6 +6,7 @@ namespace canopy::simulation {
 namespace {
 
 constexpr uint32_t kReplicaCount = 3;
+constexpr uint32_t kMaxServerCount = 8;
 
 ServerId get_server_id(NodeId node) { return static_cast<ServerId>(node.index); }
 
@@ -30,6 +31,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
       {"fault.empty_disk", &FaultInjector::wipe_disk, 2},
       {"fault.old_disk", &FaultInjector::roll_back_disk, 3},
       {"fault.lost_server", &FaultInjector::lose_server, 1},
+      {"fault.added_server", &FaultInjector::add_server, 1},
       {"fault.total_power_loss", &FaultInjector::cut_all_power, 2},
       {"fault.clock_jump", &FaultInjector::shift_wall_clock, 2},
       {"fault.controller_outage", &FaultInjector::crash_all_controllers, 1},
@@ -258,6 +260,12 @@ bool FaultInjector::lose_server(NodeId node) {
   }
   lost_server_ = get_server_id(node);
   cluster_.crash_server(*lost_server_, draw_crash_kind());
+  return true;
+}
+
+bool FaultInjector::add_server(NodeId) {
+  if (cluster_.get_server_count() == kMaxServerCount) return false;
+  cluster_.add_server();
   return true;
 }
 

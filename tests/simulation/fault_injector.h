@@ -52,6 +52,7 @@ class FaultInjector {
   bool wipe_disk(NodeId node);
   bool roll_back_disk(NodeId node);
   bool lose_server(NodeId node);
+  bool add_server(NodeId node);
   bool cut_all_power(NodeId node);
   bool shift_wall_clock(NodeId node);
   bool crash_all_controllers(NodeId node);

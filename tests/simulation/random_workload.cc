@@ -133,7 +133,7 @@ KeyRange RandomWorkload::draw_range() {
 }
 
 void RandomWorkload::start_move() {
-  const uint32_t shard_count = cluster_.get_server_count();
+  const auto shard_count = static_cast<ShardId>(cluster_.get_cluster_map().shards.size());
   const MoveRange move{draw_range(), random_.draw_index(shard_count)};
   cluster_.log_event(fmt::format("move [{}, {}) to shard {}", format_key(move.range.begin),
                                  format_key(move.range.end), move.importer));

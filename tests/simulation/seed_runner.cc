@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint64_t kBatchSeedCount = 20;
 constexpr uint64_t kProgressSeedCount = 5000;
-constexpr time_t kCpuLimitSeconds = 120;  // Per seed.
+constexpr time_t kCpuLimitSeconds = 60;  // Per seed.
 
 using SimulateFunction = std::function<SimulationResult(uint64_t)>;
 

@@ -186,7 +186,7 @@ void SimulatedCluster::restart_server(ServerId server) {
   });
 }
 
-void SimulatedCluster::add_server() {
+ServerId SimulatedCluster::add_server() {
   const ServerId server = get_server_count();
   servers_.push_back(std::make_unique<ServerMachine>(*this, server));
   get_disk(server).set_failure_handler([this, server](const DiskError& error) {
@@ -194,6 +194,7 @@ void SimulatedCluster::add_server() {
     scheduler_.schedule_after(0, [this, server] { crash_server(server); });
   });
   restart_server(server);
+  return server;
 }
 
 void SimulatedCluster::crash_controller(uint32_t index, CrashKind kind) {

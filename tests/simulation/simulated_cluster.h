@@ -87,6 +87,7 @@ class SimulatedCluster {
   // Loses or tears unsynced writes, with either `kind`.
   void crash_server(ServerId server, CrashKind kind = CrashKind::kKill);
   void restart_server(ServerId server);
+  ServerId add_server();
   void crash_controller(uint32_t index, CrashKind kind = CrashKind::kKill);
   void restart_controller(uint32_t index);
   // A stalled disk finishes no operation. A crash ends the stall.
@@ -134,7 +135,6 @@ class SimulatedCluster {
   struct ServerMachine;
   struct ControllerMachine;
 
-  void add_server();
   void record_trace_point(std::string_view name);
 
   ClusterOptions options_;

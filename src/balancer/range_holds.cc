@@ -67,11 +67,10 @@ bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_n
     return age_ns < (urgency == Urgency::kOverload ? settings_.overloaded_operator_hold_ns
                                                    : settings_.operator_hold_ns);
   }
-  if (urgency == Urgency::kMerge && hold.reason == MoveReason::kHeat &&
-      age_ns < settings_.merge_hold_ns) {
-    return true;
-  }
-  return urgency < Urgency::kSaturation && age_ns < settings_.import_hold_ns;
+  const bool is_hot = hold.reason == MoveReason::kHeat;
+  if (urgency == Urgency::kMerge)
+    return age_ns < (is_hot ? settings_.merge_hold_ns : settings_.import_hold_ns);
+  return urgency == Urgency::kImbalance && is_hot && age_ns < settings_.import_hold_ns;
 }
 
 RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {

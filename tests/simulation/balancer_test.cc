@@ -1,0 +1,187 @@
+// The balancer with the production servers and clients.
+#include <absl/algorithm/container.h>
+#include <gmock/gmock.h>
+
+#include "simulation/cluster_checks.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr uint32_t kServerCount = 8;
+constexpr uint32_t kDirectoryCount = 64;
+constexpr uint32_t kLogicalClientCount = 200;
+
+// The requests of one task, which run one after another.
+using MakeTask = std::function<std::vector<Request>(const std::string& root, uint64_t index)>;
+
+std::string make_nested_path(const std::string& root, uint64_t index) {
+  return fmt::format("{}/d{}/f{}", root, index % kDirectoryCount, index);
+}
+
+std::vector<Request> make_flat_task(const std::string& root, uint64_t index) {
+  return {make_create(fmt::format("{}/f{}", root, index))};
+}
+
+std::vector<Request> make_nested_task(const std::string& root, uint64_t index) {
+  return {make_create(make_nested_path(root, index))};
+}
+
+std::vector<Request> make_directory_task(const std::string& root, uint64_t index) {
+  const std::string directory = fmt::format("{}/task{}", root, index);
+  return {make_mkdir(directory), make_create(directory + "/a"), make_create(directory + "/b")};
+}
+
+std::vector<Request> make_rename_task(const std::string& root, uint64_t index) {
+  const std::string path = make_nested_path(root, index);
+  return {make_create(path + ".tmp"), make_rename(path + ".tmp", path)};
+}
+
+std::vector<Request> make_link_task(const std::string& root, uint64_t index) {
+  const std::string path = make_nested_path(root, index);
+  return {make_link(fmt::format("{}/reference{}", root, index % 4), path), make_unlink(path)};
+}
+
+class BalancerTest : public testing::Test {
+ protected:
+  void start_cluster(const BalancerSettings& settings = {}) {
+    ClusterOptions options{.server_count = kServerCount, .records_history = false};
+    options.server.balancer = settings;
+    options.server_cpu.message_ns = 10 * kMicrosecond;
+    cluster.emplace(options);
+  }
+
+  void TearDown() override { verify_cluster(*cluster); }
+
+  void create_tree(const std::string& root) {
+    cluster->require_success(make_mkdir(root));
+    for (uint32_t index = 0; index < kDirectoryCount; ++index) {
+      cluster->require_success(make_mkdir(fmt::format("{}/d{}", root, index)));
+      if (index < 4)
+        cluster->require_success(make_create(fmt::format("{}/reference{}", root, index)));
+    }
+  }
+
+  void submit_requests(std::vector<Request> requests, uint32_t logical_client) {
+    if (requests.empty()) {
+      ++finished_task_count;
+      return;
+    }
+    const Request request = requests.front();
+    requests.erase(requests.begin());
+    cluster->get_client().submit_request(
+        request,
+        [=, this](const Response& response) {
+          EXPECT_EQ(response.error, 0) << request.location.path;
+          submit_requests(requests, logical_client);
+        },
+        logical_client);
+  }
+
+  // Starts `rate` tasks per second for `duration_ms`, and waits for them.
+  void run_tasks(const MakeTask& make_task, const std::string& root, int rate, int duration_ms) {
+    for (int count = rate * duration_ms / 1000; count > 0; --count, ++started_task_count) {
+      submit_requests(make_task(root, started_task_count),
+                      started_task_count % kLogicalClientCount);
+      cluster->run_for(kSecond / rate);
+    }
+    ASSERT_TRUE(cluster->run_until([&] { return finished_task_count == started_task_count; }));
+  }
+
+  // Indexed by ShardId.
+  std::vector<uint64_t> fetch_values(const std::function<uint64_t(const ShardStatus&)>& get_value) {
+    std::vector<uint64_t> values(kServerCount);
+    for (ShardId shard = 0; shard < kServerCount; ++shard)
+      values[shard] = get_value(cluster->fetch_shard_status(shard));
+    return values;
+  }
+
+  std::vector<uint64_t> fetch_counters(uint64_t ShardCounters::*counter) {
+    return fetch_values([&](const ShardStatus& status) { return status.counters.*counter; });
+  }
+
+  std::vector<ShardId> fetch_subtree_owners(const std::string& path) {
+    return cluster->fetch_owners(cluster->fetch_subtree_range(path));
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  uint64_t started_task_count = 0;
+  uint64_t finished_task_count = 0;
+};
+
+class BurstKindTest : public BalancerTest, public testing::WithParamInterface<MakeTask> {};
+
+TEST_P(BurstKindTest, SpreadsBurstAndThenStopsMigrating) {
+  start_cluster();
+  create_tree("/job");
+  run_tasks(GetParam(), "/job", 10'000, 150);
+  EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
+
+  run_tasks(GetParam(), "/job", 10'000, 1200);
+  const auto export_counts = fetch_counters(&ShardCounters::export_count);
+  auto operation_counts = fetch_counters(&ShardCounters::operation_count);
+  run_tasks(GetParam(), "/job", 10'000, 1000);
+  EXPECT_EQ(fetch_counters(&ShardCounters::export_count), export_counts);
+  absl::c_transform(fetch_counters(&ShardCounters::operation_count), operation_counts,
+                    operation_counts.begin(), std::minus());
+  EXPECT_THAT(operation_counts,
+              testing::Each(testing::Le(absl::c_accumulate(operation_counts, 0) / 3)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, BurstKindTest,
+                         testing::Values(make_flat_task, make_nested_task, make_directory_task,
+                                         make_rename_task, make_link_task));
+
+TEST_F(BalancerTest, RenamesInsideDirectoriesStayLocalAfterSplit) {
+  start_cluster();
+  create_tree("/job");
+  run_tasks(make_rename_task, "/job", 10'000, 300);
+  const auto cross_shard_counts = fetch_counters(&ShardCounters::cross_shard_count);
+  run_tasks(make_rename_task, "/job", 10'000, 200);
+  EXPECT_EQ(fetch_counters(&ShardCounters::cross_shard_count), cross_shard_counts);
+  EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
+}
+
+TEST_F(BalancerTest, PinSurvivesFailoverAndEndsWithUnpin) {
+  start_cluster({.max_range_record_count = 500});
+  create_tree("/job");
+  const Pin pin{cluster->fetch_subtree_range("/job"), "/job"};
+  cluster->get_client().execute_admin_request(0, SetPin{pin, true});
+  run_tasks(make_nested_task, "/job", 10'000, 300);
+  cluster->crash_server(0);
+  run_tasks(make_nested_task, "/job", 10'000, 700);
+  cluster->restart_server(0);
+  EXPECT_THAT(fetch_subtree_owners("/job"), testing::ElementsAre(0));
+
+  cluster->get_client().execute_admin_request(0, SetPin{pin, false});
+  run_tasks(make_nested_task, "/job", 10'000, 700);
+  EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
+}
+
+TEST_F(BalancerTest, SpreadsSlowlyGrowingDirectoryBySize) {
+  start_cluster({.max_range_record_count = 200});
+  create_tree("/job");
+  run_tasks(make_flat_task, "/job", 500, 12'000);
+  EXPECT_EQ(cluster->get_trace_point_count("balancer.split_by_heat"), 0);
+  EXPECT_THAT(fetch_values([](const ShardStatus& status) {
+                return status.record_counts[static_cast<size_t>(Table::kEntry)];
+              }),
+              testing::Each(testing::Le(1.5 * 6000 / kServerCount)));
+}
+
+TEST_F(BalancerTest, RangeMapStaysBoundedUnderMovingHotSpots) {
+  const BalancerSettings settings{.merge_row_count = 4, .merge_hold_ns = kSecond};
+  start_cluster(settings);
+  for (int job = 0; job < 30; ++job) {
+    const std::string root = fmt::format("/job{}", job);
+    cluster->require_success(make_mkdir(root));
+    run_tasks(make_flat_task, root, 10'000, 120);
+    ASSERT_GE(fetch_subtree_owners(root).size(), 4) << root;
+    cluster->run_for(kSecond);
+  }
+  cluster->run_for(5 * kSecond);
+  EXPECT_THAT(fetch_values([](const ShardStatus& status) { return status.owned_rows.size(); }),
+              testing::Each(testing::Le(settings.merge_row_count)));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

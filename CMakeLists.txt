@@ -14,6 +14,8 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(CANOPY_SANITIZERS)
   add_compile_options(-fsanitize=${CANOPY_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CANOPY_SANITIZERS})
+  # ThreadSanitizer ignores the memory fences in Asio, whose mutexes already order its handlers.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 include_directories(include src)
 

@@ -24,7 +24,9 @@ struct ClusterOptions {
   ServerId server = 0;
   bool is_json = false;
 
-  std::filesystem::path get_directory() const { return std::filesystem::absolute(directory); }
+  std::filesystem::path get_directory() const {
+    return weakly_canonical(std::filesystem::absolute(directory));
+  }
 };
 
 // Serializes the commands on one cluster.

@@ -1,0 +1,123 @@
+// `canopy server run` and `canopy controller run`.
+//
+// Neither has a shutdown path: all that they acknowledge is durable, so a signal simply ends them.
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "cli/command.h"
+#include "controller/controller.h"
+#include "io/etcd_store.h"
+#include "io/file_disk.h"
+#include "io/random.h"
+#include "io/tls_network.h"
+#include "server/server.h"
+
+namespace canopy {
+namespace {
+
+TlsContext load_server_key(const TlsFiles& files) {
+  TlsContext context(files);
+  if (context.get_role() != Role::kServer) {
+    throw ConfigurationError(fmt::format("{}: expected the role 'server', found '{}'",
+                                         files.certificate_file.string(),
+                                         get_role_name(context.get_role())));
+  }
+  return context;
+}
+
+void log_event(std::string_view event) { spdlog::info("{}", event); }
+
+void add_process_usage(ServerStatus& status) {
+  status.cpu_ns = read_system_clock(CLOCK_PROCESS_CPUTIME_ID);
+  uint64_t virtual_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  status.resident_bytes = resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+ServerSettings make_server_settings(const ServerConfiguration& configuration, uint64_t cluster_id) {
+  ServerSettings settings;
+  settings.server = configuration.id;
+  settings.address = configuration.address;
+  settings.failure_domain = configuration.failure_domain;
+  settings.cluster_id = cluster_id;
+  settings.controller_count = configuration.controllers.size();
+  settings.random_seed = generate_random_id();
+  settings.shard.root_uid = configuration.root_uid;
+  settings.shard.root_gid = configuration.root_gid;
+  settings.balancer.is_enabled = configuration.is_balancer_enabled;
+  settings.log.sync_interval_ns =
+      configuration.sync_interval_ns.value_or(settings.log.sync_interval_ns);
+  if (configuration.failure_timeout_ns) {
+    settings.replication.failure_timeout_ns = *configuration.failure_timeout_ns;
+    settings.replication.heartbeat_interval_ns =
+        std::min(settings.replication.heartbeat_interval_ns, *configuration.failure_timeout_ns / 4);
+  }
+  settings.log_event = log_event;
+  settings.add_process_usage = add_process_usage;
+  return settings;
+}
+
+ControllerSettings make_controller_settings(const ControllerConfiguration& configuration,
+                                            uint64_t cluster_id) {
+  ControllerSettings settings;
+  settings.index = configuration.id;
+  settings.controller_count = configuration.controllers.size();
+  settings.initial_server_count = configuration.server_count;
+  settings.cluster_id = cluster_id;
+  settings.replacement_delay_ns =
+      configuration.replacement_delay_ns.value_or(settings.replacement_delay_ns);
+  settings.log_event = log_event;
+  return settings;
+}
+
+void run_server(const ServerConfiguration& configuration) {
+  const TlsContext context = load_server_key(configuration.tls);
+  EventLoop loop;
+  TlsNetwork network(loop, context, make_server_node(configuration.id));
+  for (uint32_t index = 0; index < configuration.controllers.size(); ++index) {
+    network.set_address(make_controller_node(index), configuration.controllers[index]);
+  }
+  FileDisk disk(configuration.data_directory, std::bind_front(&EventLoop::post, &loop));
+  Server server(make_server_settings(configuration, context.get_cluster_id()), loop.get_clock(),
+                network, disk);
+  // Only after recovery: until then, peers get a refusal at once instead of a timeout.
+  network.listen_on(configuration.listen_address);
+  spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,
+               context.get_cluster_id(), configuration.listen_address);
+  loop.run(server);
+}
+
+void run_controller(const ControllerConfiguration& configuration) {
+  const TlsContext context = load_server_key(configuration.tls);
+  EventLoop loop;
+  TlsNetwork network(loop, context, make_controller_node(configuration.id));
+  EtcdStore store(loop, configuration.etcd);
+  Controller controller(make_controller_settings(configuration, context.get_cluster_id()),
+                        loop.get_clock(), network, store);
+  network.listen_on(configuration.listen_address);
+  spdlog::info("controller {} of cluster {:016x} is listening on {}", configuration.id,
+               context.get_cluster_id(), configuration.listen_address);
+  loop.run(controller);
+}
+
+void add_run_commands(CLI::App& program, const GlobalOptions& global_options) {
+  program.add_subcommand("server", "Manage metadata servers")
+      ->require_subcommand(1)
+      ->add_subcommand("run", "Run the server that --config FILE describes, in the foreground")
+      ->callback([&global_options] {
+        run_server(load_server_configuration(global_options.get_configuration_file()));
+      });
+  program.add_subcommand("controller", "Manage controllers")
+      ->require_subcommand(1)
+      ->add_subcommand("run", "Run the controller that --config FILE describes, in the foreground")
+      ->callback([&global_options] {
+        run_controller(load_controller_configuration(global_options.get_configuration_file()));
+      });
+}
+
+const CommandGroup kRunCommands(add_run_commands);
+
+}  // namespace
+}  // namespace canopy

@@ -9,3 +9,6 @@ foreach(source ${sources})
   endif()
   target_sources(${layer}_test PRIVATE ${source})
 endforeach()
+
+# The conformance test compares a shard with the file system model.
+target_link_libraries(shard_test canopy_bench)

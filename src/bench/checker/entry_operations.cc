@@ -202,7 +202,8 @@ class EntryOperation {
     ModelInode inode;
     Attributes& attributes = inode.attributes;
     if (S_ISCHR(mode) || S_ISBLK(mode)) {
-      if (!is_superuser(credentials_)) return {EPERM};
+      const bool is_whiteout = S_ISCHR(mode) && request_.device == 0;
+      if (!is_superuser(credentials_) && !is_whiteout) return {EPERM};
       attributes.device = request_.device;
     } else if (S_ISLNK(mode)) {
       inode.symlink_target = request_.value;

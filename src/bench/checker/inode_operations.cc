@@ -64,8 +64,8 @@ void clear_setid_bits(const Request& request, Attributes& attributes) {
 int set_attributes(const Request& request, Attributes& attributes) {
   if (const int error = check_truncation(request, attributes)) return error;
   if ((request.flags & kSetMode) && S_ISLNK(attributes.mode)) return EOPNOTSUPP;
-  if (const int error = check_time_change(request, attributes)) return error;
   if (const int error = check_mode_and_owner_change(request, attributes)) return error;
+  if (const int error = check_time_change(request, attributes)) return error;
   clear_setid_bits(request, attributes);
   if (request.flags & kSetUid) attributes.uid = request.uid;
   if (request.flags & kSetGid) attributes.gid = request.gid;

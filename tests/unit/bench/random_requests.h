@@ -140,7 +140,7 @@ class RandomRequests {
         request.mode =
             draw_from({0, S_IFREG, S_IFIFO, S_IFSOCK, S_IFCHR, S_IFBLK, S_IFDIR, S_IFLNK});
         request.mode |= draw_permissions();
-        request.device = 1 + draw_below(200);  // Major number 0 has no driver.
+        request.device = draw_below(4);  // Major number 0 has no driver.
         break;
       case kSymlink:
         request.value = draw_path();

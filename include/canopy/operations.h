@@ -59,13 +59,13 @@ class Operations {
     return issue_at(Operation::kMknod, std::move(path), {.mode = mode, .device = device});
   }
   // symlink.
-  Result make_symlink(std::string target, PathArgument path) {
-    return issue_at(Operation::kSymlink, std::move(path), {.value = std::move(target)});
+  Result make_symlink(const std::string& target, PathArgument path) {
+    return issue_at(Operation::kSymlink, std::move(path), {.value = target});
   }
   // linkat.
-  Result make_link(PathArgument source, PathArgument destination, uint32_t flags = 0) {
+  Result make_link(PathArgument source, const PathArgument& destination, uint32_t flags = 0) {
     return issue_at(Operation::kLink, std::move(source),
-                    {.destination = std::move(destination), .flags = flags});
+                    {.destination = destination, .flags = flags});
   }
   // unlink.
   Result unlink_file(PathArgument path) {
@@ -76,9 +76,9 @@ class Operations {
     return issue_at(Operation::kRmdir, std::move(path), {});
   }
   // renameat2.
-  Result rename_entry(PathArgument source, PathArgument destination, uint32_t flags = 0) {
+  Result rename_entry(PathArgument source, const PathArgument& destination, uint32_t flags = 0) {
     return issue_at(Operation::kRename, std::move(source),
-                    {.destination = std::move(destination), .flags = flags});
+                    {.destination = destination, .flags = flags});
   }
 
   // chmod.
@@ -110,24 +110,22 @@ class Operations {
   }
 
   // getxattr.
-  Result get_xattr(PathArgument path, std::string name, uint32_t flags = kFollowSymlink) {
-    return issue_at(Operation::kGetXattr, std::move(path),
-                    {.flags = flags, .name = std::move(name)});
+  Result get_xattr(PathArgument path, const std::string& name, uint32_t flags = kFollowSymlink) {
+    return issue_at(Operation::kGetXattr, std::move(path), {.flags = flags, .name = name});
   }
   // listxattr.
   Result list_xattrs(PathArgument path, uint32_t flags = kFollowSymlink) {
     return issue_at(Operation::kListXattr, std::move(path), {.flags = flags});
   }
   // setxattr.
-  Result set_xattr(PathArgument path, std::string name, std::string value,
+  Result set_xattr(PathArgument path, const std::string& name, const std::string& value,
                    uint32_t flags = kFollowSymlink) {
     return issue_at(Operation::kSetXattr, std::move(path),
-                    {.flags = flags, .name = std::move(name), .value = std::move(value)});
+                    {.flags = flags, .name = name, .value = value});
   }
   // removexattr.
-  Result remove_xattr(PathArgument path, std::string name, uint32_t flags = kFollowSymlink) {
-    return issue_at(Operation::kRemoveXattr, std::move(path),
-                    {.flags = flags, .name = std::move(name)});
+  Result remove_xattr(PathArgument path, const std::string& name, uint32_t flags = kFollowSymlink) {
+    return issue_at(Operation::kRemoveXattr, std::move(path), {.flags = flags, .name = name});
   }
 
   // name_to_handle_at: yields a handle that stays valid while the inode has a link.

@@ -215,7 +215,7 @@ void RequestTracker::abandon_requests() {
 void RequestTracker::scan_lanes(Nanoseconds now_ns) {
   next_scan_ns_ = kNoClientDeadline;
   Nanoseconds oldest_start_ns = now_ns;
-  // Lanes that callbacks append during the loop schedule their own scan.
+  // NOLINTNEXTLINE(modernize-loop-convert): callbacks append lanes, which schedule their own scan.
   for (size_t index = 0, count = lanes_.size(); index < count; ++index) {
     Lane& lane = *lanes_[index];
     if (lane.state == LaneState::kIdle) continue;

@@ -123,9 +123,10 @@ struct Attributes {
 struct DirectoryEntry {
   std::string name;
   uint64_t inode_number = 0;
-  uint32_t file_type = 0;                // The S_IFMT bits.
-  Handle handle;                         // Only with kWithAttributes.
-  std::optional<Attributes> attributes;  // Only with kWithAttributes.
+  uint32_t file_type = 0;  // The S_IFMT bits.
+  Handle handle;           // Only with kWithAttributes.
+  // Only with kWithAttributes, and not if the inode was removed during the call.
+  std::optional<Attributes> attributes;
 };
 
 struct Response {

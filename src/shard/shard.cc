@@ -189,9 +189,12 @@ class Shard::Components : public BalancerHost {
         return participant_.grant_issuer.handle_request(key, decode<GrantRequest>(message.body));
       case KeyedType::kGrantRelease:
         return participant_.grant_issuer.handle_release(key, decode<GrantRelease>(message.body));
-      case KeyedType::kProbe:
-        balancer_.record_access(key);
-        return participant_.probe_responder.handle_probe(decode<Probe>(message.body));
+      case KeyedType::kProbe: {
+        auto probe = decode<Probe>(message.body);
+        // Exporting the first slot of a segment would shed none of its probes.
+        if (probe.query.kind == QueryKind::kRecord) balancer_.record_access(key);
+        return participant_.probe_responder.handle_probe(std::move(probe));
+      }
     }
     throw DecodeError("unknown keyed message type");
   }

@@ -16,7 +16,8 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
       random_(seed),
       generator_(random_.draw_seed(), cluster.get_options().server.shard.forwarding_retention_ns <
                                           ShardSettings().forwarding_retention_ns),
-      max_move_count_(random_.draw_element({1, 4, 4, 12})) {
+      max_move_count_(random_.draw_element({1, 4, 4, 12})),
+      slot_move_percent_(random_.draw_element({0, 2, 10, 25})) {
   std::vector<SimulatedClient*> clients(random_.draw_between(1, 3));
   for (SimulatedClient*& client : clients) client = &cluster.add_client();
   const auto add_workers = [&](int64_t count, const std::string& bulk_directory) {
@@ -34,7 +35,7 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
   for (const Request& request : setup_requests) {
     handle_response(workers_[0], request, cluster.execute_request(request));
   }
-  for (int64_t count = random_.draw_between(0, 12); count > 0; --count) start_move();
+  for (int64_t count = random_.draw_between(0, 12); count > 0; --count) start_move(draw_range());
 }
 
 void RandomWorkload::start_round(Nanoseconds duration_ns) {
@@ -46,7 +47,7 @@ void RandomWorkload::start_round(Nanoseconds duration_ns) {
   }
   for (int64_t count = random_.draw_between(0, max_move_count_); count > 0; --count) {
     cluster_.get_scheduler().schedule_after(random_.draw_log_uniform(kMillisecond / 2, duration_ns),
-                                            [this] { start_move(); });
+                                            [this] { start_move(draw_range()); });
   }
 }
 
@@ -114,6 +115,15 @@ void RandomWorkload::handle_response(Worker& worker, const Request& request,
   }
   generator_.record_response(request, response);
   const std::string placement(get_handle_placement(response.handle));
+  if (is_mutation(request.operation) && !response.handle.empty() &&
+      random_.draw_percent(slot_move_percent_)) {
+    const std::string key = decode_handle(response.handle)->key;
+    start_move(get_prefix_range(round_down_to_boundary(key)));
+  }
+  if (request.operation == Operation::kMkdir && response.error == 0 &&
+      random_.draw_percent(4 * slot_move_percent_)) {
+    start_move(draw_slice(placement));
+  }
   if (std::find(placements_.begin(), placements_.end(), placement) != placements_.end()) return;
   // The root stays at index 0.
   if (placements_.size() == kMaxPlacementCount) {
@@ -124,7 +134,11 @@ void RandomWorkload::handle_response(Worker& worker, const Request& request,
 
 KeyRange RandomWorkload::draw_range() {
   const std::string& placement = random_.draw_element(placements_);
-  if (random_.draw_percent(placement.empty() ? 5 : 30)) return get_prefix_range(placement);
+  return random_.draw_percent(placement.empty() ? 5 : 30) ? get_prefix_range(placement)
+                                                          : draw_slice(placement);
+}
+
+KeyRange RandomWorkload::draw_slice(std::string_view placement) {
   constexpr int64_t kSliceCount = 16;
   constexpr int64_t kSliceSize = kSlotCount / kSliceCount;
   const int64_t first_slice = random_.draw_index(kSliceCount);
@@ -132,9 +146,9 @@ KeyRange RandomWorkload::draw_range() {
   return make_slice_range(placement, first_slice * kSliceSize, end_slice * kSliceSize);
 }
 
-void RandomWorkload::start_move() {
+void RandomWorkload::start_move(const KeyRange& range) {
   const auto shard_count = static_cast<ShardId>(cluster_.get_cluster_map().shards.size());
-  const MoveRange move{draw_range(), random_.draw_index(shard_count)};
+  const MoveRange move{range, random_.draw_index(shard_count)};
   cluster_.log_event(fmt::format("move [{}, {}) to shard {}", format_key(move.range.begin),
                                  format_key(move.range.end), move.importer));
   for (ShardId shard = 0; shard < shard_count; ++shard) {

@@ -38,12 +38,14 @@ class RandomWorkload {
   void plan_bulk_requests(Worker& worker);
   void handle_response(Worker& worker, const Request& request, const Response& response);
   KeyRange draw_range();
-  void start_move();
+  KeyRange draw_slice(std::string_view placement);
+  void start_move(const KeyRange& range);  // To a random shard.
 
   SimulatedCluster& cluster_;
   Random random_;
   RequestGenerator generator_;
-  int64_t max_move_count_;  // Per round.
+  int64_t max_move_count_;      // Per round.
+  uint32_t slot_move_percent_;  // Of mutations after which the inode's slot is moved.
   std::deque<Worker> workers_;
   std::vector<std::string> placements_{""};
   uint64_t bulk_file_count_ = 0;

@@ -49,14 +49,14 @@ void ConnectionSet::read_connections(std::span<const epoll_event> events, Handle
     schedule_read(connection);
     if (connection.stream.get_queued_bytes() > 0) schedule_write(connection);
   }
-  for (size_t index = 0; index < kClassCount; ++index) {
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
     if (has_pending_input(index)) read_class(index, handler);
   }
 }
 
 bool ConnectionSet::write_connections() {
   bool has_work = false;
-  for (size_t index = 0; index < kClassCount; ++index) {
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
     auto& queue = write_queues_[index];
     for (size_t count = queue.size(); count > 0; --count) {
       TlsConnection& connection = *queue.front();

@@ -68,8 +68,6 @@ class ConnectionSet {
   bool write_connections();
 
  private:
-  static constexpr size_t kClassCount = static_cast<size_t>(TrafficClass::kClient) + 1;
-
   bool has_pending_input(size_t class_index) const;
   void schedule_read(TlsConnection& connection);
   void read_class(size_t class_index, Handler& handler);
@@ -79,8 +77,8 @@ class ConnectionSet {
   EventLoop& loop_;
   absl::flat_hash_set<std::unique_ptr<TlsConnection>> connections_;
   std::vector<TlsConnection*> closed_connections_;
-  std::array<std::deque<TlsConnection*>, kClassCount> read_queues_;
-  std::array<std::deque<TlsConnection*>, kClassCount> write_queues_;
+  std::array<std::deque<TlsConnection*>, kTrafficClassCount> read_queues_;
+  std::array<std::deque<TlsConnection*>, kTrafficClassCount> write_queues_;
   std::vector<char> receive_buffer_;
   bool are_clients_paused_ = false;
 };

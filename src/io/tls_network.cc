@@ -46,7 +46,18 @@ TlsNetwork::TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self,
 TlsNetwork::~TlsNetwork() { loop_.set_source(nullptr); }
 
 void TlsNetwork::set_address(NodeId node, const std::string& address) {
-  if (!address.empty()) addresses_[node] = address;
+  if (address.empty()) return;
+  const std::string old_address = std::exchange(addresses_[node], address);
+  if (old_address == address) return;
+  const ConnectionError error("the address changed to " + address);
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    const Link link(node, static_cast<TrafficClass>(index));
+    if (attempts_.contains(link)) fail_attempt(link, error);
+    TlsConnection* connection = find_connection(link);
+    if (connection != nullptr && connection->stream.get_peer_address() == old_address) {
+      handle_failure(*connection, error);
+    }
+  }
 }
 
 void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::string_view message) {

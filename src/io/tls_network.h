@@ -47,7 +47,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   // if it is 0. Throws std::runtime_error.
   uint16_t listen_on(const std::string& address);
 
-  // Affects only later connection attempts.
+  // Closes the connections that were opened to a previous address.
   void set_address(NodeId node, const std::string& address) override;
   // Drops a message to a node that has neither a connection nor an address.
   void send(NodeId destination, TrafficClass traffic_class, std::string_view message) override;

@@ -31,6 +31,7 @@ struct Peer {
 // Each class has its own connection between two servers; a turn reads them in this order.
 // All traffic from or to a client process is kClient.
 enum class TrafficClass : uint8_t { kControl, kReplication, kShard, kBulk, kClient };
+inline constexpr size_t kTrafficClassCount = static_cast<size_t>(TrafficClass::kClient) + 1;
 
 inline constexpr size_t kMaxClientMessageSize = 256 << 10;  // From a client process.
 inline constexpr size_t kMaxServerMessageSize = 64 << 20;   // From a server or a controller.

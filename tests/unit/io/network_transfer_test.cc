@@ -81,6 +81,15 @@ TEST_F(NetworkTest, ReportsClosedAndRefusedConnectionsThenReconnects) {
   expect_delivery(*client);
 }
 
+TEST_F(NetworkTest, LeavesUnresponsiveProcessWhenAddressChanges) {
+  const auto client = connect_node(Role::kClient);
+  const auto unresponsive_server = std::move(server_);
+  restart_server({});
+  client->network.set_address(kServer, server_address_);
+  expect_delivery(*client);
+  EXPECT_THAT(client->disconnects, ElementsAre(HasSubstr("address changed")));
+}
+
 // The order of turns varies, so each side's Hello arrives before or after the other's is sent.
 TEST_F(NetworkTest, LosesNothingWhenBothSidesConnectAtOnce) {
   std::mt19937 random(2);

@@ -4,5 +4,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
-  target_link_libraries(${name} canopy_storage canopy_io canopy_allocator benchmark::benchmark_main)
+  target_link_libraries(${name} canopy_storage canopy_client canopy_allocator
+                        benchmark::benchmark_main)
 endforeach()

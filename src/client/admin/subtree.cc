@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "client/admin/range_move.h"
+#include "client/admin/record_scanner.h"
 #include "client/admin/subtree_ranges.h"
 #include "client/path.h"
 
@@ -53,35 +55,35 @@ void check_shard_exists(BlockingClient& client, ShardId shard) {
   }
 }
 
-SubtreeMove move_unpinned_ranges(BlockingClient& client, const std::string& placement,
-                                 const KeyRangeSet& subtree, ShardId importer) {
-  const PinMap pins = fetch_pins(client);
+// Removes from `subtree` the pinned subtrees below the directory `placement`; returns their paths.
+std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::string& placement,
+                                             KeyRangeSet& subtree) {
   std::set<std::string> enclosing_paths;
   for (const auto& [begin, pin] : pins) {
     if (pin.range.contains(placement)) enclosing_paths.insert(pin.path);
   }
-  KeyRangeSet unpinned = subtree;
-  std::set<std::string> skipped_paths;
+  std::set<std::string> nested_paths;
   for (const auto& [begin, pin] : pins) {
     if (enclosing_paths.contains(pin.path) || subtree.list_ranges(pin.range).empty()) continue;
-    unpinned.remove_range(pin.range);
-    skipped_paths.insert(pin.path);
+    subtree.remove_range(pin.range);
+    nested_paths.insert(pin.path);
   }
-  const std::vector<KeyRange> ranges = unpinned.list_ranges();
-  move_ranges(client, ranges, importer);
-  return {ranges.size(), {skipped_paths.begin(), skipped_paths.end()}};
+  return {nested_paths.begin(), nested_paths.end()};
 }
 
-// The parts of `range` that `shard` has yet to export or, if it is the importer, to import.
-std::vector<KeyRange> list_unfinished_parts(const KeyRange& range, const ShardStatus& status,
-                                            bool is_importer) {
-  std::vector<KeyRange> parts;
-  if (is_importer) parts = KeyRangeSet(status.owned_rows).list_gaps(range);
-  for (const Export& running : status.exports) {
-    KeyRange remainder{running.cursor, running.range.end};
-    if (remainder.overlaps(range)) parts.push_back(std::move(remainder));
-  }
-  return parts;
+// Finding the directories renamed into a subtree reads all of its entries. The subtree's own range
+// can move meanwhile, unless a directory may have been renamed out of it.
+void start_moving_own_range(BlockingClient& client, const PinMap& pins,
+                            const std::string& placement, ShardId importer) {
+  const KeyRange range = get_prefix_range(placement);
+  bool has_renamed_directory = false;
+  scan_records(client, {{Table::kInode, range, true}},
+               [&](Table, const KeyValue&) { has_renamed_directory = true; });
+  if (has_renamed_directory) return;
+  KeyRangeSet keys;
+  keys.add_range(range);
+  exclude_nested_pins(pins, placement, keys);
+  start_moving_ranges(client, keys.list_ranges(), importer);
 }
 
 }  // namespace
@@ -111,49 +113,16 @@ SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& pat
   return {{shards.begin(), shards.end()}, {servers.begin(), servers.end()}};
 }
 
-void move_ranges(BlockingClient& client, std::vector<KeyRange> ranges, ShardId importer) {
-  const Nanoseconds start_ns = client.get_monotonic_ns();
-  Nanoseconds progress_ns = start_ns;
-  std::vector<KeyRange> previous_parts;
-  // Repeated, because a handoff in flight can bring keys to a shard whose export has finished.
-  while (true) {
-    const size_t shard_count = client.wait_for_cluster_map().shards.size();
-    std::vector<ShardCall> calls;
-    for (const KeyRange& range : std::exchange(ranges, {})) {
-      for (ShardId shard = 0; shard < shard_count; ++shard) {
-        calls.push_back({shard, MoveRange{range, importer}});
-      }
-    }
-    const std::vector<AdminReply> replies = client.call_shards(calls);
-    std::vector<KeyRange> parts;
-    uint64_t record_count = 0;
-    for (size_t index = 0; index < calls.size(); ++index) {
-      const KeyRange& range = std::get<MoveRange>(calls[index].request).range;
-      const auto& status = std::get<ShardStatus>(replies[index]);
-      for (KeyRange& part : list_unfinished_parts(range, status, calls[index].shard == importer)) {
-        if (ranges.empty() || ranges.back() != range) ranges.push_back(range);
-        parts.push_back(std::move(part));
-      }
-      for (const Export& running : status.exports) {
-        if (running.range.overlaps(range)) record_count += running.record_count;
-      }
-    }
-    if (ranges.empty()) return;
-    if (parts != previous_parts) progress_ns = client.get_monotonic_ns();
-    previous_parts = std::move(parts);
-    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
-      throw UnavailableError("the move makes no progress; run `canopy status`");
-    }
-    client.report_progress(fmt::format("moving {} key ranges to shard {}: {} records handed off",
-                                       ranges.size(), importer, record_count));
-    client.wait_poll_interval(start_ns);
-  }
-}
-
 SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer) {
   check_shard_exists(client, importer);
   const std::string placement = find_directory_placement(client, path);
-  return move_unpinned_ranges(client, placement, find_subtree_ranges(client, placement), importer);
+  const PinMap pins = fetch_pins(client);
+  start_moving_own_range(client, pins, placement, importer);
+  KeyRangeSet subtree = find_subtree_ranges(client, placement);
+  std::vector<std::string> skipped_pins = exclude_nested_pins(pins, placement, subtree);
+  const std::vector<KeyRange> ranges = subtree.list_ranges();
+  move_ranges(client, ranges, importer);
+  return {ranges.size(), std::move(skipped_pins)};
 }
 
 SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
@@ -175,7 +144,7 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
   for (const auto& [begin, pin] : obsolete_pins) updates.push_back({pin, false});
   update_pins(client, updates);
   if (!importer) return {range_count};
-  return move_unpinned_ranges(client, placement, subtree, *importer);
+  return move_subtree(client, path, *importer);
 }
 
 bool unpin_subtree(BlockingClient& client, const std::string& path) {

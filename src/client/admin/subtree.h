@@ -24,8 +24,6 @@ struct SubtreeMove {
 // Returns when `importer` owns the subtree. The servers finish the move if the caller stops. A pin
 // of `path` or of an ancestor does not prevent the move, and then applies at the importer.
 SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer);
-// Returns when `importer` has owned each of `ranges`, with no export of it remaining.
-void move_ranges(BlockingClient& client, std::vector<KeyRange> ranges, ShardId importer);
 
 // Stops the balancer from moving any part of the subtree, and moves it to `importer` if given.
 SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,

@@ -1,0 +1,82 @@
+#include "client/admin/range_move.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/admin/key_range_set.h"
+
+namespace canopy {
+namespace {
+
+// Polling thousands of ranges at once would take the time that the servers need to move them.
+constexpr size_t kMaxPolledRangeCount = 64;
+
+struct MoveState {
+  std::vector<KeyRange> unfinished_ranges;
+  std::vector<KeyRange> unfinished_parts;  // Change whenever the move makes progress.
+  uint64_t record_count = 0;               // Handed off by the exports in progress.
+};
+
+// MoveRange starts a move and also polls it. It must be repeated, because a handoff in flight can
+// bring keys to a shard whose export has finished.
+MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges,
+                        ShardId importer) {
+  const size_t shard_count = client.wait_for_cluster_map().shards.size();
+  std::vector<ShardCall> calls;
+  for (const KeyRange& range : ranges) {
+    for (ShardId shard = 0; shard < shard_count; ++shard)
+      calls.push_back({shard, MoveRange{range, importer}});
+  }
+  const std::vector<AdminReply> replies = client.call_shards(calls);
+  auto reply = replies.begin();
+  MoveState state;
+  for (const KeyRange& range : ranges) {
+    std::vector<KeyRange> parts =
+        KeyRangeSet(std::get<ShardStatus>(reply[importer]).owned_rows).list_gaps(range);
+    for (ShardId shard = 0; shard < shard_count; ++shard, ++reply) {
+      for (const Export& running : std::get<ShardStatus>(*reply).exports) {
+        KeyRange remainder{running.cursor, running.range.end};
+        if (!remainder.overlaps(range)) continue;
+        parts.push_back(std::move(remainder));
+        state.record_count += running.record_count;
+      }
+    }
+    if (!parts.empty()) state.unfinished_ranges.push_back(range);
+    state.unfinished_parts.insert(state.unfinished_parts.end(), parts.begin(), parts.end());
+  }
+  return state;
+}
+
+}  // namespace
+
+void start_moving_ranges(BlockingClient& client, std::span<const KeyRange> ranges,
+                         ShardId importer) {
+  request_moves(client, ranges, importer);
+}
+
+void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer) {
+  MoveState state = request_moves(client, ranges, importer);
+  std::vector<KeyRange> remaining = state.unfinished_ranges;
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  Nanoseconds progress_ns = start_ns;
+  while (!remaining.empty()) {
+    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError("the move makes no progress; run `canopy status`");
+    }
+    client.report_progress(fmt::format("moving {} key ranges to shard {}: {} records handed off",
+                                       remaining.size(), importer, state.record_count));
+    if (!state.unfinished_ranges.empty()) client.wait_poll_interval(start_ns);
+    const size_t count = std::min(remaining.size(), kMaxPolledRangeCount);
+    MoveState polled = request_moves(client, std::span(remaining).last(count), importer);
+    if (polled.unfinished_parts.empty() || polled.unfinished_parts != state.unfinished_parts) {
+      progress_ns = client.get_monotonic_ns();
+    }
+    state = std::move(polled);
+    remaining.resize(remaining.size() - count);
+    remaining.insert(remaining.begin(), state.unfinished_ranges.begin(),
+                     state.unfinished_ranges.end());
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,17 @@
+// An operator's move of key ranges. Both functions throw UnavailableError.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+// Returns once every shard has durably started to export its part of `ranges`.
+void start_moving_ranges(BlockingClient& client, std::span<const KeyRange> ranges,
+                         ShardId importer);
+// Returns when `importer` has owned each of `ranges`, with no export of it remaining.
+void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer);
+
+}  // namespace canopy

@@ -1,4 +1,5 @@
 // Failure detection, the seal, restarts and controller takeover.
+#include "replication/control_messages.h"
 #include "simulation/replication_fixture.h"
 
 namespace canopy::simulation {
@@ -23,9 +24,23 @@ class FailoverTest : public ReplicationFixture {
              decoder.read<MessageType>() == MessageType::kReplication &&
              decoder.read<ShardId>() == 0 && decoder.read<Epoch>() > 1;
     });
+    // A quick failover leaves server 0 no timer whose log entry would block its reads anyway.
     set_paused(0, true);
+    for (const ServerId backup : {1, 2}) {
+      cluster->get_host(make_server_node(backup)).get_network().reset_connections([](NodeId node) {
+        return node == make_server_node(0);
+      });
+    }
+    wait_until([&] { return get_entry().epoch == 2; });
+    cluster->run_for(5 * kMillisecond);
     cluster->require_success(make_create("/a"));
     return client;
+  }
+
+  void end_stale_primary() {
+    set_paused(0, false);
+    release_messages(stale_filter);
+    heal_partitions();
   }
 
   // Afterwards "/a" is acknowledged, and exists only on the disks of servers 0 and 1, both down.
@@ -127,16 +142,52 @@ TEST_F(FailoverTest, KeepsSilentPrimaryThatNoReplicaCanReplace) {
 TEST_F(FailoverTest, DeposedPrimaryUndoesUncommittedEntriesWithoutSnapshot) {
   start_cluster();
   create_files(5);
-  const auto write = start_request(make_create("/a"));
-  wait_until([&] { return get_status(0).applied_index > get_status(0).committed_index; });
+  SimulatedClient& client = cluster->add_client();
+  const uint64_t entry_count = get_status(0).entry_count;
+  const auto write = client.start_request(make_create("/a"));
+  wait_until([&] { return get_status(0).entry_count > entry_count; });
   cluster->isolate_node(make_server_node(0));
-  EXPECT_EQ(cluster->wait_for_response(write).error, 0);
-  cluster->require_success(make_unlink("/a"));
+  client.get_host().set_paused(true);
+  create_files(1);
   heal_partitions();
   wait_until_restored();
+  EXPECT_EQ(cluster->execute_request(make_stat("/a")).error, ENOENT);
+  client.get_host().set_paused(false);
+  EXPECT_EQ(cluster->wait_for_response(write).error, 0);
   EXPECT_GT(count_trace_points("replication.undo_entries"), 0);
   EXPECT_GT(count_trace_points("replication.truncate_log"), 0);
   EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
+}
+
+TEST_F(FailoverTest, PrimaryThatIsDeposedWithinTurnUndoesThatTurn) {
+  start_cluster();
+  SimulatedClient& client = make_stale_primary();
+  std::string request;
+  const FilterId filter = hold_messages([&](const MessageView& message) {
+    const bool is_request = get_message_type(message) == MessageType::kClientRequest;
+    if (is_request) request = message.bytes;
+    return is_request;
+  });
+  const auto write = client.start_request(make_create("/b"));
+  wait_until([&] { return !request.empty(); });
+  const uint64_t entry_count = get_status(0).entry_count;
+
+  SimulatedHost& host = cluster->get_host(make_server_node(0));
+  host.post_task(0, [&] {
+    Process& server = *host.get_process();
+    server.handle_message({client.get_node(), Role::kAdministrator}, request);
+    EXPECT_EQ(get_status(0).entry_count, entry_count + 1);
+    server.handle_message({make_controller_node(0), Role::kServer},
+                          encode(MessageType::kControl, ControllerMessage(make_map_update(
+                                                            cluster->get_cluster_map(), 0))));
+    EXPECT_EQ(get_status(0).entry_count, entry_count);
+  });
+  set_paused(0, false);
+  wait_until([&] { return get_status(0).epoch == 2; });
+
+  release_messages(filter);
+  end_stale_primary();
+  EXPECT_EQ(cluster->wait_for_response(write).error, 0);
 }
 
 // Server 0 restarts without 30 entries, and is the only candidate that the controller can reach.
@@ -176,8 +227,7 @@ TEST_F(FailoverTest, DeposedPrimaryAnswersNoRead) {
   set_paused(0, false);
   EXPECT_TRUE(is_blocked(read));
   EXPECT_EQ(get_status(0).epoch, 1);
-  release_messages(stale_filter);
-  heal_partitions();
+  end_stale_primary();
   EXPECT_EQ(cluster->wait_for_response(read).error, 0);
 }
 
@@ -195,8 +245,7 @@ TEST_F(FailoverTest, RestartedBackupConfirmsNothingBeforeItHasReadTheEpoch) {
 
   set_etcd_down(false);
   EXPECT_TRUE(is_blocked(read));
-  release_messages(stale_filter);
-  heal_partitions();
+  end_stale_primary();
   EXPECT_EQ(cluster->wait_for_response(read).error, 0);
 }
 

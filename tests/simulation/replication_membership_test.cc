@@ -81,6 +81,7 @@ TEST_F(MembershipTest, JoiningReplicaHasNoVoteBeforeItsEpoch) {
   const auto write = start_request(make_create("/a"));
   EXPECT_TRUE(is_blocked(read));
   EXPECT_TRUE(is_blocked(write));
+  EXPECT_LT(get_status(0).committed_index, get_status(0).applied_index);
   set_paused(1, false);
   EXPECT_EQ(cluster->wait_for_response(read).error, 0);
   EXPECT_EQ(cluster->wait_for_response(write).error, 0);

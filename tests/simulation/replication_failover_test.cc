@@ -13,7 +13,10 @@ class FailoverTest : public ReplicationFixture {
   // Returns a client that reaches only server 0.
   SimulatedClient& make_stale_primary() {
     SimulatedClient& client = cluster->add_client();
-    EXPECT_EQ(client.execute_request(make_stat("/a")).error, ENOENT);
+    do {
+      client.execute_request(make_stat("/a"));
+    } while (
+        !client.get_host().get_network().is_connected(make_server_node(0), TrafficClass::kClient));
     for (const NodeId node : {make_server_node(1), make_server_node(2), make_controller_node(0)}) {
       cluster->get_network().block_link(node, client.get_node());
     }

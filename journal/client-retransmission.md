@@ -1,0 +1,33 @@
+# Client retransmission and routing
+
+## Problem
+
+A request can be lost at any server on its forwarding path, and the client sees only its own connection. The write outage after a kill must
+stay under 200 ms, which asks for short timeouts. An overloaded server answers late, which asks for long ones, or the retries add to the overload.
+
+## Options
+
+Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Reply timeout | One short timeout: duplicates every request at the onset of a burst. One long timeout: a forward to a dead primary costs 1 s. | 1 s, but at most the time since the last epoch change and at least 25 ms. This is exponential backoff with no state per request, and it ends by itself after a second. |
+| Timers | A heap: an insertion and a removal for every request. | A scan of the lanes every 100 ms, and earlier when an attempt is due. |
+| Retiring a lane | New lane numbers: replies need a hash lookup. | The lane number stays an array index, and the lane gets a new random client id. |
+| Source of the cluster map | Every connected server: each change is sent once per connection. One source: a paused server cannot report its own failover. | One source, and a second once a request has waited for 100 ms. |
+| Hint below a renamed directory | Inferring the ancestor's placement from the hint: wrong after `mv /work/t /results/t`, so the hints for `/results` would alternate. | A hint applies only to its own path and below. |
+
+A wrong first version: a listing with attributes dropped an entry whose inode had gone by the time of its stat. A replacing rename removes
+the inode while the name exists throughout, so the entry now stays, without attributes.
+
+## Measurements
+
+Rough: a shared 32-core machine at a load average of about 20.
+
+- `client_core_benchmark`, CPU per request and reply, three runs: 667, 819 and 753 ns with one logical client; 926, 654 and 933 ns with 20,000.
+- Longest write of 8 blocking writers on 4 servers, three runs each. Four writers kept their caches; four had a cold cache for every write.
+
+| Fault of the owner | Warm cache | Cold cache |
+| --- | --- | --- |
+| SIGKILL | 60, 32, 34 ms | 79, 49, 53 ms |
+| SIGSTOP | 427, 418, 430 ms | 441, 435, 429 ms |

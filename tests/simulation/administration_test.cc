@@ -1,0 +1,121 @@
+// The online fsck and an operator's move, as the command line runs them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/admin/fsck.h"
+#include "client/admin/subtree.h"
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class AdministrationTest : public testing::Test {
+ protected:
+  static constexpr int kFileCount = 6000;  // More than one page of a scan.
+
+  AdministrationTest() {
+    for (const char* path : {"/a", "/b"}) cluster.require_success(make_mkdir(path));
+    int created_count = 0;
+    for (int index = 0; index < kFileCount; ++index) {
+      cluster.get_client().submit_request(
+          make_create("/a/" + std::to_string(index)),
+          [&](const Response& file) { created_count += file.created; });
+    }
+    EXPECT_TRUE(cluster.run_until([&] { return created_count == kFileCount; }));
+  }
+
+  void run_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns) {
+    host.post_task(0, [] {});  // Flushes the requests that were submitted outside a turn.
+    std::ignore =
+        cluster.run_until(is_done, std::min(deadline_ns - host.get_monotonic_ns(), 3600 * kSecond));
+  }
+
+  // For corrupting a replica, bypassing its log.
+  StateStore& get_replica_state(ServerId server, ShardId shard) {
+    return const_cast<StateStore&>(*cluster.find_server(server)->find_replica_state(shard));
+  }
+
+  std::vector<std::string_view> list_problem_names() {
+    std::vector<std::string_view> names;
+    for (const FsckProblem& problem : run_fsck(client).problems)
+      names.push_back(get_problem_name(problem.kind));
+    return names;
+  }
+
+  void rename_repeatedly(const std::string& source, const std::string& destination) {
+    cluster.get_client().submit_request(make_rename(source, destination),
+                                        [=, this](const Response& response) {
+                                          EXPECT_EQ(response.error, 0);
+                                          rename_repeatedly(destination, source);
+                                        });
+  }
+
+  SimulatedCluster cluster{
+      {.records_history = false, .server = {.balancer = {.is_enabled = false}}}};
+  SimulatedHost& host = cluster.add_client().get_host();
+  BlockingClient client{static_cast<ClientCore&>(*host.get_process()), host,
+                        std::bind_front(&AdministrationTest::run_until, this)};
+};
+
+TEST_F(AdministrationTest, FsckFindsOrphans) {
+  for (const ServerId server : {0, 1, 2}) {
+    get_replica_state(server, 0).erase_record(Table::kEntry, make_entry_key("", "a"));
+  }
+  EXPECT_THAT(list_problem_names(), ElementsAre("orphan"));
+}
+
+TEST_F(AdministrationTest, FsckFindsRecordOutsideOwnedRows) {
+  for (const ServerId server : {0, 1, 2}) {
+    get_replica_state(server, 1).put_record(Table::kEntry, make_entry_key("", "stray"), "value");
+  }
+  EXPECT_THAT(list_problem_names(), ElementsAre("misplaced_record"));
+}
+
+TEST_F(AdministrationTest, FsckFindsDivergedBackup) {
+  get_replica_state(2, 0).erase_record(Table::kEntry, make_entry_key("", "b"));
+  EXPECT_THAT(list_problem_names(), ElementsAre("replica_mismatch"));
+}
+
+TEST_F(AdministrationTest, FsckCountsEachRecordOnceWhenMoveStartsDuringScan) {
+  const KeyRange range = cluster.fetch_subtree_range("/a");
+  for (ShardId round = 1; round <= 40; ++round) {
+    cluster.get_scheduler().schedule_after(round * 200 * kMicrosecond,
+                                           [&, round] { cluster.start_move(range, round % 3); });
+    const FsckReport report = run_fsck(client);
+    EXPECT_THAT(report.problems, IsEmpty());
+    EXPECT_EQ(report.counts.file_count, kFileCount);
+    cluster.run_for(200 * kMillisecond);
+  }
+}
+
+TEST_F(AdministrationTest, FsckRaisesNoFalseAlarmDuringRenames) {
+  move_subtree(client, "/b", 1);
+  cluster.require_success(make_mkdir("/a/directory"));
+  cluster.require_success(make_link("/a/0", "/a/directory/link"));
+  for (const std::string name : {"directory", "0", "1", "2"})
+    rename_repeatedly("/a/" + name, "/b/" + name);
+  EXPECT_THAT(list_problem_names(), IsEmpty());
+}
+
+TEST_F(AdministrationTest, MoveSurvivesCrashOfExporterAndOfImporter) {
+  for (const auto& [importer, crashed] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
+    bool has_crashed = false;
+    cluster.set_trace_point_listener([&, server = crashed](NodeId node, std::string_view name) {
+      if (node != make_server_node(server) || !name.starts_with("migration.")) return;
+      if (std::exchange(has_crashed, true)) return;
+      cluster.get_scheduler().schedule_after(0, [this, server] { cluster.crash_server(server); });
+    });
+    move_subtree(client, "/a", importer);
+    cluster.set_trace_point_listener(nullptr);
+    EXPECT_TRUE(has_crashed);
+    EXPECT_THAT(find_subtree_owners(client, "/a").shards, ElementsAre(importer));
+    cluster.restart_server(crashed);
+    EXPECT_THAT(list_problem_names(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace canopy::simulation

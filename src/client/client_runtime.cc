@@ -54,6 +54,11 @@ void ClientRuntime::run_until(const std::function<bool()>& is_done, Nanoseconds 
   });
 }
 
+Nanoseconds ClientRuntime::poll_once() {
+  finish_turn_ = [this] { return core_.finish_turn(); };
+  return loop_.poll_once(*this);
+}
+
 void ClientRuntime::wait_for_cluster_map(Nanoseconds timeout_ns) {
   const auto has_map = [&] { return core_.get_cluster_map().version != 0; };
   run_until(has_map, get_clock().get_monotonic_ns() + timeout_ns);

@@ -32,6 +32,8 @@ class ClientRuntime : private Process {
   void run_turns(const std::function<Nanoseconds()>& on_turn);
   // Implements RunUntil.
   void run_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns);
+  // Runs one turn without blocking; see EventLoop::poll_once.
+  Nanoseconds poll_once();
 
   // Runs the loop until the cluster map arrives. Throws UnavailableError.
   void wait_for_cluster_map(Nanoseconds timeout_ns);

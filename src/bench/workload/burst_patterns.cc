@@ -10,14 +10,6 @@ using enum TraceCall;
 constexpr uint64_t kMinLeafDirectoryCount = 64;
 constexpr uint64_t kReferenceFileCount = 4;
 
-// Both kinds of name have 24 bytes.
-std::string make_input_path(const std::string& directory, uint64_t index) {
-  return fmt::format("{}/input-{:014}.bam", directory, index);
-}
-std::string make_output_path(const std::string& directory, uint64_t index) {
-  return fmt::format("{}/output-{:013}.bam", directory, index);
-}
-
 std::string get_task_directory(const BurstTree& tree, uint64_t task_index) {
   return fmt::format("{}/task-{:07}", tree.root, task_index);
 }
@@ -138,6 +130,14 @@ Task make_purge_task(const BurstTree& tree, uint64_t task_index, RandomEngine& r
 }
 
 }  // namespace
+
+std::string make_input_path(const std::string& directory, uint64_t index) {
+  return fmt::format("{}/input-{:014}.bam", directory, index);
+}
+
+std::string make_output_path(const std::string& directory, uint64_t index) {
+  return fmt::format("{}/output-{:013}.bam", directory, index);
+}
 
 uint64_t count_leaf_directories(const BurstTree& tree) {
   return std::max(kMinLeafDirectoryCount,

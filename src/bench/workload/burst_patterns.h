@@ -28,6 +28,10 @@ extern const BurstPattern kPurgePattern;
 // Like kPopulatedTreePattern, with no other call than create.
 extern const BurstPattern kCreatesPattern;
 
+// Files that exist before a run, and files that it creates. Both kinds of name have 24 bytes.
+std::string make_input_path(const std::string& directory, uint64_t index);
+std::string make_output_path(const std::string& directory, uint64_t index);
+
 // The layout of a populated tree: groups of directories of kFilesPerDirectory files.
 inline constexpr uint64_t kDirectoriesPerGroup = 256;
 uint64_t count_leaf_directories(const BurstTree& tree);

@@ -1,0 +1,171 @@
+#include "bench/driver/replayer.h"
+
+#include "bench/driver/load_monitor.h"
+#include "bench/driver/replay_loop.h"
+
+namespace canopy {
+namespace {
+
+// Operations per second. Well below a worker's capacity, so that its queueing delay stays small.
+constexpr uint64_t kRatePerProcess = 60'000;
+constexpr int64_t kRateWindowUs = 100'000;
+
+uint32_t choose_process_count(const OperationTrace& trace, Partition part) {
+  const std::vector<TraceOperation>& operations = trace.operations;
+  size_t peak_count = 0;
+  for (size_t begin = 0, end = 0; end < operations.size(); ++end) {
+    while (operations[begin].time_us + kRateWindowUs <= operations[end].time_us) ++begin;
+    peak_count = std::max(peak_count, end - begin);
+  }
+  const uint64_t peak_rate = peak_count * (1'000'000 / kRateWindowUs) / part.count;
+  return std::min<uint64_t>(peak_rate / kRatePerProcess + 1, std::max(1U, get_core_count() / 3));
+}
+
+std::optional<Nanoseconds> convert_to_monotonic(std::optional<Nanoseconds> wall_ns) {
+  if (!wall_ns) return std::nullopt;
+  const SystemClock clock;
+  return *wall_ns - clock.get_wall_ns() + clock.get_monotonic_ns();
+}
+
+// The functions of the worker processes.
+class ReplayWorkers {
+ public:
+  ReplayWorkers(const ClusterAccess& access, const OperationTrace& trace,
+                const ReplayOptions& options)
+      : access_(access), trace_(trace), options_(options), recorder_(trace) {}
+
+  const ReplaySummary& get_empty_summary() const { return recorder_.get_summary(); }
+
+  // Returns the encoded summary, followed by the history.
+  std::string replay_share(Worker& worker, Partition partition, bool has_history) {
+    BenchClient client(access_);
+    ReplayLoop loop(client, worker, trace_, [&](uint32_t number) {
+      return number % options_.part.count == options_.part.index &&
+             number / options_.part.count % partition.count == partition.index;
+    });
+    const Nanoseconds start_ns = wait_for_start(worker);
+    const std::clock_t start_cpu_ticks = std::clock();
+    loop.run_operations(start_ns);
+    const Nanoseconds cpu_ns = (std::clock() - start_cpu_ticks) * (kSecond / CLOCKS_PER_SEC);
+    worker.wait_for_end();
+
+    std::string history;
+    loop.visit_history([&](const HistoryRow& row) {
+      recorder_.record_row(row);
+      if (has_history) append_history_line(history, row);
+    });
+    ReplaySummary summary = recorder_.get_summary();
+    const ClientCounters& counters = client.get_runtime().get_core().get_counters();
+    summary.process_count = 1;
+    summary.connection_count = client.count_connections();
+    summary.forward_count = counters.forward_count;
+    summary.max_forward_count = counters.max_forward_count;
+    summary.retransmission_count = counters.retransmission_count;
+    summary.client_cpu_ns = cpu_ns;
+    return encode(summary) + history;
+  }
+
+  // Returns the encoded ClusterLoad.
+  std::string monitor_replay(Worker& worker) const {
+    const auto announce_start = [] { fmt::print(stderr, "replay started\n"); };
+    BenchClient client(access_);
+    const Nanoseconds start_ns = wait_for_start(worker);
+    if (options_.part.index == 0) {
+      const int64_t interval_us = get_empty_summary().interval_us;
+      return encode(
+          monitor_load(client, worker, {start_ns, interval_us, options_.is_live, announce_start}));
+    }
+    worker.mark_finished();
+    client.wait_until_time(start_ns);
+    announce_start();
+    return encode(ClusterLoad());
+  }
+
+  std::string run_concurrent_task(Worker& worker) const {
+    BenchClient client(access_);
+    std::string output = options_.concurrent_task(client, wait_for_start(worker));
+    worker.mark_finished();
+    return output;
+  }
+
+ private:
+  Nanoseconds wait_for_start(Worker& worker) const {
+    const Nanoseconds earliest_ns = worker.wait_for_start();
+    const Nanoseconds start_ns = requested_start_ns_.value_or(earliest_ns);
+    if (start_ns < earliest_ns) {
+      throw std::runtime_error(fmt::format("the replay was ready {:.1f} s after its start time",
+                                           (earliest_ns - start_ns) / 1e9));
+    }
+    return start_ns;
+  }
+
+  const ClusterAccess& access_;
+  const OperationTrace& trace_;
+  const ReplayOptions& options_;
+  std::optional<Nanoseconds> requested_start_ns_ = convert_to_monotonic(options_.start_wall_ns);
+  SummaryRecorder recorder_;
+};
+
+}  // namespace
+
+Workload::Workload(const std::filesystem::path& directory)
+    : setup(read_setup_file(directory / "setup.tsv")),
+      trace(read_operations_file(directory / "ops.tsv")) {
+  if (exists(directory / "final.tsv")) final_tree = read_final_file(directory / "final.tsv");
+}
+
+ReplayResult replay_trace(const ClusterAccess& access, const OperationTrace& trace,
+                          const ReplayOptions& options, TsvWriter* history_writer) {
+  const uint32_t process_count =
+      options.process_count > 0 ? options.process_count : choose_process_count(trace, options.part);
+  ReplayWorkers workers(access, trace, options);
+  std::vector<WorkerFunction> functions =
+      partition_work(process_count, [&](Worker& worker, Partition partition) {
+        return workers.replay_share(worker, partition, history_writer != nullptr);
+      });
+  functions.emplace_back(std::bind_front(&ReplayWorkers::monitor_replay, &workers));
+  if (options.concurrent_task) {
+    functions.emplace_back(std::bind_front(&ReplayWorkers::run_concurrent_task, &workers));
+  }
+  const uint64_t item_count = options.is_live ? 0 : trace.operations.size() / options.part.count;
+  const std::vector<std::string> outputs = run_workers(functions, "operations", item_count);
+
+  ReplayResult result{workers.get_empty_summary()};
+  for (const std::string& output : std::span(outputs).first(process_count)) {
+    Decoder decoder(output);
+    result.summary.merge_from(decoder.read<ReplaySummary>());
+    if (history_writer != nullptr) history_writer->get_buffer() += decoder.get_remainder();
+  }
+  if (history_writer != nullptr) history_writer->flush();
+  decode_into(outputs[process_count], result.summary.load);
+  if (options.concurrent_task) result.task_output = outputs.back();
+  return result;
+}
+
+void verify_final_tree(const ClusterAccess& access, const Workload& workload,
+                       uint32_t process_count, Report& report) {
+  if (!workload.final_tree) return;
+  const std::vector<TreeEntry>& expected = workload.final_tree->entries;
+  const TreeDifferences differences =
+      compare_tree(access, expected, workload.setup.entries, workload.trace, process_count);
+  report["final_tree"] = {{"entries", expected.size()}, {"differences", differences.count}};
+  Report& rows = report["tree_differences"] = Report::array();
+  for (const std::string& example : differences.examples) rows.push_back({{"example", example}});
+}
+
+void require_correct_replay(const Report& report) {
+  const auto get_count = [&](const char* pointer) {
+    return report.value(Report::json_pointer(pointer), uint64_t{0});
+  };
+  if (const uint64_t count = get_count("/run/wrong_results")) {
+    throw WrongResultError(fmt::format("{} results differ from the expected ones", count));
+  }
+  if (const uint64_t count = get_count("/run/unknown_results")) {
+    throw UnavailableError(fmt::format("{} operations got no reply before the timeout", count));
+  }
+  if (const uint64_t count = get_count("/final_tree/differences")) {
+    throw WrongResultError(fmt::format("the tree differs from final.tsv in {} entries", count));
+  }
+}
+
+}  // namespace canopy

@@ -62,6 +62,7 @@ class CertificateAuthority {
     std::filesystem::create_directories(directory_);
     std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
     root_ = write_key_pair("ca", {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                  {NID_subject_key_identifier, "hash"},
                                   {NID_key_usage, "critical,keyCertSign,cRLSign"}});
   }
 
@@ -80,9 +81,12 @@ class CertificateAuthority {
     X509* certificate = pair.certificate.get();
     add_subject_field(certificate, NID_organizationName, organization_);
     add_subject_field(certificate, NID_organizationalUnitName, name);
+    check_openssl_call(X509_set_pubkey(certificate, pair.key.get()));
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
     for (const auto& [id, value] : extensions) {
       const std::shared_ptr<X509_EXTENSION> extension(
-          X509V3_EXT_conf_nid(nullptr, nullptr, id, value), X509_EXTENSION_free);
+          X509V3_EXT_conf_nid(nullptr, &context, id, value), X509_EXTENSION_free);
       check_openssl_call(extension && X509_add_ext(certificate, extension.get(), -1));
     }
     // Validity starts one day early, to tolerate clock skew.
@@ -92,7 +96,6 @@ class CertificateAuthority {
         X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
         X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
-        X509_set_pubkey(certificate, pair.key.get()) &&
         X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
     return pair;
   }

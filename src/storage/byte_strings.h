@@ -30,6 +30,18 @@ std::string_view view_object_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
 
+// Starts to load `kSize` bytes at `address` into the CPU cache. They need not be accessible.
+template <size_t kSize>
+[[gnu::always_inline]] inline void prefetch_bytes(const void* address) {
+  constexpr size_t kCacheLineSize = 64;
+  const auto* bytes = static_cast<const char*>(address);
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < kSize; offset += kCacheLineSize)
+    __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + kSize - 1);
+  asm volatile("");  // GCC deletes calls of functions that do nothing but prefetch.
+}
+
 constexpr uint64_t round_up(uint64_t size, uint64_t unit) {
   return (size + unit - 1) / unit * unit;
 }

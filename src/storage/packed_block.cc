@@ -6,8 +6,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kAllocationStep = 512;
-constexpr size_t kCacheLineSize = 64;
-constexpr size_t kTypicalSearchSize = 7 * kCacheLineSize;  // Header, prefix and slots.
+constexpr size_t kTypicalSearchSize = 512;  // Header, prefix and slots.
 
 size_t get_varint_size(size_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
@@ -40,33 +39,10 @@ size_t PackedBlock::predict_size(const PackedBlock& other) const {
 
 PackedBlock::Position PackedBlock::find_key(std::string_view key) const {
   if (!header_) return {};
-#pragma GCC unroll 8
-  for (size_t offset = kCacheLineSize; offset < kTypicalSearchSize; offset += kCacheLineSize) {
-    __builtin_prefetch(get_bytes() + offset);
-  }
-  const size_t count = header_->count;
-  const std::string_view prefix = get_prefix();
-  if (const int order = key.compare(0, prefix.size(), prefix); order != 0) {
-    return {order < 0 ? 0 : count, false};
-  }
-  key.remove_prefix(prefix.size());
-
-  const Slot head = make_slot_head(key);
-  const Slot* slots = get_slots();
-  // Two interleaved branch-free binary searches delimit the slots that have this head.
-  size_t low = 0;
-  size_t high = 0;
-  for (size_t width = count; width > 1; width -= width / 2) {
-    low += slots[low + width / 2] < head ? width / 2 : 0;
-    high += slots[high + width / 2] <= (head | kOffsetMask) ? width / 2 : 0;
-  }
-  low += slots[low] < head ? 1 : 0;
-  high += slots[high] <= (head | kOffsetMask) ? 1 : 0;
-
-  for (size_t index = low; index < high; ++index) prefetch_record(index);
+  auto [low, high] = find_candidates(key);
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    const int order = get_record(middle).suffix.compare(key);
+    const int order = get_record(middle).suffix.compare(key.substr(header_->prefix_size));
     if (order == 0) return {middle, true};
     if (order < 0) {
       low = middle + 1;
@@ -75,6 +51,15 @@ PackedBlock::Position PackedBlock::find_key(std::string_view key) const {
     }
   }
   return {low, false};
+}
+
+void PackedBlock::prefetch_slots() const { prefetch_bytes<kTypicalSearchSize>(get_bytes()); }
+
+void PackedBlock::prefetch_key(std::string_view key) const {
+  find_candidates(key);
+  prefetch_bytes<kTypicalRecordSize>(get_bytes() +
+                                     std::max<size_t>(header_->records_offset, kTypicalRecordSize) -
+                                     kTypicalRecordSize);
 }
 
 std::string_view PackedBlock::get_key(size_t index, KeyBuffer& buffer) const {
@@ -146,6 +131,25 @@ PackedBlock::Slot PackedBlock::make_slot_head(std::string_view suffix) {
     }
   }
   return __builtin_bswap64(bytes) & ~kOffsetMask;
+}
+
+std::pair<size_t, size_t> PackedBlock::find_candidates(std::string_view key) const {
+  const size_t count = header_->count;
+  const std::string_view prefix = get_prefix();
+  if (const int order = key.compare(0, prefix.size(), prefix); order != 0) {
+    const size_t index = order < 0 ? 0 : count;
+    return {index, index};
+  }
+  const Slot head = make_slot_head(key.substr(prefix.size()));
+  const Slot* slots = get_slots();
+  size_t begin = 0;
+  for (size_t width = count; width > 1; width -= width / 2) {
+    begin += width / 2 * static_cast<size_t>(slots[begin + width / 2] < head);  // Branch-free.
+  }
+  begin += static_cast<size_t>(slots[begin] < head);
+  size_t end = begin;
+  for (; end < count && slots[end] <= (head | kOffsetMask); ++end) prefetch_record(end);
+  return {begin, end};
 }
 
 size_t PackedBlock::get_free_size() const {

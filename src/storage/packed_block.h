@@ -28,6 +28,9 @@ class PackedBlock {
   size_t predict_size(const PackedBlock& other) const;
 
   Position find_key(std::string_view key) const;
+  // The two steps that load the memory for a lookup or an insertion. The second requires a record.
+  void prefetch_slots() const;
+  void prefetch_key(std::string_view key) const;
   // Returns a view into `buffer`.
   std::string_view get_key(size_t index, KeyBuffer& buffer) const;
   std::string_view get_value(size_t index) const { return get_record(index).value; }
@@ -60,6 +63,7 @@ class PackedBlock {
  private:
   using Slot = uint64_t;
   static constexpr Slot kOffsetMask = 0xffff;
+  static constexpr size_t kTypicalRecordSize = 64;
 
   struct Header {
     uint32_t capacity;
@@ -99,7 +103,9 @@ class PackedBlock {
   const char* locate_record(size_t index) const {
     return get_bytes() + (get_slots()[index] & kOffsetMask);
   }
-  void prefetch_record(size_t index) const { __builtin_prefetch(locate_record(index)); }
+  void prefetch_record(size_t index) const {
+    prefetch_bytes<kTypicalRecordSize>(locate_record(index));
+  }
   Record get_record(size_t index) const {
     const char* bytes = locate_record(index);
     const size_t suffix_size = read_size(bytes);
@@ -107,6 +113,8 @@ class PackedBlock {
     return {{bytes, suffix_size}, {bytes + suffix_size, value_size}};
   }
 
+  // The indexes [first, second) that the slots alone cannot order against `key`. Prefetches them.
+  std::pair<size_t, size_t> find_candidates(std::string_view key) const;
   size_t get_free_size() const;
   // Upper bound of get_size() with a prefix of `prefix_size` bytes, not more than the current one.
   size_t predict_size_with_prefix(size_t prefix_size) const;

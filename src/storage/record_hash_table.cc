@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "storage/byte_strings.h"
+
 namespace canopy {
 namespace {
 
@@ -20,6 +22,15 @@ std::optional<std::string_view> RecordHashTable::find_value(std::string_view key
   const uint32_t index = find_link(key);
   if (index == kNoIndex) return std::nullopt;
   return get_record(index).get_value();
+}
+
+void RecordHashTable::prefetch_bucket(std::string_view key) const {
+  prefetch_bytes<1>(&get_bucket(hash_key(key)));
+}
+
+void RecordHashTable::prefetch_record(std::string_view key) const {
+  const uint32_t index = get_bucket(hash_key(key));
+  if (index != kNoIndex) prefetch_bytes<sizeof(Record)>(&get_record(index));
 }
 
 std::optional<uint64_t> RecordHashTable::scan_records(uint64_t end_index,
@@ -79,9 +90,7 @@ uint32_t& RecordHashTable::find_link(std::string_view key) const {
   uint32_t* link = &get_bucket(hash);
   while (*link != kNoIndex) {
     Record& record = get_record(*link);
-    for (size_t offset = 64; offset < sizeof(Record); offset += 64) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
-    }
+    prefetch_bytes<sizeof(Record)>(&record);
     if (record.hash == hash && record.get_key() == key) break;
     link = &record.next_index;
   }

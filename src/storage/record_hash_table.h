@@ -20,6 +20,9 @@ class RecordHashTable {
  public:
   uint64_t get_record_count() const { return record_count_; }
   std::optional<std::string_view> find_value(std::string_view key) const;
+  // The two steps that load the memory for an operation on `key`.
+  void prefetch_bucket(std::string_view key) const;
+  void prefetch_record(std::string_view key) const;
   // Visits the records below `end_index` in descending index order. Returns the index at which
   // `visit` returned false, or std::nullopt.
   std::optional<uint64_t> scan_records(uint64_t end_index, RecordVisitor visit) const;

@@ -1,5 +1,7 @@
 #include "storage/record_tree.h"
 
+#include <utility>
+
 namespace canopy {
 namespace {
 
@@ -16,6 +18,20 @@ auto get_iterator(Vector& vector, size_t index) {
 size_t RecordTree::Node::find_child(std::string_view key) const {
   const PackedBlock::Position position = block.find_key(key);
   return position.index + (position.is_match ? 1 : 0);
+}
+
+bool RecordTree::Prefetcher::run_step() {
+  if (node_ == nullptr) return false;
+  if (!has_slots_) {
+    node_->block.prefetch_slots();
+  } else if (node_->is_leaf()) {
+    std::exchange(node_, nullptr)->block.prefetch_key(key_);
+  } else {
+    node_ = &node_->children[node_->find_child(key_)];
+    prefetch_bytes<sizeof(Node)>(node_);
+  }
+  has_slots_ = !has_slots_;
+  return node_ != nullptr;
 }
 
 std::optional<std::string_view> RecordTree::find_value(std::string_view key) const {
@@ -184,7 +200,11 @@ PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
   }
   path_.clear();
   Node* node = &root_;
-  for (; !node->is_leaf(); node = &node->children[node->find_child(key)]) path_.push_back(node);
+  while (!node->is_leaf()) {
+    path_.push_back(node);
+    node = &node->children[node->find_child(key)];
+    node->block.prefetch_slots();
+  }
   path_.push_back(node);
   return node->block.find_key(key);
 }

@@ -14,7 +14,23 @@ namespace canopy {
 
 // Not thread-safe, const methods included. Every mutation invalidates all views.
 class RecordTree {
+  struct Node;
+
  public:
+  // Loads the memory that an operation on `key` needs, one cache miss per step, so that the misses
+  // of several keys can overlap. The tree must not be empty, and must not change meanwhile.
+  class Prefetcher {
+   public:
+    Prefetcher(const RecordTree& tree, std::string_view key) : node_(&tree.root_), key_(key) {}
+    // Returns false after the last step, and does nothing from then on.
+    bool run_step();
+
+   private:
+    const Node* node_;
+    std::string_view key_;
+    bool has_slots_ = true;
+  };
+
   RecordTree() = default;
   RecordTree(const RecordTree&) = delete;
   RecordTree& operator=(const RecordTree&) = delete;

@@ -5,6 +5,40 @@
 #include "storage/record_tree.h"
 
 namespace canopy {
+namespace {
+
+constexpr size_t kPrefetchWindowSize = 96;
+constexpr uint64_t kMinPrefetchedTableSize = 1000;  // A smaller table stays in the cache.
+
+// Consecutive mutations of a batch, with copies of their keys.
+struct MutationWindow {
+  // Returns false at the end of the batch.
+  bool read_mutations(MutationReader& reader) {
+    mutations.clear();
+    scattered_keys.clear();
+    size_t offset = 0;
+    while (mutations.size() < kPrefetchWindowSize &&
+           offset + kMaxStoreKeySize <= key_bytes.size()) {
+      std::optional<StoreMutation> mutation = reader.read_mutation();
+      if (!mutation) break;
+      mutation->key = {&key_bytes[offset],
+                       mutation->key.copy(&key_bytes[offset], key_bytes.size())};
+      offset += mutation->key.size();
+      // An ascending run, as in a checkpoint, stays in the leaf of its previous key.
+      const bool is_ascending = !mutations.empty() && mutations.back().table == mutation->table &&
+                                mutations.back().key < mutation->key;
+      if (!is_ascending) scattered_keys.push_back({mutation->table, mutation->key});
+      mutations.push_back(*mutation);
+    }
+    return !mutations.empty();
+  }
+
+  absl::InlinedVector<StoreMutation, kPrefetchWindowSize> mutations;
+  absl::InlinedVector<TableKey, kPrefetchWindowSize> scattered_keys;
+  std::array<char, 16 * kMaxStoreKeySize> key_bytes;
+};
+
+}  // namespace
 
 struct StateStore::Tables {
   RecordTree& get_tree(Table table) {
@@ -28,6 +62,23 @@ StateStore& StateStore::operator=(StateStore&&) noexcept = default;
 std::optional<std::string_view> StateStore::find_value(Table table, std::string_view key) const {
   if (table == Table::kRetry) return tables_->retries.find_value(key);
   return tables_->get_tree(table).find_value(key);
+}
+
+void StateStore::prefetch_records(std::span<const TableKey> keys) const {
+  absl::InlinedVector<RecordTree::Prefetcher, kPrefetchWindowSize> prefetchers;
+  for (const auto& [table, key] : keys) {
+    if (table == Table::kRetry) {
+      tables_->retries.prefetch_bucket(key);
+    } else if (get_record_count(table) >= kMinPrefetchedTableSize) {
+      prefetchers.emplace_back(tables_->get_tree(table), key);
+    }
+  }
+  for (bool has_steps = true; std::exchange(has_steps, false);) {
+    for (RecordTree::Prefetcher& prefetcher : prefetchers) has_steps |= prefetcher.run_step();
+  }
+  for (const auto& [table, key] : keys) {
+    if (table == Table::kRetry) tables_->retries.prefetch_record(key);
+  }
 }
 
 void StateStore::scan_range(Table table, std::string_view begin, std::string_view end,
@@ -112,7 +163,11 @@ void StateStore::apply_mutation(const StoreMutation& mutation) {
 
 void StateStore::apply_batch(std::string_view batch) {
   MutationReader reader(batch);
-  while (const auto mutation = reader.read_mutation()) apply_mutation(*mutation);
+  MutationWindow window;
+  while (window.read_mutations(reader)) {
+    prefetch_records(window.scattered_keys);
+    for (const StoreMutation& mutation : window.mutations) apply_mutation(mutation);
+  }
 }
 
 bool StateStore::discard_records(uint64_t limit) {

@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,11 @@ using RecordVisitor = absl::FunctionRef<bool(std::string_view key, std::string_v
 // `suffix` is KeyParts::suffix. Otherwise like RecordVisitor.
 using DirectoryVisitor =
     absl::FunctionRef<bool(uint64_t hash, std::string_view suffix, std::string_view value)>;
+
+struct TableKey {
+  Table table = Table::kEntry;
+  std::string_view key;
+};
 
 struct SkipResult {
   uint64_t record_count = 0;
@@ -36,6 +42,10 @@ class StateStore {
 
   // The view is valid until `table` is next modified.
   std::optional<std::string_view> find_value(Table table, std::string_view key) const;
+  // Loads into the CPU cache what a lookup or a mutation of each key will need. Overlapping the
+  // cache misses of 30 to 100 keys makes those operations several times faster. A slot serves as
+  // well as a record key in it.
+  void prefetch_records(std::span<const TableKey> keys) const;
   // Visits the records in [begin, end) in key order. Not for Table::kRetry.
   void scan_range(Table table, std::string_view begin, std::string_view end,
                   RecordVisitor visit) const;

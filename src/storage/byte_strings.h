@@ -30,6 +30,16 @@ std::string_view view_object_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
 
+// These return the end of the output.
+inline char* write_bytes(char* output, std::string_view bytes) {
+  return std::copy(bytes.begin(), bytes.end(), output);
+}
+inline char* write_varint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
 // Starts to load `kSize` bytes at `address` into the CPU cache. They need not be accessible.
 template <size_t kSize>
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address) {

@@ -1,17 +1,27 @@
 #include "storage/mutation_batch.h"
 
+#include "base/check.h"
+
 namespace canopy {
 namespace {
 
 constexpr int kTableBitCount = 5;
+constexpr size_t kMaxVarintsSize = 16;  // Of the tag and the three sizes.
 
 }  // namespace
 
 void append_mutation(std::string& batch, const StoreMutation& mutation, size_t shared_size) {
   const int tag =
       static_cast<int>(mutation.kind) << kTableBitCount | static_cast<int>(mutation.table);
-  append_encoded(batch, tag, shared_size, mutation.key.substr(shared_size));
-  if (mutation.kind != StoreMutationKind::kErase) append_encoded(batch, mutation.operand);
+  const std::string_view suffix = mutation.key.substr(shared_size);
+  CHECK_INVARIANT(mutation.key.size() <= kMaxStoreKeySize, "key_size={}", mutation.key.size());
+  // One append of a local buffer is cheaper than one for each field.
+  std::array<char, kMaxStoreKeySize + kMaxVarintsSize> head;
+  char* end =
+      write_varint(write_varint(write_varint(head.data(), tag), shared_size), suffix.size());
+  end = write_bytes(end, suffix);
+  if (mutation.kind != StoreMutationKind::kErase) end = write_varint(end, mutation.operand.size());
+  batch.append(head.data(), end - head.data()).append(mutation.operand);
 }
 
 void MutationBatch::add_put(Table table, std::string_view key, std::string_view value) {

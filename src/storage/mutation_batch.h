@@ -15,7 +15,7 @@ struct StoreMutation {
   StoreMutationKind kind = StoreMutationKind::kPut;
   Table table = Table::kEntry;
   std::string_view key;
-  std::string_view operand;  // The value of kPut, or the end of kEraseRange.
+  std::string_view operand;  // The value of kPut, the end of kEraseRange, empty for kErase.
 };
 
 // Appends `mutation` to an encoded batch, omitting the first `shared_size` bytes of its key, which

@@ -6,6 +6,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kAllocationStep = 512;
+constexpr size_t kMaxPrefetchedRecordCount = 12;
 constexpr size_t kTypicalSearchSize = 512;  // Header, prefix and slots.
 
 size_t get_varint_size(size_t value) { return (std::bit_width(value | 1) + 6) / 7; }
@@ -16,10 +17,13 @@ size_t get_record_size(size_t suffix_size, size_t value_size) {
          suffix_size + value_size;
 }
 
-char* write_size(char* output, size_t size) {
-  for (; size >= 0x80; size >>= 7) *output++ = static_cast<char>(size | 0x80);
-  *output++ = static_cast<char>(size);
-  return output;
+// A branch-free binary search. Requires count > 0.
+size_t count_slots_below(const uint64_t* slots, size_t count, uint64_t bound) {
+  size_t index = 0;
+  for (; count > 1; count -= count / 2) {
+    index += count / 2 & -static_cast<size_t>(slots[index + count / 2] < bound);
+  }
+  return index + static_cast<size_t>(slots[index] < bound);
 }
 
 }  // namespace
@@ -63,9 +67,8 @@ void PackedBlock::prefetch_key(std::string_view key) const {
 }
 
 std::string_view PackedBlock::get_key(size_t index, KeyBuffer& buffer) const {
-  size_t size = get_prefix().copy(buffer.data(), buffer.size());
-  size += get_record(index).suffix.copy(buffer.data() + size, buffer.size() - size);
-  return {buffer.data(), size};
+  return {buffer.data(),
+          write_bytes(write_bytes(buffer.data(), get_prefix()), get_record(index).suffix)};
 }
 
 void PackedBlock::insert_record(size_t index, std::string_view key, std::string_view value) {
@@ -142,13 +145,12 @@ std::pair<size_t, size_t> PackedBlock::find_candidates(std::string_view key) con
   }
   const Slot head = make_slot_head(key.substr(prefix.size()));
   const Slot* slots = get_slots();
-  size_t begin = 0;
-  for (size_t width = count; width > 1; width -= width / 2) {
-    begin += width / 2 * static_cast<size_t>(slots[begin + width / 2] < head);  // Branch-free.
+  const size_t begin = count_slots_below(slots, count, head);
+  if (begin == count || slots[begin] > (head | kOffsetMask)) return {begin, begin};
+  const size_t end = count_slots_below(slots, count, head | kOffsetMask);
+  if (end - begin <= kMaxPrefetchedRecordCount) {
+    for (size_t index = begin; index < end; ++index) prefetch_record(index);
   }
-  begin += static_cast<size_t>(slots[begin] < head);
-  size_t end = begin;
-  for (; end < count && slots[end] <= (head | kOffsetMask); ++end) prefetch_record(end);
   return {begin, end};
 }
 
@@ -208,7 +210,7 @@ void PackedBlock::write_record(size_t index, std::string_view key, std::string_v
   key.remove_prefix(header_->prefix_size);
   const size_t record_size = get_record_size(key.size(), value.size());
   const size_t offset = header_->records_offset + sizeof(Slot) - record_size;
-  CHECK_INVARIANT(record_size <= get_free_size() && offset <= kOffsetMask,
+  CHECK_INVARIANT(record_size <= get_free_size() && offset < kOffsetMask,
                   "record_size={} free_size={} offset={}", record_size, get_free_size(), offset);
   Slot* slots = get_slots();
   std::copy_backward(slots + index, slots + header_->count, slots + header_->count + 1);
@@ -216,8 +218,8 @@ void PackedBlock::write_record(size_t index, std::string_view key, std::string_v
   header_->records_offset = offset;
   header_->size += record_size;
   ++header_->count;
-  char* output = write_size(write_size(get_bytes() + offset, key.size()), value.size());
-  std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), output));
+  char* output = write_varint(write_varint(get_bytes() + offset, key.size()), value.size());
+  write_bytes(write_bytes(output, key), value);
 }
 
 void PackedBlock::append_records(const PackedBlock& source, size_t begin, size_t end) {

@@ -40,12 +40,12 @@ class PackedBlock {
   bool visit_records(size_t begin, size_t end, const Visitor& visit) const {
     if (begin >= end) return true;
     KeyBuffer key;
-    const size_t prefix_size = get_prefix().copy(key.data(), key.size());
+    char* const suffix_start = write_bytes(key.data(), get_prefix());
     for (size_t index = begin; index < end; ++index) prefetch_record(index);
     for (size_t index = begin; index < end; ++index) {
       const Record record = get_record(index);
-      std::memcpy(key.data() + prefix_size, record.suffix.data(), record.suffix.size());
-      if (!visit({key.data(), prefix_size + record.suffix.size()}, record.value)) return false;
+      if (!visit({key.data(), write_bytes(suffix_start, record.suffix)}, record.value))
+        return false;
     }
     return true;
   }

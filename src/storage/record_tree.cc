@@ -20,6 +20,14 @@ size_t RecordTree::Node::find_child(std::string_view key) const {
   return position.index + (position.is_match ? 1 : 0);
 }
 
+RecordTree::Prefetcher::Prefetcher(const RecordTree& tree, std::string_view key)
+    : node_(&tree.root_), key_(key) {
+  const uint64_t fingerprint = tree.compute_fingerprint(key);
+  hint_ = &tree.route_hints_[fingerprint % tree.route_hints_.size()];
+  // A key that has a hint was used recently, so its memory is still cached.
+  if (std::exchange(hint_->fingerprint, fingerprint) == fingerprint) node_ = nullptr;
+}
+
 bool RecordTree::Prefetcher::run_step() {
   if (node_ == nullptr) return false;
   if (!has_slots_) {
@@ -27,7 +35,9 @@ bool RecordTree::Prefetcher::run_step() {
   } else if (node_->is_leaf()) {
     std::exchange(node_, nullptr)->block.prefetch_key(key_);
   } else {
-    node_ = &node_->children[node_->find_child(key_)];
+    const size_t index = node_->find_child(key_);
+    hint_->get_child_index(level_++) = index;
+    node_ = &node_->children[index];
     prefetch_bytes<sizeof(Node)>(node_);
   }
   has_slots_ = !has_slots_;
@@ -191,22 +201,45 @@ uint64_t RecordTree::hash_record(std::string_view key, std::string_view value) c
   return has_namespace_summaries_ ? compute_checksum(value, compute_checksum(key, 0)) : 0;
 }
 
+uint64_t RecordTree::compute_fingerprint(std::string_view key) const {
+  // All keys of a slot have one fingerprint, so that a prefetch of the slot serves them.
+  if (has_namespace_summaries_) key = key.substr(0, get_placement(key).size() + kStepSize);
+  return compute_checksum(key, 0);
+}
+
+template <typename ChildSelector>
+void RecordTree::descend_to_leaf(const ChildSelector& select_child) const {
+  path_.clear();
+  Node* node = &root_;
+  for (; !node->is_leaf(); node = &node->children[select_child(*node, path_.size() - 1)]) {
+    path_.push_back(node);
+  }
+  path_.push_back(node);
+}
+
 PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
+  if (path_.size() == 1) return root_.block.find_key(key);
+  const uint64_t fingerprint = compute_fingerprint(key);
+  RouteHint& hint = route_hints_[fingerprint % route_hints_.size()];
+  if (hint.fingerprint == fingerprint) {
+    descend_to_leaf([&](const Node& node, size_t level) {
+      return std::min<size_t>(hint.get_child_index(level), node.children.size() - 1);
+    });
+  }
   if (!path_.empty()) {
     const PackedBlock& block = path_.back()->block;
     const PackedBlock::Position position = block.find_key(key);
-    const bool is_interior = position.index > 0 && position.index < block.get_count();
-    if (position.is_match || is_interior || path_.size() == 1) return position;
+    if (position.is_match || (position.index > 0 && position.index < block.get_count()))
+      return position;
   }
-  path_.clear();
-  Node* node = &root_;
-  while (!node->is_leaf()) {
-    path_.push_back(node);
-    node = &node->children[node->find_child(key)];
-    node->block.prefetch_slots();
-  }
-  path_.push_back(node);
-  return node->block.find_key(key);
+  hint.fingerprint = fingerprint;
+  descend_to_leaf([&](const Node& node, size_t level) {
+    const size_t index = node.find_child(key);
+    node.children[index].block.prefetch_slots();
+    hint.get_child_index(level) = index;
+    return index;
+  });
+  return path_.back()->block.find_key(key);
 }
 
 void RecordTree::summarize_node(Node& node, size_t lower_bound) const {

@@ -15,19 +15,22 @@ namespace canopy {
 // Not thread-safe, const methods included. Every mutation invalidates all views.
 class RecordTree {
   struct Node;
+  struct RouteHint;
 
  public:
   // Loads the memory that an operation on `key` needs, one cache miss per step, so that the misses
   // of several keys can overlap. The tree must not be empty, and must not change meanwhile.
   class Prefetcher {
    public:
-    Prefetcher(const RecordTree& tree, std::string_view key) : node_(&tree.root_), key_(key) {}
+    Prefetcher(const RecordTree& tree, std::string_view key);
     // Returns false after the last step, and does nothing from then on.
     bool run_step();
 
    private:
     const Node* node_;
     std::string_view key_;
+    RouteHint* hint_;
+    size_t level_ = 0;
     bool has_slots_ = true;
   };
 
@@ -73,6 +76,15 @@ class RecordTree {
     size_t find_child(std::string_view key) const;
   };
 
+  // The child indexes that recently led to a key. They are never invalidated: the leaf that they
+  // reach is used only if it has the key, or keys on both sides of it.
+  struct RouteHint {
+    uint64_t fingerprint = 0;
+    std::array<uint8_t, 8> child_indexes = {};
+
+    uint8_t& get_child_index(size_t level) { return child_indexes[level % child_indexes.size()]; }
+  };
+
   static bool scan_node(const Node& node, const ScanBounds& bounds, RecordVisitor visit);
   static void erase_children(Node& parent, size_t begin, size_t end);
   static bool try_merge_children(Node& parent, size_t left_index);
@@ -80,6 +92,10 @@ class RecordTree {
 
   size_t get_placement_size(std::string_view key) const;
   uint64_t hash_record(std::string_view key, std::string_view value) const;
+  uint64_t compute_fingerprint(std::string_view key) const;
+  // Sets `path_`. `select_child(node, level)` returns a child index.
+  template <typename ChildSelector>
+  void descend_to_leaf(const ChildSelector& select_child) const;
   // Sets `path_` to the leaf for `key` and returns the key's position in it.
   PackedBlock::Position seek_key(std::string_view key) const;
   // Recomputes the node's summaries. None of its placements is shorter than `lower_bound`.
@@ -94,6 +110,7 @@ class RecordTree {
   mutable Node root_;
   // From the root to the leaf of the last lookup; empty after a structural change.
   mutable absl::InlinedVector<Node*, 8> path_;
+  mutable std::array<RouteHint, 256> route_hints_;
   uint64_t digest_ = 0;
   bool has_namespace_summaries_ = false;
 };

@@ -47,14 +47,14 @@ class CreateGenerator {
     }
   }
 
-  // Creations by 20,000 clients in random directories of the given interval.
+  // Creations by random clients in random directories of the given interval.
   std::vector<CreateKeys> draw_creates(size_t count, uint64_t first_directory,
-                                       uint64_t directory_count) {
+                                       uint64_t directory_count, uint64_t client_count) {
     std::vector<CreateKeys> creates(count);
     for (CreateKeys& keys : creates) {
       const std::string placement = make_placement(first_directory + random_() % directory_count);
       keys = {make_entry_key(placement, make_name(random_())),
-              fmt::format("{:12}", random_() % 20'000)};
+              fmt::format("{:12}", random_() % client_count)};
     }
     return creates;
   }

@@ -2,6 +2,8 @@
 #include <benchmark/benchmark.h>
 #include <sys/resource.h>
 
+#include <chrono>
+
 #include "benchmarks/create_generator.h"
 #include "storage/log_store.h"
 #include "storage/state_scanner.h"
@@ -11,18 +13,17 @@ namespace {
 
 constexpr uint64_t kFileCount = 31'000'000;
 constexpr uint64_t kDirectoryCount = kFileCount / CreateGenerator::kFilesPerDirectory;
-constexpr size_t kCreatesPerTurn = 250;
+constexpr size_t kCreatesPerTurn = 32;
 constexpr uint64_t kHandoffRecordCount = 512;
 
 struct PopulatedStore {
-  PopulatedStore() { generator.populate_store(store, kFileCount); }
+  PopulatedStore() { CreateGenerator().populate_store(store, kFileCount); }
 
   // Returns the first of `count` directories that no benchmark has used, or of all existing ones.
   uint64_t allocate_directories(uint64_t count) {
     return count == kDirectoryCount ? 0 : std::exchange(next_directory, next_directory + count);
   }
 
-  CreateGenerator generator;
   StateStore store;
   uint64_t next_directory = kDirectoryCount;
 };
@@ -45,31 +46,67 @@ void measure_memory(benchmark::State& state) {
 }
 BENCHMARK(measure_memory)->Iterations(kFileCount);
 
-void create_files(benchmark::State& state) {
-  PopulatedStore& populated = get_populated_store();
-  const bool is_primary = state.range(0) != 0;
-  const uint64_t first_directory = populated.allocate_directories(state.range(1));
-  LoggedStore logged(populated.store);
-  while (state.KeepRunningBatch(kCreatesPerTurn)) {
-    state.PauseTiming();
-    const auto creates =
-        populated.generator.draw_creates(kCreatesPerTurn, first_directory, state.range(1));
-    const std::string redo = populated.generator.make_redo(creates);
-    state.ResumeTiming();
-    if (is_primary) {
-      for (const CreateKeys& keys : creates) {
-        benchmark::DoNotOptimize(populated.generator.execute_create(logged, keys));
-      }
-      logged.take_changes();
-    } else {
-      populated.store.apply_batch(redo);
+void execute_creates(const CreateGenerator& generator, LoggedStore& store,
+                     const std::vector<CreateKeys>& creates, bool is_prefetching) {
+  if (is_prefetching) {
+    absl::InlinedVector<TableKey, 3 * kCreatesPerTurn> keys;
+    for (const CreateKeys& create : creates) {
+      keys.push_back({Table::kEntry, create.entry});
+      keys.push_back({Table::kDirectoryTime, create.get_directory()});
+      keys.push_back({Table::kRetry, create.retry});
     }
+    store.get_state().prefetch_records(keys);
+  }
+  for (const CreateKeys& create : creates) {
+    benchmark::DoNotOptimize(generator.execute_create(store, create));
+  }
+  store.take_changes();
+}
+
+// The arguments are is_primary, is_prefetching (a backup always is), directories and clients.
+void create_files(benchmark::State& state, StateStore& store, uint64_t first_directory) {
+  static CreateGenerator generator;
+  LoggedStore logged(store);
+  while (state.KeepRunningBatch(kCreatesPerTurn)) {
+    const auto creates =
+        generator.draw_creates(kCreatesPerTurn, first_directory, state.range(2), state.range(3));
+    const std::string redo = generator.make_redo(creates);
+    const auto start_time = std::chrono::steady_clock::now();
+    if (state.range(0) != 0) {
+      execute_creates(generator, logged, creates, state.range(1) != 0);
+    } else {
+      store.apply_batch(redo);
+    }
+    state.SetIterationTime(
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
   }
 }
-BENCHMARK(create_files)
-    ->ArgNames({"is_primary", "directories"})
-    ->ArgsProduct({{0, 1}, {1, 20'000, kDirectoryCount}})
-    ->Iterations(5'000'000);
+
+template <int64_t kActiveDirectoryCount, int64_t kClientCount>
+void add_create_cases(benchmark::internal::Benchmark* cases) {
+  cases->ArgNames({"is_primary", "is_prefetching", "directories", "clients"})
+      ->Args({0, 1, kActiveDirectoryCount, kClientCount})
+      ->Args({1, 1, kActiveDirectoryCount, kClientCount})
+      ->Args({1, 0, kActiveDirectoryCount, kClientCount})
+      ->Iterations(5'000'000)
+      ->UseManualTime();
+}
+
+void create_in_empty_store(benchmark::State& state) {
+  StateStore store;
+  create_files(state, store, 0);
+}
+BENCHMARK(create_in_empty_store)
+    ->Apply(add_create_cases<1, 1000>)
+    ->Apply(add_create_cases<100, 1000>);
+
+void create_in_full_store(benchmark::State& state) {
+  PopulatedStore& populated = get_populated_store();
+  create_files(state, populated.store, populated.allocate_directories(state.range(2)));
+}
+BENCHMARK(create_in_full_store)
+    ->Apply(add_create_cases<20'000, 20'000>)
+    ->Apply(add_create_cases<kDirectoryCount, 20'000>);
 
 // The work of the exporter and of the importer, per record.
 void migrate_records(benchmark::State& state) {

@@ -184,8 +184,8 @@ TEST(MutationBatchTest, RejectsMalformedInput) {
   const std::string empty;
   EXPECT_THROW(store.apply_batch(encode(kTableCount, 0, empty, empty)), DecodeError);
   EXPECT_THROW(store.apply_batch(encode(Table::kPin, 1, empty, empty)), DecodeError);
-  batch.add_put(Table::kPin, std::string(kMaxStoreKeySize + 1, 'k'), "");
-  EXPECT_THROW(store.apply_batch(batch.take_bytes()), DecodeError);
+  const std::string long_key(kMaxStoreKeySize + 1, 'k');
+  EXPECT_THROW(store.apply_batch(encode(Table::kPin, 0, long_key, empty)), DecodeError);
   batch.add_erase_range(Table::kRetry, "a", "b");
   EXPECT_THROW(store.apply_batch(batch.take_bytes()), DecodeError);
 }

@@ -70,7 +70,7 @@ class Controller::Components {
     }
     if (is_request_pending_) return check_deadline_ns_;
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
-    if (needs_read_) {
+    if (now_ns >= read_deadline_ns_) {
       read_map();
     } else if (std::exchange(needs_plan_, false) || now_ns >= takeover_deadline_ns_) {
       run_planner(now_ns);
@@ -176,7 +176,7 @@ class Controller::Components {
     mark_trace_point("controller.fail_request");
     if (std::exchange(failure_cause_, cause) != cause) settings_.log_event(cause);
     is_request_pending_ = false;
-    needs_read_ = true;
+    read_deadline_ns_ = kImmediateDeadline;
     retry_deadline_ns_ = clock_.get_monotonic_ns() + settings_.retry_interval_ns;
   }
 
@@ -188,7 +188,9 @@ class Controller::Components {
           fmt::format("the etcd key {} is not a cluster map: {}", key_, error.what()));
     }
     failure_cause_.clear();
-    is_request_pending_ = needs_read_ = false;
+    is_request_pending_ = false;
+    // A swap can take effect after its timeout, or after its controller has crashed.
+    read_deadline_ns_ = clock_.get_monotonic_ns() + settings_.report_timeout_ns;
     needs_plan_ = true;
   }
 
@@ -217,10 +219,10 @@ class Controller::Components {
   MapPublisher publisher_;
 
   bool is_request_pending_ = false;
-  bool needs_read_ = true;
   bool needs_plan_ = false;
   std::string failure_cause_;  // Of the last request; logged once.
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
+  Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;
   Nanoseconds takeover_deadline_ns_ = kInfiniteDeadline;
 };

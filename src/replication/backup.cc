@@ -78,7 +78,11 @@ void Backup::handle_append(const Append& append) {
     return;
   }
   if (!append.excerpt.entries.empty()) mark_trace_point("replication.receive_entries");
-  cancel_snapshot();
+  if (snapshot_) {
+    // The snapshot has overtaken this message. Only a new session makes the primary start over.
+    mark_trace_point("replication.append_during_snapshot");
+    start_session();
+  }
   matched_index_ = std::max(matched_index_, append.excerpt.get_last_index());
   if (catch_up_index_ == 0) catch_up_index_ = append.catch_up_index;
   trim_index_ = append.trim_index;

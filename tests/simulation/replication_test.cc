@@ -147,6 +147,29 @@ TEST_F(ReplicationTest, ResumesSnapshotAfterConnectionReset) {
   EXPECT_EQ(transfers.size(), 1);
 }
 
+TEST_F(ReplicationTest, RestartsSnapshotThatOvertookEntriesOfItsSession) {
+  options.server.replication.slice_bytes = 100;
+  start_cluster();
+  create_files(100);
+  SessionId session = 0;
+  const FilterId filter = hold_messages([&](const MessageView& message) {
+    const auto chunk = decode_replication_message<SnapshotChunk>(message);
+    if (chunk) session = chunk->session;
+    return chunk && chunk->sequence == 10;
+  });
+  restart_with_disk(2, {});
+  cluster->run_for(200 * kMillisecond);
+  ASSERT_NE(session, 0);
+  SimulatedHost& host = cluster->get_host(make_server_node(2));
+  host.post_task(0, [&] {
+    host.get_process()->handle_message({make_server_node(0), Role::kServer},
+        encode(MessageType::kReplication, 0, get_entry().epoch, ReplicationMessage(Append{.session = session})));
+  });
+  cluster->run_for(kMillisecond);
+  release_messages(filter);
+  wait_until_restored();
+}
+
 TEST_F(ReplicationTest, SurvivesCrashOfSnapshotReceiverAtEachStep) {
   options.server.replication.slice_bytes = 100;
   start_cluster();

@@ -152,6 +152,15 @@ TEST_F(ControllerTest, RefusesToCreateShardsOverDataThatEtcdHasLost) {
   EXPECT_THAT(environment.refusal_cause, HasSubstr("server 7 has seen a later cluster map"));
 }
 
+TEST_F(ControllerTest, LearnsOfSwapThatTookEffectAfterItsTimeout) {
+  run_for(5 * kSecond);
+  ClusterMap map = get_map();
+  ++map.version;
+  environment.stored = {encode(map), environment.stored.revision + 1};
+  run_for(5 * kSecond);
+  EXPECT_EQ(get_map().version, map.version);
+}
+
 TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
   environment.stored = {"\xff", 3};
   run_for(5 * kSecond);

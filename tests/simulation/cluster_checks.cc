@@ -1,5 +1,6 @@
 #include "simulation/cluster_checks.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
@@ -9,6 +10,7 @@ namespace canopy::simulation {
 namespace {
 
 constexpr Nanoseconds kPollInterval = 7 * kMillisecond;
+constexpr size_t kMaxXattrReadCount = 16;  // Larger directories hold only bulk files.
 constexpr std::array kTransientTables{
     std::pair{Table::kLock, "lock"}, std::pair{Table::kParked, "parked"},
     std::pair{Table::kOutbox, "outbox"}, std::pair{Table::kExport, "export"}};
@@ -107,32 +109,37 @@ void run_fsck(SimulatedCluster& cluster) {
   }
 }
 
-// Adds to the history a read of every entry, attribute, symlink target and xattr name.
-void read_whole_tree(SimulatedCluster& cluster) {
-  size_t outstanding_count = 0;
-  std::string failure;
-  std::function<void(const Request&)> start_read = [&](const Request& request) {
-    ++outstanding_count;
-    cluster.get_client().submit_request(request, [&, request](const Response& response) {
-      --outstanding_count;
-      if (response.error != 0) failure = checker::format_call({request, response});
-      if (response.next_cookie != 0) {
-        Request next_page = request;
-        next_page.cookie = response.next_cookie;
-        start_read(next_page);
-      }
-      for (const DirectoryEntry& entry : response.entries) {
-        const Location location{entry.handle, ""};
-        start_read({Operation::kListXattr, location});
-        if (S_ISLNK(entry.file_type)) start_read({Operation::kReadlink, location});
-        if (S_ISDIR(entry.file_type))
-          start_read({Operation::kReaddir, location, {}, kWithAttributes});
-      }
-    });
-  };
-  start_read(make_request(Operation::kReaddir, "/", kWithAttributes));
-  if (!cluster.run_until([&] { return outstanding_count == 0; })) failure = "no response";
-  if (!failure.empty()) throw SimulationFailure("the final read of the tree failed: " + failure);
+void start_read(SimulatedClient& client, const Request& request,
+                const std::shared_ptr<TreeRead>& read) {
+  ++read->outstanding_count;
+  client.submit_request(request, [&client, request, read](const Response& response) {
+    --read->outstanding_count;
+    if (response.error != 0) read->failed_call = checker::format_call({request, response});
+    if (response.next_cookie != 0) {
+      Request next_page = request;
+      next_page.cookie = response.next_cookie;
+      start_read(client, next_page, read);
+    }
+    for (const DirectoryEntry& entry : response.entries) {
+      if (!read->visited_inodes.insert(entry.inode_number).second) continue;
+      const Location location{entry.handle, ""};
+      if (S_ISDIR(entry.file_type))
+        start_read(client, {Operation::kReaddir, location, {}, kWithAttributes}, read);
+      // The handle of a file can expire.
+      const Location name{request.location.base, request.location.path + entry.name};
+      if (S_ISLNK(entry.file_type)) start_read(client, {Operation::kReadlink, name}, read);
+      if (response.entries.size() <= kMaxXattrReadCount)
+        start_read(client, {Operation::kListXattr, name}, read);
+    }
+    if (request.operation != Operation::kListXattr) return;
+    for (const absl::string_view name : absl::StrSplit(response.value, '\0', absl::SkipEmpty())) {
+      start_read(client,
+                 {.operation = Operation::kGetXattr,
+                  .location = request.location,
+                  .name = std::string(name)},
+                 read);
+    }
+  });
 }
 
 void check_linearizability(const SimulatedCluster& cluster) {
@@ -161,6 +168,14 @@ std::string describe_activity(SimulatedCluster& cluster) {
   return problem;
 }
 
+std::shared_ptr<const TreeRead> start_tree_read(SimulatedClient& client) {
+  auto read = std::make_shared<TreeRead>();
+  start_read(client, make_stat("/"), read);
+  start_read(client, make_request(Operation::kListXattr, "/"), read);
+  start_read(client, make_request(Operation::kReaddir, "/", kWithAttributes), read);
+  return read;
+}
+
 void wait_until_quiescent(SimulatedCluster& cluster) {
   const Nanoseconds start_ns = cluster.get_now_ns();
   for (std::string problem; !(problem = describe_activity(cluster)).empty();) {
@@ -173,7 +188,11 @@ void wait_until_quiescent(SimulatedCluster& cluster) {
 void verify_cluster(SimulatedCluster& cluster) {
   run_fsck(cluster);
   if (!cluster.get_options().records_history) return;
-  read_whole_tree(cluster);
+  const auto read = start_tree_read(cluster.get_client());
+  if (!cluster.run_until([&] { return read->outstanding_count == 0; }) ||
+      !read->failed_call.empty()) {
+    throw SimulationFailure("the final read of the tree failed: " + read->failed_call);
+  }
   check_linearizability(cluster);
 }
 

@@ -5,6 +5,15 @@
 
 namespace canopy::simulation {
 
+struct TreeRead {
+  size_t outstanding_count = 0;
+  std::string failed_call;  // Empty if every call succeeded.
+  std::set<uint64_t> visited_inodes;
+};
+// Adds to the history a read of every entry, attribute and symlink target, and of the xattrs in
+// small directories. Does not run the simulation.
+std::shared_ptr<const TreeRead> start_tree_read(SimulatedClient& client);
+
 // Why the cluster is not quiescent, or an empty string. Does not run the simulation.
 std::string describe_activity(SimulatedCluster& cluster);
 

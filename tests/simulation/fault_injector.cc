@@ -117,12 +117,13 @@ bool FaultInjector::can_crash_servers() const {
 }
 
 bool FaultInjector::can_damage_disk(NodeId node) {
-  if (damaged_server_ && cluster_.find_server(*damaged_server_) != nullptr &&
-      cluster_.is_healthy()) {
-    damaged_server_.reset();
+  if (cluster_.is_healthy()) {
+    has_new_replicas_ = false;
+    if (damaged_server_ && cluster_.find_server(*damaged_server_) != nullptr)
+      damaged_server_.reset();
   }
   return node.kind == NodeKind::kServer && cluster_.get_options().server_count >= kReplicaCount &&
-         damaged_server_.value_or(node.index) == node.index;
+         !has_new_replicas_ && damaged_server_.value_or(node.index) == node.index;
 }
 
 bool FaultInjector::damage_disk(NodeId node, const std::function<void(SimulatedDisk&)>& damage) {
@@ -266,6 +267,7 @@ bool FaultInjector::lose_server(NodeId node) {
 bool FaultInjector::add_server(NodeId) {
   if (cluster_.get_server_count() == kMaxServerCount) return false;
   cluster_.add_server();
+  has_new_replicas_ = true;
   return true;
 }
 

@@ -69,6 +69,7 @@ class FaultInjector {
   uint64_t next_repair_id_ = 0;
   std::map<ServerId, SimulatedDisk::Snapshot> disk_snapshots_;
   std::optional<ServerId> damaged_server_;  // Until it has caught up.
+  bool has_new_replicas_ = false;           // Until they have caught up, they are like empty disks.
   std::optional<ServerId> lost_server_;
   uint32_t full_disk_count_ = 0;
   TracePointCounts fault_counts_;

@@ -39,6 +39,8 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
 }
 
 void RandomWorkload::start_round(Nanoseconds duration_ns) {
+  // A write that is observed soon leaves the checker few orders to search.
+  if (tree_read_->outstanding_count == 0) tree_read_ = start_tree_read(cluster_.get_client());
   for (Worker& worker : workers_) {
     const int64_t count = random_.draw_between(1, worker.bulk_directory.empty() ? 30 : 50);
     worker.max_think_time_ns =
@@ -52,7 +54,7 @@ void RandomWorkload::start_round(Nanoseconds duration_ns) {
 }
 
 bool RandomWorkload::is_idle() const {
-  return outstanding_admin_count_ == 0 &&
+  return outstanding_admin_count_ == 0 && tree_read_->outstanding_count == 0 &&
          std::all_of(workers_.begin(), workers_.end(),
                      [](const Worker& worker) { return worker.remaining_count == 0; });
 }

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "simulation/cluster_checks.h"
 #include "simulation/request_generator.h"
-#include "simulation/simulated_cluster.h"
 
 namespace canopy::simulation {
 
@@ -48,6 +48,7 @@ class RandomWorkload {
   uint32_t slot_move_percent_;  // Of mutations after which the inode's slot is moved.
   std::deque<Worker> workers_;
   std::vector<std::string> placements_{""};
+  std::shared_ptr<const TreeRead> tree_read_ = std::make_shared<TreeRead>();
   uint64_t bulk_file_count_ = 0;
   uint64_t outstanding_admin_count_ = 0;
 };

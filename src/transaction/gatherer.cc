@@ -24,14 +24,13 @@ void Gatherer::handle_reply(ProbeReply reply) {
     scheduler_.notify_blocker(gather.wait, *blocker);
     return;
   }
-  const Segment& segment =
-      gather.segments.emplace_back(std::get<Segment>(std::move(reply.content)));
+  auto& segment = std::get<Segment>(reply.content);
   gather.covered_slot_count += segment.end_slot - segment.first_slot;
-  if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
-
-  std::sort(
+  const auto successor = std::partition_point(
       gather.segments.begin(), gather.segments.end(),
-      [](const Segment& left, const Segment& right) { return left.first_slot < right.first_slot; });
+      [&](const Segment& other) { return other.first_slot < segment.first_slot; });
+  gather.segments.insert(successor, std::move(segment));
+  if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
   gather.is_complete = true;
   scheduler_.notify_reply(gather.wait);
   sent_gathers_.erase(found);
@@ -66,18 +65,26 @@ void Gatherer::send_probes(const std::shared_ptr<Gather>& gather) {
   // A new ticket keeps the segments of an earlier transmission from being counted twice.
   const Ticket ticket{transport_.context.epoch, ++ticket_count_};
   sent_gathers_.emplace(ticket, gather);
-  gather->segments.clear();
-  gather->covered_slot_count = 0;
   gather->timer.record_send(transport_.context);
   next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
 
   const Query& query = gather->query;
   Probe probe{transport_.context.shard, ticket, gather->reader, query,
               get_hash32(query.first_hash)};
-  for (; probe.first_slot < kSlotCount; probe.first_slot = probe.end_slot) {
-    probe.end_slot = query.needs_all_segments() ? transport_.ownership.find_segment_end(
-                                                      query.key, probe.first_slot, kSlotCount)
-                                                : kSlotCount;
+  // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
+  for (const Segment& segment : gather->segments) {
+    probe_slots(probe, segment.first_slot);
+    probe.first_slot = segment.end_slot;
+  }
+  probe_slots(probe, kSlotCount);
+}
+
+void Gatherer::probe_slots(Probe& probe, uint64_t end_slot) {
+  for (; probe.first_slot < end_slot; probe.first_slot = probe.end_slot) {
+    probe.end_slot =
+        probe.query.needs_all_segments()
+            ? transport_.ownership.find_segment_end(probe.query.key, probe.first_slot, end_slot)
+            : end_slot;
     transport_.router.send_to_key(probe.make_key(), probe);
   }
 }

@@ -33,6 +33,8 @@ class Gatherer {
 
  private:
   void send_probes(const std::shared_ptr<Gather>& gather);
+  // Sends `probe` to each owner of the slots [probe.first_slot, end_slot).
+  void probe_slots(Probe& probe, uint64_t end_slot);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

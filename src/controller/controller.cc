@@ -115,7 +115,7 @@ class Controller::Components {
   // There is no election: a standby writes a plan that the active controller has not written in
   // time, and is then the active one.
   void run_planner(Nanoseconds now_ns) {
-    const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kInfiniteDeadline);
+    const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
     if (find_server_ahead()) {
       read_map();
       return;
@@ -224,7 +224,7 @@ class Controller::Components {
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;
-  Nanoseconds takeover_deadline_ns_ = kInfiniteDeadline;
+  Nanoseconds takeover_deadline_ns_ = kNoDeadline;
 };
 
 Controller::Controller(const ControllerSettings& settings, const Clock& clock, Network& network,

@@ -107,14 +107,13 @@ void Backup::cancel_snapshot() {
 }
 
 Nanoseconds Backup::advance_snapshot() {
-  if (!snapshot_) return kInfiniteDeadline;
+  if (!snapshot_) return kNoDeadline;
   const LogStore::CheckpointProgress progress = snapshot_->finish_turn();
   if (progress == LogStore::CheckpointProgress::kFinished) {
     snapshot_.reset();
     start_session();
   }
-  return progress == LogStore::CheckpointProgress::kCopying ? kImmediateDeadline
-                                                            : kInfiniteDeadline;
+  return progress == LogStore::CheckpointProgress::kCopying ? kImmediateDeadline : kNoDeadline;
 }
 
 Nanoseconds Backup::update_suspicion() {
@@ -132,7 +131,7 @@ Nanoseconds Backup::update_suspicion() {
   process.is_report_stale |= suspects_primary != suspects_primary_;
   suspects_primary_ = suspects_primary;
   return suspects_primary || remaining_ns > process.settings.heartbeat_interval_ns
-             ? kInfiniteDeadline
+             ? kNoDeadline
              : process.clock.get_monotonic_ns() + remaining_ns;
 }
 

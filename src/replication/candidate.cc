@@ -72,7 +72,7 @@ bool Candidate::is_sealed() const {
 
 Nanoseconds Candidate::finish_turn() {
   if (context_.process.is_heartbeat_due) send_seal_requests();
-  return kInfiniteDeadline;
+  return kNoDeadline;
 }
 
 void Candidate::fill_report(ReplicaReport& report) const {

@@ -2,15 +2,13 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 
 #include "runtime/environment.h"
 
 namespace canopy {
 
-// Results of finish_turn.
+// A result of finish_turn that requests the next turn at once.
 inline constexpr Nanoseconds kImmediateDeadline = 0;
-inline constexpr Nanoseconds kInfiniteDeadline = std::numeric_limits<Nanoseconds>::max();
 
 // Monotonic time without the pauses of this process, so that a process that was stopped or starved
 // does not take its own pause for the silence of its peers. The owner must read it at least every

@@ -115,7 +115,7 @@ void Primary::request_all_replies() {
 
 // One request is outstanding at a time, and covers all reads before it.
 Nanoseconds Primary::request_confirmation() {
-  if (read_round_ <= confirmed_round_) return kInfiniteDeadline;
+  if (read_round_ <= confirmed_round_) return kNoDeadline;
   const Nanoseconds now_ns = context_.process.clock.get_monotonic_ns();
   const auto fastest = links_.find(fastest_backup_);
   const bool can_use_fastest = fastest != links_.end() && fastest->second.can_confirm();
@@ -125,10 +125,10 @@ Nanoseconds Primary::request_confirmation() {
     confirmation_deadline_ns_ = now_ns + context_.process.settings.confirmation_timeout_ns;
     if (can_use_fastest) fastest->second.request_reply();
   }
-  if (confirmation_deadline_ns_ != kInfiniteDeadline &&
+  if (confirmation_deadline_ns_ != kNoDeadline &&
       (now_ns >= confirmation_deadline_ns_ || !can_use_fastest)) {
     mark_trace_point("replication.broadcast_confirmation");
-    confirmation_deadline_ns_ = kInfiniteDeadline;  // Heartbeats repeat the request.
+    confirmation_deadline_ns_ = kNoDeadline;  // Heartbeats repeat the request.
     request_all_replies();
   }
   return confirmation_deadline_ns_;

@@ -68,8 +68,8 @@ class Primary : public ReplicaRole {
   uint64_t read_round_ = 0;  // The last round without an entry, which no sync will confirm.
   uint64_t requested_round_ = 0;
   uint64_t confirmed_round_ = 0;
-  ServerId fastest_backup_ = 0;  // It confirmed `confirmed_round_` first.
-  Nanoseconds confirmation_deadline_ns_ = kInfiniteDeadline;  // Monotonic.
+  ServerId fastest_backup_ = 0;                         // It confirmed `confirmed_round_` first.
+  Nanoseconds confirmation_deadline_ns_ = kNoDeadline;  // Monotonic.
 
   bool has_majority_ = true;
   bool is_disk_stalled_ = false;

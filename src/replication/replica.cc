@@ -95,7 +95,7 @@ void Replica::handle_disconnect(ServerId server) {
 }
 
 Nanoseconds Replica::finish_turn() {
-  if (!role_) return kInfiniteDeadline;
+  if (!role_) return kNoDeadline;
   context_.store.update_durable_index();
   if (candidate_ != nullptr && candidate_->is_sealed()) primary_ = assume_role<Primary>(entry_);
   return role_->finish_turn();

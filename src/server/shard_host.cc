@@ -102,7 +102,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
           fmt::format("shard {}: dropped a malformed message: {}", shard_, error.what()));
     }
   }
-  return kInfiniteDeadline;
+  return kNoDeadline;
 }
 
 void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) {
@@ -131,7 +131,7 @@ void ShardHost::stop_execution() {
 }
 
 Nanoseconds ShardHost::run_shard() {
-  if (!is_executing_) return kInfiniteDeadline;
+  if (!is_executing_) return kNoDeadline;
   const Nanoseconds deadline_ns = execution_->shard.finish_turn();
   execution_->output.finish_turn(replica_.find_primary()->append_turn(
       execution_->store.take_changes(), execution_->output.has_turn_output()));

@@ -163,7 +163,8 @@ TEST_F(ReplicationTest, RestartsSnapshotThatOvertookEntriesOfItsSession) {
   SimulatedHost& host = cluster->get_host(make_server_node(2));
   host.post_task(0, [&] {
     host.get_process()->handle_message({make_server_node(0), Role::kServer},
-        encode(MessageType::kReplication, 0, get_entry().epoch, ReplicationMessage(Append{.session = session})));
+                                       encode(MessageType::kReplication, 0, get_entry().epoch,
+                                              ReplicationMessage(Append{.session = session})));
   });
   cluster->run_for(kMillisecond);
   release_messages(filter);

@@ -14,7 +14,7 @@ readonly move_attempt_limit=5
 scale=$(($(nproc) < 32 ? $(nproc) : 32))
 readonly client_count=$((20000 * scale / 32))
 readonly background_rate=$((20000 * scale / 32))
-readonly burst_rate=$((100000 * scale / 32))
+readonly burst_rate=$((50000 * scale / 32))
 
 # Beside the program, because /tmp is often a memory file system, whose syncs cost nothing.
 work_directory=$(mktemp -d "$(dirname "$html_report")/demo-XXXXXX")
@@ -37,12 +37,22 @@ print_sections() {
   awk -v pattern="^($2)\$" '/^[^ ]/ { is_selected = ($0 ~ pattern) } is_selected' "$1"
 }
 
+print_burst_owners() {
+  echo "owners $1 the bursts:"
+  for tree in p063/job-1 p062/job-2 p061/job-3; do
+    "$canopy" subtree owner "/projects/$tree"
+  done
+}
+
 run_bursts() {
   "$canopy" bench generate task-directories "$work_directory/bursts" --clients "$client_count" \
     --rate "$background_rate" --files 20000 --burst-rate "$burst_rate" --warmup-seconds 1 \
     --burst-seconds 2 --burst-interval 3 >/dev/null
-  "$canopy" bench replay "$work_directory/bursts" --live --report "$html_report" |
+  "$canopy" bench setup "$work_directory/bursts" >/dev/null
+  print_burst_owners before
+  "$canopy" bench replay "$work_directory/bursts" --skip-setup --live --report "$html_report" |
     tee "$work_directory/bursts.txt" | print_sections - 'bursts|final tree|unexpected.*|tree.*'
+  print_burst_owners after
 }
 
 # Moves directory $1 from server $2 to server $3 in the background, and kills the exporter once it

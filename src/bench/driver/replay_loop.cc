@@ -8,6 +8,7 @@ namespace {
 // Bounds a turn, so that a worker that has fallen behind still timestamps replies promptly.
 constexpr size_t kMaxStartsPerTurn = 512;
 constexpr size_t kPrefetchDistance = 4;
+constexpr Nanoseconds kBusyWindow = 250 * kMillisecond;
 
 void touch_memory(std::string_view bytes) {
   if (bytes.empty()) return;
@@ -42,7 +43,22 @@ ReplayLoop::ReplayLoop(BenchClient& client, Worker& worker, const OperationTrace
 void ReplayLoop::run_operations(Nanoseconds start_ns) {
   start_ns_ = start_ns;
   client_.wait_until_time(start_ns);
-  client_.get_runtime().run_turns([this] { return start_due_operations(); });
+  client_.get_runtime().run_turns([this] {
+    sample_busy_time();
+    return start_due_operations();
+  });
+}
+
+void ReplayLoop::sample_busy_time() {
+  const Nanoseconds elapsed_ns = client_.get_monotonic_ns() - window_start_ns_;
+  if (elapsed_ns < kBusyWindow) return;
+  const Nanoseconds busy_ns =
+      client_.get_runtime().get_clock().get_busy_ns() - window_start_busy_ns_;
+  if (window_start_ns_ > 0) {
+    peak_busy_permille_ = std::max<uint32_t>(peak_busy_permille_, 1000 * busy_ns / elapsed_ns);
+  }
+  window_start_ns_ += elapsed_ns;
+  window_start_busy_ns_ += busy_ns;
 }
 
 int64_t ReplayLoop::get_time_us() const {

@@ -18,6 +18,8 @@ class ReplayLoop {
   // `start_ns` is the monotonic time of time 0. If an operation times out after the last scheduled
   // time, the operations that have not started are recorded as unknown without being sent.
   void run_operations(Nanoseconds start_ns);
+  // The largest share of a 250 ms window in which the event loop was not waiting for events.
+  uint32_t get_peak_busy_permille() const { return peak_busy_permille_; }
   // In index order. A row's value is valid during the call.
   void visit_history(const std::function<void(const HistoryRow&)>& visit_row) const;
 
@@ -40,6 +42,7 @@ class ReplayLoop {
   };
 
   int64_t get_time_us() const;
+  void sample_busy_time();
   Nanoseconds start_due_operations();
   void start_operation(Slot& slot);
   void submit_request(Slot& slot, uint64_t cookie);
@@ -54,6 +57,9 @@ class ReplayLoop {
   size_t outstanding_count_ = 0;
   bool is_aborted_ = false;
   Nanoseconds start_ns_ = 0;
+  Nanoseconds window_start_ns_ = 0;
+  Nanoseconds window_start_busy_ns_ = 0;
+  uint32_t peak_busy_permille_ = 0;
 };
 
 }  // namespace canopy

@@ -7,7 +7,7 @@ namespace canopy {
 namespace {
 
 // Operations per second. Well below a worker's capacity, so that its queueing delay stays small.
-constexpr uint64_t kRatePerProcess = 60'000;
+constexpr uint64_t kRatePerProcess = 30'000;
 constexpr int64_t kRateWindowUs = 100'000;
 
 uint32_t choose_process_count(const OperationTrace& trace, Partition part) {
@@ -62,6 +62,7 @@ class ReplayWorkers {
     summary.max_forward_count = counters.max_forward_count;
     summary.retransmission_count = counters.retransmission_count;
     summary.client_cpu_ns = cpu_ns;
+    summary.peak_busy_permille = loop.get_peak_busy_permille();
     return encode(summary) + history;
   }
 

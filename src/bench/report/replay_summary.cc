@@ -127,6 +127,7 @@ void ReplaySummary::merge_from(const ReplaySummary& other) {
   max_forward_count = std::max(max_forward_count, other.max_forward_count);
   retransmission_count += other.retransmission_count;
   client_cpu_ns += other.client_cpu_ns;
+  peak_busy_permille = std::max(peak_busy_permille, other.peak_busy_permille);
   if (other.load.interval_us > 0) load = other.load;
 }
 

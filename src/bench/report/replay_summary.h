@@ -77,6 +77,7 @@ struct ReplaySummary {
   uint32_t max_forward_count = 0;
   uint64_t retransmission_count = 0;
   Nanoseconds client_cpu_ns = 0;
+  uint32_t peak_busy_permille = 0;  // Of any one process; see ReplayLoop.
   ClusterLoad load;
 
   uint64_t get_unknown_count() const;
@@ -89,7 +90,7 @@ struct ReplaySummary {
 CANOPY_FIELDS(ReplaySummary, trace_checksum, recorded_checksum, client_count, end_us, result_counts,
               wrong_count, operations, writes, lateness, bursts, interval_us, timeline, slowest,
               unexpected, process_count, connection_count, forward_count, max_forward_count,
-              retransmission_count, client_cpu_ns, load)
+              retransmission_count, client_cpu_ns, peak_busy_permille, load)
 
 class SummaryRecorder {
  public:

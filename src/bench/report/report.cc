@@ -86,6 +86,7 @@ Report make_replayer_section(const ReplaySummary& summary) {
   const uint64_t operation_count = summary.operations.count;
   section.update({{"processes", summary.process_count},
                   {"connections", summary.connection_count},
+                  {"peak_busy_share", make_ratio(summary.peak_busy_permille, 1000)},
                   {"cpu_us_per_op", make_ratio(summary.client_cpu_ns / 1e3, operation_count)},
                   {"forwards_per_op", make_ratio(summary.forward_count, operation_count)},
                   {"max_forwards", summary.max_forward_count},

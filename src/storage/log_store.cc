@@ -40,7 +40,7 @@ struct LogStore::State {
     for (const auto& [shard, replica] : replicas) {
       checkpoint_bytes += replica.get_row().checkpoint.file_size;
     }
-    return std::max(settings.checkpoint_log_bytes, checkpoint_bytes);
+    return std::max(settings.checkpoint_log_bytes, checkpoint_bytes / 2);
   }
 
   void remove_checkpoint_file(const CheckpointReference& checkpoint) const {

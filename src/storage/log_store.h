@@ -26,7 +26,7 @@ struct LogPosition {
 CANOPY_FIELDS(LogPosition, epoch, index)
 
 struct LogStoreSettings {
-  // A checkpoint is due when the log exceeds both this and the total size of the checkpoints.
+  // A checkpoint is due when the log exceeds both this and half the total size of the checkpoints.
   uint64_t checkpoint_log_bytes = 256 << 20;
   uint64_t checkpoint_slice_bytes = 256 << 10;  // Copied by one call of advance_checkpoint.
   uint64_t segment_bytes = 16 << 20;

@@ -217,6 +217,16 @@ void RecordTree::descend_to_leaf(const ChildSelector& select_child) const {
   path_.push_back(node);
 }
 
+bool RecordTree::is_below_next_leaf(std::string_view key) const {
+  for (size_t level = path_.size() - 1; level > 0; --level) {
+    const Node& parent = *path_[level - 1];
+    const auto index = static_cast<size_t>(path_[level] - parent.children.data());
+    KeyBuffer buffer;
+    if (index + 1 < parent.children.size()) return key < parent.block.get_key(index, buffer);
+  }
+  return true;
+}
+
 PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
   if (path_.size() == 1) return root_.block.find_key(key);
   const uint64_t fingerprint = compute_fingerprint(key);
@@ -229,8 +239,10 @@ PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
   if (!path_.empty()) {
     const PackedBlock& block = path_.back()->block;
     const PackedBlock::Position position = block.find_key(key);
-    if (position.is_match || (position.index > 0 && position.index < block.get_count()))
+    if (position.is_match) return position;
+    if (position.index > 0 && (position.index < block.get_count() || is_below_next_leaf(key))) {
       return position;
+    }
   }
   hint.fingerprint = fingerprint;
   descend_to_leaf([&](const Node& node, size_t level) {

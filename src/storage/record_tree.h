@@ -77,7 +77,7 @@ class RecordTree {
   };
 
   // The child indexes that recently led to a key. They are never invalidated: the leaf that they
-  // reach is used only if it has the key, or keys on both sides of it.
+  // reach is used only after a check that the key belongs to it.
   struct RouteHint {
     uint64_t fingerprint = 0;
     std::array<uint8_t, 8> child_indexes = {};
@@ -96,6 +96,8 @@ class RecordTree {
   // Sets `path_`. `select_child(node, level)` returns a child index.
   template <typename ChildSelector>
   void descend_to_leaf(const ChildSelector& select_child) const;
+  // Whether `key` is below the lower bound of the leaf after that of `path_`.
+  bool is_below_next_leaf(std::string_view key) const;
   // Sets `path_` to the leaf for `key` and returns the key's position in it.
   PackedBlock::Position seek_key(std::string_view key) const;
   // Recomputes the node's summaries. None of its placements is shorter than `lower_bound`.

@@ -1,0 +1,68 @@
+// LogStore and FileDisk together, on a real file system.
+#include <gmock/gmock.h>
+
+#include "support/file_log.h"
+#include "support/temporary_directory.h"
+#include "unit/storage/reference_store.h"
+
+namespace canopy {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr LogStoreSettings kSettings = {.checkpoint_log_bytes = 128 << 10,
+                                        .segment_bytes = 32 << 10};
+
+TEST(DataDirectoryTest, RecoversAcrossCheckpointsAndSegmentRecycling) {
+  const TemporaryDirectory directory;
+  StateStore expected;
+  uint64_t index = 0;
+  for (int start = 0; start < 4; ++start) {
+    FileLog file_log(directory.get_path() / "missing/data/", kSettings);
+    LogStore& log = file_log.log;
+    ASSERT_EQ(log.get_damage_report(), "");
+    if (start > 0) {
+      ASSERT_TRUE(copy_contents(file_log.replicas.at(0).state) == copy_contents(expected));
+    }
+    for (int count = 0; count < 100; ++count) {
+      MutationBatch batch;
+      batch.add_put(Table::kOutbox, "key", std::string(count == 5 ? 3 << 20 : 100, 'v'));
+      batch.add_put(Table::kPin, std::to_string(index), "value");
+      const std::string redo = batch.take_bytes();
+      expected.apply_batch(redo);
+      file_log.wait_until_durable(log.append_entry(0, {1, index + 1}, index, redo));
+      if (!log.is_checkpoint_due(0, ++index)) continue;
+      file_log.write_checkpoint(0, {1, index}, expected);
+      log.commit_checkpoint(0, index);
+    }
+    file_log.wait_until_durable(log.append_entry(0, {1, index + 1}, index, ""));
+    ++index;
+  }
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "missing/data/log-000000000001"));
+}
+
+TEST(DataDirectoryTest, RefusesDirectoryInUse) {
+  const TemporaryDirectory directory;
+  const FileLog first(directory.get_path(), kSettings);
+  EXPECT_THAT([&] { const FileLog second(directory.get_path(), kSettings); },
+              ThrowsMessage<DiskError>(HasSubstr("in use by another process")));
+}
+
+TEST(DataDirectoryTest, RefusesRegularFile) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT([&] { const FileLog file_log(directory.write_file("data", ""), kSettings); },
+              ThrowsMessage<DiskError>(HasSubstr("Not a directory")));
+}
+
+TEST(DataDirectoryTest, FailedWriteStopsEventLoopBeforeAnyCompletion) {
+  const TemporaryDirectory directory;
+  std::filesystem::create_directory(directory.get_path() / "log-000000000001");
+  FileLog file_log(directory.get_path(), kSettings);
+  EXPECT_THAT([&] { file_log.wait_until_durable(file_log.log.mark_intact(0)); },
+              ThrowsMessage<DiskError>(HasSubstr("log-000000000001: Is a directory")));
+  EXPECT_EQ(file_log.log.get_durable_sequence(), 0);
+}
+
+}  // namespace
+}  // namespace canopy

@@ -69,10 +69,8 @@ void LocationCache::predict_anchor(const Request& request, std::string& anchor) 
 
 void LocationCache::apply_range_hints(const std::vector<RangeRowView>& hints) {
   if (hints.empty()) return;
-  if (ranges_.get_row_count() > kMaxRowCount) ranges_ = RangeMap();
-  for (const RangeRowView& hint : hints) {
-    for (const RangeRow& part : ranges_.find_newer_parts(hint)) ranges_.assign_row(part);
-  }
+  if (ranges_.get_row_count() > kMaxRowCount) ranges_ = RangeCache();
+  ranges_.apply_hints(hints);
 }
 
 void LocationCache::apply_placement_hint(const Request& request, const PlacementHint& hint) {

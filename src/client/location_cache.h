@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "client/range_cache.h"
 #include "model/client_messages.h"
-#include "model/range_map.h"
 
 namespace canopy {
 
@@ -39,7 +39,7 @@ class LocationCache {
   uint64_t predict_placement(const Handle& base, std::string_view path,
                              std::string& placement) const;
 
-  RangeMap ranges_;
+  RangeCache ranges_;
   // Keyed by a hash of the base directory's placement and the path's components.
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <limits>
 
 #include "base/ids.h"
 
@@ -20,18 +20,17 @@ class RetryPolicy {
   // When to repeat an attempt that is sent at `now_ns` and gets no reply.
   Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
     const Nanoseconds timeout_ns = std::clamp(now_ns - start_ns, kSecond, 4 * kSecond);
-    if (!failover_ns_) return now_ns + timeout_ns;
-    return now_ns + std::clamp(now_ns - *failover_ns_, kFailoverTimeout, timeout_ns);
+    return now_ns + std::clamp(now_ns - failover_ns_, kFailoverTimeout, timeout_ns);
   }
 
   // When to repeat an attempt that was refused, or whose connection failed, at `now_ns`.
   Nanoseconds get_backoff_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
-    const Nanoseconds elapsed_ns = now_ns - std::max(start_ns, failover_ns_.value_or(start_ns));
+    const Nanoseconds elapsed_ns = now_ns - std::max(start_ns, failover_ns_);
     return now_ns + std::clamp(elapsed_ns / 3, 4 * kMillisecond, 250 * kMillisecond);
   }
 
  private:
-  std::optional<Nanoseconds> failover_ns_;
+  Nanoseconds failover_ns_ = std::numeric_limits<Nanoseconds>::min() / 2;
 };
 
 }  // namespace canopy

@@ -2,7 +2,10 @@
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 
+#include <random>
+
 #include "client/client_core.h"
+#include "client/location_cache.h"
 #include "io/system_clock.h"
 
 namespace canopy {
@@ -62,6 +65,28 @@ void measure_create(benchmark::State& state) {
   state.SetItemsProcessed(static_cast<int64_t>(completed_count));
 }
 BENCHMARK(measure_create)->Arg(1)->Arg(20'000);
+
+// One lookup and the 25 hints of a forwarded reply, on one of 20,000 caches of up to 320 rows.
+void measure_range_hints(benchmark::State& state) {
+  constexpr uint32_t kRowCount = 320;
+  std::string placement;
+  for (const char* name : {"projects", "p17", "work"}) append_predicted_step(placement, name);
+  RangeMap map;
+  auto move_row = [&, generation = uint64_t{0}](uint32_t row) mutable {
+    map.assign_row({{make_slot(placement, row), make_slot(placement, row + 1)}, {0, ++generation}});
+  };
+  for (uint32_t row = 0; row < kRowCount; ++row) move_row(row);
+  std::vector<LocationCache> caches(20'000);
+  std::minstd_rand random;
+  while (state.KeepRunning()) {
+    if (random() % 1000 == 0) move_row(random() % kRowCount);
+    const std::string anchor = make_slot(placement, random() % kRowCount);
+    LocationCache& cache = caches[random() % caches.size()];
+    benchmark::DoNotOptimize(cache.find_owner(anchor));
+    cache.apply_range_hints(map.list_rows_around(anchor, 12));
+  }
+}
+BENCHMARK(measure_range_hints)->Iterations(600'000);
 
 }  // namespace
 }  // namespace canopy

@@ -1,5 +1,7 @@
 #include "migration/exporter.h"
 
+#include <absl/algorithm/container.h>
+
 #include "migration/slice.h"
 #include "runtime/trace_point.h"
 
@@ -8,6 +10,9 @@ namespace {
 
 // With turns of about a millisecond, this gives migration about half of a saturated event loop.
 constexpr size_t kHandoffsPerTurn = 4;
+// The fixed cost of a handoff equals that of this many records.
+constexpr uint64_t kHandoffOverheadRecordCount = 32;
+constexpr size_t kMaxActiveExportCount = 32;
 constexpr size_t kBackgroundWindowDivisor = 8;
 constexpr size_t kFinishedExportCount = 64;
 
@@ -38,24 +43,29 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
 }
 
 bool Exporter::send_handoffs() {
-  size_t handoff_count = 0;
+  const uint64_t record_limit = kHandoffsPerTurn * context_.settings.handoff_record_count;
+  uint64_t record_count = 0;
   size_t stalled_count = 0;
-  while (handoff_count < kHandoffsPerTurn && stalled_count < exports_.size()) {
-    const size_t index = next_index_++ % exports_.size();
+  while (record_count < record_limit && stalled_count < get_active_exports().size()) {
+    const size_t index = exports_.size() - 1 - next_index_++ % get_active_exports().size();
     Export& job = exports_[index];
     const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end);
     if (!owned_part) {
       finish_export(index);
       stalled_count = 0;
     } else if (has_open_window(job)) {
-      send_handoff(job, *owned_part);
-      ++handoff_count;
+      record_count += kHandoffOverheadRecordCount + send_handoff(job, *owned_part);
       stalled_count = 0;
     } else {
       ++stalled_count;
     }
   }
-  return handoff_count == kHandoffsPerTurn;
+  return record_count >= record_limit;
+}
+
+// The newest exports run, so that a hot range does not queue behind an operator's long list.
+std::span<const Export> Exporter::get_active_exports() const {
+  return std::span(exports_).last(std::min(exports_.size(), kMaxActiveExportCount));
 }
 
 void Exporter::cancel_exports(const KeyRange& range) {
@@ -89,15 +99,19 @@ void Exporter::log_export(const Export& job) {
 }
 
 // The exports share one window, because everything in flight is queued in this shard's log ahead
-// of client writes. Each has its own part, so an unavailable importer stalls no other export.
+// of client writes. Each importer has its own part, so an unavailable one stalls no other export.
 bool Exporter::has_open_window(const Export& job) const {
   const bool is_background = job.reason == MoveReason::kSize || job.reason == MoveReason::kMerge;
-  const size_t window_bytes = context_.settings.handoff_window_bytes / exports_.size() /
+  absl::InlinedVector<ShardId, kMaxActiveExportCount> importers;
+  for (const Export& active : get_active_exports()) {
+    if (!absl::c_linear_search(importers, active.importer)) importers.push_back(active.importer);
+  }
+  const size_t window_bytes = context_.settings.handoff_window_bytes / importers.size() /
                               (is_background ? kBackgroundWindowDivisor : 1);
   return transport_.channels.get_unacknowledged_bytes(job.importer) <= window_bytes;
 }
 
-void Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
+uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   mark_trace_point("migration.exported");
   if (is_retry_index_stale_) update_retry_index();
   Slice slice =
@@ -117,6 +131,7 @@ void Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   job.record_count += slice.record_count;
   log_export(job);
   context_.counters.exported_record_count += slice.record_count;
+  return slice.record_count;
 }
 
 void Exporter::erase_unused_directory_times(const KeyRange& exported) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "transaction/participant.h"
@@ -30,7 +31,9 @@ class Exporter {
   void add_export(Export job);
   void log_export(const Export& job);
   bool has_open_window(const Export& job) const;
-  void send_handoff(Export& job, const RangeRow& owned_part);
+  std::span<const Export> get_active_exports() const;
+  // Returns the number of records sent.
+  uint64_t send_handoff(Export& job, const RangeRow& owned_part);
   void erase_unused_directory_times(const KeyRange& exported);
   void finish_export(size_t index);
   void update_retry_index();

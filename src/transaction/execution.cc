@@ -8,6 +8,8 @@ namespace {
 
 // A task that has waited this often for the same grant locks the record instead.
 constexpr int kMaxGrantWaitCount = 6;
+// A listing needs at most this many gathers if the write pause that it requests takes effect.
+constexpr uint32_t kMismatchesPerFailure = 4;
 
 }  // namespace
 
@@ -22,6 +24,11 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
   RETURN_IF_ERROR(check_no_earlier_probe());
   const HeldLock* lock = transaction_.find_lock(key);
   if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
+  // A lock holder is not paused, because the listing waits for its locks.
+  if (RemoteWait* pause = participant_.write_pauses.find_pause(key);
+      pause != nullptr && !is_read_only_ && transaction_.locks.empty()) {
+    return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
+  }
   ASSIGN_OR_RETURN(value, lock ? record_read(key, lock->value) : read_local_record(key));
   if (std::none_of(accesses_.begin(), accesses_.end(),
                    [&](const Access& access) { return access.key == key; })) {
@@ -73,7 +80,9 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
     return scan;
   }
   mark_trace_point("transaction.repeated_gather");
-  if (read.previous_gather) ++transaction_.failed_read_count;
+  if (read.previous_gather && ++read.mismatch_count % kMismatchesPerFailure == 0) {
+    ++transaction_.failed_read_count;
+  }
   read.previous_gather = std::exchange(read.gather, nullptr);
   return block_execution({Blocker::Kind::kRunAgain});
 }
@@ -207,6 +216,7 @@ Status Execution::complete_gather(const Query& query, bool is_under_lock) {
   OptimisticRead& read = task_.optimistic_read;
   if (!read.gather) {
     read.gather = participant_.gatherer.start_gather(query, transaction_);
+    read.gather->needs_write_pause |= read.mismatch_count > 0;
     read.read_digest = read_digest_;
     read.is_under_lock = is_under_lock;
   } else if (read.gather->query != query || read.is_under_lock != is_under_lock ||

@@ -5,15 +5,43 @@
 namespace canopy {
 
 std::shared_ptr<Gather> Gatherer::start_gather(const Query& query, const Transaction& reader) {
-  const bool is_shareable = query.kind == QueryKind::kTime && reader.locks.empty();
-  if (is_shareable) {
-    const auto existing = unsent_time_gathers_.find(query.key);
-    if (existing != unsent_time_gathers_.end()) return existing->second;
+  if (reader.locks.empty()) return join_next_gather(query);
+  return unsent_gathers_.emplace_back(std::make_shared<Gather>(Gather{query, reader.id}));
+}
+
+std::shared_ptr<Gather> Gatherer::join_next_gather(const Query& query) {
+  SharedQuery& shared = shared_queries_[query];
+  if (!shared.next_gather) {
+    shared.next_gather = std::make_shared<Gather>(Gather{query});
+    if (!shared.is_in_flight) unsent_gathers_.push_back(shared.next_gather);
   }
-  auto gather = std::make_shared<Gather>(Gather{query, is_shareable ? TransactionId{} : reader.id});
-  if (is_shareable) unsent_time_gathers_.emplace(query.key, gather);
-  unsent_gathers_.push_back(gather);
-  return gather;
+  return shared.next_gather;
+}
+
+// The first gather of a pause waits for the transactions in flight. The second and the third, which
+// ends the pause, then read the same entries.
+void Gatherer::begin_shared_gather(Gather& gather) {
+  SharedQuery& shared = shared_queries_.at(gather.query);
+  shared.is_in_flight = true;
+  shared.next_gather = nullptr;
+  if (shared.paused_gather_count == 2) {
+    gather.pause = PauseCommand::kResume;
+    shared.paused_gather_count = 0;
+  } else if (shared.paused_gather_count > 0 || gather.needs_write_pause) {
+    gather.pause = PauseCommand::kPause;
+    ++shared.paused_gather_count;
+  }
+}
+
+void Gatherer::finish_shared_gather(const Query& query) {
+  SharedQuery& shared = shared_queries_.at(query);
+  if (shared.paused_gather_count > 0) join_next_gather(query);
+  shared.is_in_flight = false;
+  if (shared.next_gather) {
+    unsent_gathers_.push_back(shared.next_gather);
+  } else {
+    shared_queries_.erase(query);
+  }
 }
 
 void Gatherer::handle_reply(ProbeReply reply) {
@@ -33,6 +61,7 @@ void Gatherer::handle_reply(ProbeReply reply) {
   if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
   gather.is_complete = true;
   scheduler_.notify_reply(gather.wait);
+  if (!gather.reader) finish_shared_gather(gather.query);
   sent_gathers_.erase(found);
 }
 
@@ -42,6 +71,9 @@ void Gatherer::handle_epoch_change() {
 }
 
 Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
+  for (const auto& gather : unsent_gathers_) {
+    if (!gather->reader) begin_shared_gather(*gather);
+  }
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;
     for (auto entry = sent_gathers_.begin(); entry != sent_gathers_.end();) {
@@ -57,7 +89,6 @@ Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
   }
   for (const auto& gather : unsent_gathers_) send_probes(gather);
   unsent_gathers_.clear();
-  unsent_time_gathers_.clear();
   return next_deadline_ns_;
 }
 
@@ -69,7 +100,11 @@ void Gatherer::send_probes(const std::shared_ptr<Gather>& gather) {
   next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
 
   const Query& query = gather->query;
-  Probe probe{transport_.context.shard, ticket, gather->reader, query,
+  Probe probe{transport_.context.shard,
+              ticket,
+              gather->reader.value_or(TransactionId{}),
+              query,
+              gather->pause,
               get_hash32(query.first_hash)};
   // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
   for (const Segment& segment : gather->segments) {

@@ -10,7 +10,9 @@ namespace canopy {
 
 struct Gather {
   Query query;
-  TransactionId reader;
+  std::optional<TransactionId> reader;  // Not set if readers share the gather.
+  bool needs_write_pause = false;  // A reader has seen the directory change between two gathers.
+  PauseCommand pause = PauseCommand::kNone;
   bool is_complete = false;
   std::vector<Segment> segments;  // Sorted once complete.
   uint64_t covered_slot_count = 0;
@@ -23,7 +25,8 @@ class Gatherer {
   Gatherer(ShardTransport& transport, Scheduler& scheduler)
       : transport_(transport), scheduler_(scheduler) {}
 
-  // Every segment is read after this call. Time queries of one turn share a gather.
+  // Every segment is read after this call. Readers without locks share one gather of a query,
+  // which starts when the previous one has completed, so the cost does not grow with their number.
   std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
 
   void handle_reply(ProbeReply reply);
@@ -32,6 +35,15 @@ class Gatherer {
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
  private:
+  struct SharedQuery {
+    bool is_in_flight = false;
+    std::shared_ptr<Gather> next_gather;
+    uint32_t paused_gather_count = 0;  // Consecutive gathers with PauseCommand::kPause.
+  };
+
+  std::shared_ptr<Gather> join_next_gather(const Query& query);
+  void begin_shared_gather(Gather& gather);
+  void finish_shared_gather(const Query& query);
   void send_probes(const std::shared_ptr<Gather>& gather);
   // Sends `probe` to each owner of the slots [probe.first_slot, end_slot).
   void probe_slots(Probe& probe, uint64_t end_slot);
@@ -39,7 +51,7 @@ class Gatherer {
   ShardTransport& transport_;
   Scheduler& scheduler_;
   std::vector<std::shared_ptr<Gather>> unsent_gathers_;
-  std::map<std::string, std::shared_ptr<Gather>> unsent_time_gathers_;  // By placement.
+  std::map<Query, SharedQuery> shared_queries_;
   std::map<Ticket, std::shared_ptr<Gather>> sent_gathers_;
   uint64_t ticket_count_ = 0;
   Nanoseconds next_deadline_ns_ = kNoDeadline;

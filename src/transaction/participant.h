@@ -17,7 +17,8 @@ struct Participant {
   OwnedRecords records{transport.context, scheduler, changes};
   GrantIssuer grant_issuer{transport, scheduler, records};
   GrantCache grant_cache{transport, scheduler, changes};
-  ProbeResponder probe_responder{transport, scheduler, records};
+  WritePauses write_pauses{transport.context, scheduler};
+  ProbeResponder probe_responder{transport, scheduler, records, write_pauses};
   Gatherer gatherer{transport, scheduler};
   RetryTable retries{transport};
 };

@@ -16,6 +16,8 @@ void ProbeResponder::handle_probe(Probe probe) {
     transport_.router.send_to_key(remainder.make_key(), remainder);
   }
   probe.end_slot = owned_end;
+  // Resumed writes run after this call, so they do not change what it reads.
+  write_pauses_.apply_command(probe.query.key, std::exchange(probe.pause, PauseCommand::kNone));
 
   std::vector<EntryLock> locks;
   Segment segment = read_segment(transport_.context.get_state(), probe.query, probe.first_slot,

@@ -4,6 +4,7 @@
 #include "channel/shard_transport.h"
 #include "transaction/owned_records.h"
 #include "transaction/segment.h"
+#include "transaction/write_pauses.h"
 
 namespace canopy {
 
@@ -14,6 +15,7 @@ struct Probe {
   Ticket ticket;
   TransactionId reader;
   Query query;
+  PauseCommand pause = PauseCommand::kNone;
   uint64_t first_slot = 0;
   uint64_t end_slot = 0;
   // The locks that the probe found on arrival. It waits for no later one, so it cannot starve.
@@ -23,7 +25,7 @@ struct Probe {
     return query.kind == QueryKind::kRecord ? query.key : make_slot(query.key, first_slot);
   }
 };
-CANOPY_FIELDS(Probe, requester, ticket, reader, query, first_slot, end_slot, awaited_locks)
+CANOPY_FIELDS(Probe, requester, ticket, reader, query, pause, first_slot, end_slot, awaited_locks)
 
 struct ProbeReply {
   static constexpr PeerMessageType kType = PeerMessageType::kProbeReply;
@@ -35,8 +37,12 @@ CANOPY_FIELDS(ProbeReply, ticket, content)
 
 class ProbeResponder {
  public:
-  ProbeResponder(ShardTransport& transport, Scheduler& scheduler, const OwnedRecords& records)
-      : transport_(transport), scheduler_(scheduler), records_(records) {}
+  ProbeResponder(ShardTransport& transport, Scheduler& scheduler, const OwnedRecords& records,
+                 WritePauses& write_pauses)
+      : transport_(transport),
+        scheduler_(scheduler),
+        records_(records),
+        write_pauses_(write_pauses) {}
 
   // Answers for the slots that this shard owns, and passes the rest on.
   void handle_probe(Probe probe);
@@ -48,6 +54,7 @@ class ProbeResponder {
   ShardTransport& transport_;
   Scheduler& scheduler_;
   const OwnedRecords& records_;
+  WritePauses& write_pauses_;
 };
 
 }  // namespace canopy

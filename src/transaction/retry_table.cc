@@ -38,6 +38,8 @@ bool RetryTable::is_in_window(uint64_t logical_time_ms) const {
 
 void RetryTable::index_ranges(std::vector<KeyRange> ranges) {
   indexed_ranges_ = std::move(ranges);
+  std::sort(indexed_ranges_.begin(), indexed_ranges_.end(),
+            [](const KeyRange& left, const KeyRange& right) { return left.end < right.end; });
   lanes_by_anchor_.clear();
   if (indexed_ranges_.empty()) return;
   context_.get_state().scan_table(Table::kRetry, {},
@@ -93,8 +95,10 @@ std::optional<RetryRecord> RetryTable::find_by_key(std::string_view lane_key) co
 }
 
 void RetryTable::index_record(std::string_view lane_key, std::string_view anchor) {
-  if (std::any_of(indexed_ranges_.begin(), indexed_ranges_.end(),
-                  [&](const KeyRange& range) { return range.contains(anchor); })) {
+  const auto range =
+      std::partition_point(indexed_ranges_.begin(), indexed_ranges_.end(),
+                           [&](const KeyRange& candidate) { return candidate.end <= anchor; });
+  if (range != indexed_ranges_.end() && range->begin <= anchor) {
     lanes_by_anchor_.emplace(anchor, lane_key);
   }
 }

@@ -29,8 +29,9 @@ class RetryTable {
   // Whether the absence of a record proves that a request of this time has not been executed.
   bool is_in_window(uint64_t logical_time_ms) const;
 
-  // Indexes by anchor the present and future records in `ranges`. Scans the table unless `ranges`
-  // is empty; the table has no permanent index because every mutation would have to update it.
+  // Indexes by anchor the present and future records in the disjoint `ranges`. Scans the table
+  // unless `ranges` is empty; the table has no permanent index because every mutation would have to
+  // update it.
   void index_ranges(std::vector<KeyRange> ranges);
   // Removes and returns the records whose anchor is in `range`, which must be indexed.
   std::vector<KeyValue> export_records(const KeyRange& range);

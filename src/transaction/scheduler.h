@@ -19,7 +19,7 @@ struct Waiter {
 
 enum class KeyEvent : uint8_t { kUnlocked, kGrantReleased, kCompleted };
 
-// The waiters for the reply to a grant request or a probe.
+// The waiters for the reply to a grant request or a probe, or for the end of a write pause.
 struct RemoteWait {
   std::optional<TransactionId> blocker;  // The oldest lock holder reported to delay the reply.
   std::vector<Waiter> lock_holders;

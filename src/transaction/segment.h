@@ -22,7 +22,7 @@ struct Query {
   uint64_t first_hash = 0;
   uint32_t limit = 0;
 
-  bool operator==(const Query&) const = default;
+  auto operator<=>(const Query&) const = default;
   // A page that continues a listing ends with its first segment.
   bool needs_all_segments() const { return kind != QueryKind::kRecord && first_hash == 0; }
 };

@@ -14,8 +14,9 @@ namespace canopy {
 // in the record, so equal values mean that nothing changed in between.
 struct OptimisticRead {
   std::shared_ptr<Gather> gather;
-  uint64_t read_digest = 0;    // Of the preceding reads, when the gather started.
-  bool is_under_lock = false;  // The directory has been locked since before the gather started.
+  uint64_t read_digest = 0;     // Of the preceding reads, when the gather started.
+  bool is_under_lock = false;   // The directory has been locked since before the gather started.
+  uint32_t mismatch_count = 0;  // Gathers that differed from the previous one.
   std::shared_ptr<Gather> previous_gather;  // An equal one confirms a listing that spans shards.
 };
 

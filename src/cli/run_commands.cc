@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "cli/server_heap.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"
@@ -80,6 +81,7 @@ void run_server(const ServerConfiguration& configuration) {
     network.set_address(make_controller_node(index), configuration.controllers[index]);
   }
   FileDisk disk(configuration.data_directory, std::bind_front(&EventLoop::post, &loop));
+  install_prefaulted_heap();
   Server server(make_server_settings(configuration, context.get_cluster_id()), loop.get_clock(),
                 network, disk);
   // Only after recovery: until then, peers get a refusal at once instead of a timeout.

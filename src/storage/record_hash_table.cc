@@ -70,7 +70,7 @@ void RecordHashTable::erase_record(std::string_view key) {
     find_link(last.get_key()) = index;
     get_record(index) = std::move(last);
   }
-  last.bytes.clear();
+  get_record(record_count_).bytes.clear();
   if (record_count_ + 2 * kChunkRecordCount <= chunks_.size() * kChunkRecordCount) {
     chunks_.pop_back();
   }

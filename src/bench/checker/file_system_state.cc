@@ -43,8 +43,19 @@ FileSystemState::FileSystemState(uint32_t root_uid, uint32_t root_gid, uint32_t 
   bind_inode_number(kRootInode, kRootInodeNumber);
 }
 
+const ModelInode& FileSystemState::get_inode(InodeId id) const {
+  if (read_set_ != nullptr) read_set_->emplace(id, "");
+  return nodes_[id]->inode;
+}
+
+const FileSystemState::EntryMap& FileSystemState::get_entries(InodeId directory) const {
+  if (read_set_ != nullptr) read_set_->emplace(directory, "/");
+  return nodes_[directory]->entries;
+}
+
 InodeId FileSystemState::find_entry(InodeId directory, std::string_view name) const {
-  const EntryMap& entries = get_entries(directory);
+  if (read_set_ != nullptr) read_set_->emplace(directory, name);
+  const EntryMap& entries = nodes_[directory]->entries;
   const auto entry = entries.find(absl::string_view(name.data(), name.size()));
   return entry == entries.end() ? kNoInode : entry->second;
 }
@@ -77,6 +88,18 @@ bool FileSystemState::bind_inode_number(InodeId id, uint64_t inode_number) {
 
 bool FileSystemState::register_handle(const Handle& handle, uint64_t inode_number) {
   return numbers_by_handle_.try_emplace(handle, inode_number).first->second == inode_number;
+}
+
+bool FileSystemState::has_changed_since(size_t version, const ReadSet& read_set) const {
+  return std::any_of(undo_log_.begin() + version, undo_log_.end(), [&](const Change& change) {
+    if (const auto* entry = std::get_if<EntryChange>(&change)) {
+      return read_set.contains({entry->directory, entry->name}) ||
+             read_set.contains({entry->directory, "/"});
+    }
+    const auto* inode = std::get_if<InodeChange>(&change);
+    return read_set.contains(
+        {inode != nullptr ? inode->id : std::get<NumberChange>(change).id, ""});
+  });
 }
 
 void FileSystemState::revert_to_version(size_t version) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/numeric/int128.h>
 #include <sys/stat.h>
 
@@ -40,6 +41,9 @@ struct ModelInode {
   bool is_directory() const { return S_ISDIR(attributes.mode); }
 };
 
+// Parts of a state: an inode (with the empty name), one of its entries, or all of them ("/").
+using ReadSet = absl::flat_hash_set<std::pair<InodeId, std::string>>;
+
 // Inodes and directory entries, with undo and an incremental fingerprint.
 class FileSystemState {
  public:
@@ -48,8 +52,8 @@ class FileSystemState {
   FileSystemState(uint32_t root_uid, uint32_t root_gid, uint32_t root_permissions);
 
   // An inode stays readable, with a link count of 0, after its last link is removed.
-  const ModelInode& get_inode(InodeId id) const { return nodes_[id]->inode; }
-  const EntryMap& get_entries(InodeId directory) const { return nodes_[directory]->entries; }
+  const ModelInode& get_inode(InodeId id) const;
+  const EntryMap& get_entries(InodeId directory) const;
   // The find functions return kNoInode if there is no match.
   InodeId find_entry(InodeId directory, std::string_view name) const;
   InodeId find_by_number(uint64_t inode_number) const;
@@ -70,6 +74,10 @@ class FileSystemState {
   size_t get_version() const { return undo_log_.size(); }
   void revert_to_version(size_t version);
   Fingerprint get_fingerprint() const { return fingerprint_; }
+
+  // Adds what is read from now on to `read_set`. Null stops that.
+  void record_reads(ReadSet* read_set) { read_set_ = read_set; }
+  bool has_changed_since(size_t version, const ReadSet& read_set) const;
 
  private:
   struct Node {
@@ -103,6 +111,7 @@ class FileSystemState {
   absl::flat_hash_map<uint64_t, InodeId> inodes_by_number_;
   absl::flat_hash_map<Handle, uint64_t> numbers_by_handle_;
   std::deque<Change> undo_log_;
+  ReadSet* read_set_ = nullptr;
   Fingerprint fingerprint_ = 0;  // The XOR over all inodes, entries and numbers.
 };
 

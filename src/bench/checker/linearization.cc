@@ -76,6 +76,19 @@ void Linearization::run_speculatively(Rank rank, absl::FunctionRef<void()> funct
   state_.revert_to_version(version);
 }
 
+void Linearization::collect_reads(Rank rank, ReadSet& read_set) {
+  state_.record_reads(&read_set);
+  measure_distance(rank);
+  state_.record_reads(nullptr);
+}
+
+bool Linearization::would_change(Rank rank, const ReadSet& read_set) {
+  const size_t version = state_.get_version();
+  bool has_changed = false;
+  run_speculatively(rank, [&] { has_changed = state_.has_changed_since(version, read_set); });
+  return has_changed;
+}
+
 Response Linearization::predict_response(Rank rank) {
   const size_t version = state_.get_version();
   const Request& request = history_.get_observation(get_index(rank)).call.request;

@@ -44,6 +44,10 @@ class Linearization {
   // Calls `function` while the state includes `rank`, unless the model disagrees with that call.
   // `function` must not change the prefix.
   void run_speculatively(Rank rank, absl::FunctionRef<void()> function);
+  // Adds to `read_set` what `rank` would read after the prefix.
+  void collect_reads(Rank rank, ReadSet& read_set);
+  // Whether `rank` can be appended, and would then change a member of `read_set`.
+  bool would_change(Rank rank, const ReadSet& read_set);
   // What the model would answer to `rank` after the prefix.
   Response predict_response(Rank rank);
 

@@ -11,6 +11,15 @@
 namespace canopy::checker {
 namespace {
 
+// Which calls to reorder. The narrow scopes find most linearizations much sooner, but only the last
+// one can prove a violation.
+enum class Scope : uint8_t {
+  kRelatedWrites,  // Those that change what a failed call did read.
+  kNeighbors,      // Also the calls with a known outcome that may precede, and so redirect, such a
+                   // write.
+  kExhaustive,
+};
+
 // Resolves one failure of the greedy strategy.
 //
 // The *conflict* is a set of calls together with all variables that they read. A prefix is
@@ -19,12 +28,14 @@ namespace {
 // A step that does not change the conflict's variables has no alternative worth trying.
 class Backtracker {
  public:
-  Backtracker(Linearization& linearization, uint64_t work_limit)
+  Backtracker(Linearization& linearization, Scope scope, uint64_t work_limit)
       : linearization_(linearization),
+        scope_(scope),
         blocked_rank_(linearization.get_due_rank()),
+        original_step_count_(linearization.get_steps().size()),
         max_work_count_(linearization.get_work_count() + work_limit) {}
 
-  // kLinearizable means that the prefix now holds the call that was due.
+  // kLinearizable means that the prefix now holds the blocked call.
   Verdict resolve_conflict() {
     while (linearization_.get_work_count() < max_work_count_) {
       if (!refuted_prefixes_.contains(linearization_.get_fingerprint()) && append_alternative()) {
@@ -34,6 +45,16 @@ class Backtracker {
       }
     }
     return Verdict::kInconclusive;
+  }
+
+  // Returns to the prefix at which the call was blocked.
+  void restore_prefix() {
+    linearization_.truncate_prefix(original_step_count_ - removed_calls_.size());
+    for (; !removed_calls_.empty(); removed_calls_.pop_back()) {
+      linearization_.update_frontier();
+      linearization_.append_call(removed_calls_.back());
+    }
+    linearization_.update_frontier();
   }
 
   const absl::btree_set<Rank>& get_conflict_calls() const { return calls_; }
@@ -68,7 +89,22 @@ class Backtracker {
       if (calls_.contains(reader)) candidates.push_back(reader);
     }
     absl::c_sort(candidates);
+    if (scope_ == Scope::kFocused) remove_unrelated_calls(candidates);
     return candidates;
+  }
+
+  void remove_unrelated_calls(std::vector<Rank>& candidates) {
+    const auto is_related = [&](Rank rank) {
+      return linearization_.would_change(rank, failed_reads_);
+    };
+    const std::vector<Rank>& tried_calls = get_tried_calls();
+    if (tried_calls.empty())
+      linearization_.collect_reads(linearization_.get_due_rank(), failed_reads_);
+    const bool keeps_neighbors =
+        scope_ == Scope::kNeighbors && !tried_calls.empty() && is_related(tried_calls.front());
+    std::erase_if(candidates, [&](Rank rank) {
+      return !(keeps_neighbors && linearization_.has_known_outcome(rank)) && !is_related(rank);
+    });
   }
 
   // Returns false if no alternative is left, which refutes the prefix.
@@ -115,6 +151,8 @@ class Backtracker {
         choice_points_.pop_back();
       }
       const Rank rank = linearization_.get_steps().back().rank;
+      if (step_count + removed_calls_.size() == original_step_count_)
+        removed_calls_.push_back(rank);
       const bool has_changed_state = linearization_.has_last_step_changed_state();
       linearization_.truncate_prefix(step_count - 1);
       linearization_.update_frontier();
@@ -134,8 +172,12 @@ class Backtracker {
   }
 
   Linearization& linearization_;
+  const Scope scope_;
   const Rank blocked_rank_;
+  const size_t original_step_count_;
   const uint64_t max_work_count_;
+  std::vector<Rank> removed_calls_;  // Of the original prefix, last first.
+  ReadSet failed_reads_;
   absl::btree_set<Rank> calls_;
   std::vector<Variable> variables_;
   absl::flat_hash_set<Variable> variable_set_;
@@ -143,27 +185,39 @@ class Backtracker {
   std::vector<ChoicePoint> choice_points_;  // By increasing step count.
 };
 
+CheckResult resolve_failure(const History& history, Linearization& linearization,
+                            uint64_t work_limit) {
+  const Rank blocked_rank = linearization.get_due_rank();
+  for (const Scope scope : {Scope::kRelatedWrites, Scope::kNeighbors}) {
+    Backtracker backtracker(linearization, scope, work_limit / 8);
+    if (backtracker.resolve_conflict() == Verdict::kLinearizable) return {};
+    backtracker.restore_prefix();
+  }
+  // A refutation walks back through the whole prefix, which the limit must not prevent.
+  constexpr uint64_t kWorkPerCall = 100;
+  Failure failure{linearization.get_index(blocked_rank),
+                  linearization.predict_response(blocked_rank)};
+  Backtracker backtracker(linearization, Scope::kExhaustive,
+                          work_limit + kWorkPerCall * blocked_rank);
+  failure.verdict = backtracker.resolve_conflict();
+  if (failure.verdict == Verdict::kLinearizable) return {};
+  for (const Rank rank : backtracker.get_conflict_calls()) {
+    if (rank != blocked_rank) failure.conflict_indexes.push_back(linearization.get_index(rank));
+  }
+  return {failure.verdict, explain_failure(history, failure)};
+}
+
 }  // namespace
 
 CheckResult search_linearization(const History& history, FileSystemState initial_state,
                                  uint64_t work_limit) {
-  // A refutation walks back through the whole prefix, which the limit must not prevent.
-  constexpr uint64_t kWorkPerCall = 100;
   Linearization linearization(history, std::move(initial_state));
   while (true) {
     linearization.update_frontier();
     if (linearization.is_complete()) return {};
-    const Rank due_rank = linearization.get_due_rank();
-    if (append_planned_calls(linearization, due_rank)) continue;
-
-    Failure failure{linearization.get_index(due_rank), linearization.predict_response(due_rank)};
-    Backtracker backtracker(linearization, work_limit + kWorkPerCall * due_rank);
-    failure.verdict = backtracker.resolve_conflict();
-    if (failure.verdict == Verdict::kLinearizable) continue;
-    for (const Rank rank : backtracker.get_conflict_calls()) {
-      if (rank != due_rank) failure.conflict_indexes.push_back(linearization.get_index(rank));
-    }
-    return {failure.verdict, explain_failure(history, failure)};
+    if (append_planned_calls(linearization, linearization.get_due_rank())) continue;
+    CheckResult result = resolve_failure(history, linearization, work_limit);
+    if (result.verdict != Verdict::kLinearizable) return result;
   }
 }
 

@@ -16,3 +16,9 @@ gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
+# Separate tests, so that CTest runs them in parallel.
+foreach(first_seed RANGE 1 2000 250)
+  math(EXPR last_seed "${first_seed} + 249")
+  add_test(NAME RandomSimulation.Seeds${first_seed}To${last_seed}
+           COMMAND canopy_simulator --seeds ${first_seed}..${last_seed} --jobs 1)
+endforeach()

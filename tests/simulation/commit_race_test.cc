@@ -139,6 +139,33 @@ TEST_F(CommitRaceTest, ListingAcrossShardsIsAtomicAndDoesNotStarve) {
   EXPECT_GT(get_trace_point_count("transaction.required_lock"), 0);
 }
 
+TEST_F(CommitRaceTest, GatherKeepsItsSegmentsAcrossRetransmissions) {
+  split_directory("/a", {kShardA, kShardB});
+  hold_shard_messages(kShardA, kRootShard);
+  const auto stat = start_request(make_stat("/a"));
+  ASSERT_TRUE(is_blocked(stat));
+  hold_shard_messages(kShardB, kRootShard);
+  wait_for_trace_point("probe.retransmitted");
+  release_messages();
+  hold_shard_messages(kShardB, kRootShard);
+  EXPECT_EQ(wait_for_error(stat), 0);
+}
+
+TEST_F(CommitRaceTest, ListingKeepsANameThatIsReplacedBeforeItsAttributesAreFetched) {
+  require_success(make_link("/a/f", "/b/g"));
+  require_success(make_unlink("/a/f"));
+  require_success(make_create("/c/h"));
+  filter_messages(FilterAction::kHold, [this](const MessageView& message) {
+    return message.destination == get_subject_client().get_node();
+  });
+  const auto listing = start_request(make_request(Operation::kReaddir, "/b", kWithAttributes));
+  ASSERT_TRUE(is_blocked(listing));
+  require_success(make_rename("/c/h", "/b/g"));
+  release_messages();
+  EXPECT_THAT(wait_for_response(listing).entries,
+              ElementsAre(::testing::Field(&DirectoryEntry::name, "g")));
+}
+
 TEST_F(CommitRaceTest, RmdirWaitsForANameWhoseRedoIsInFlight) {
   hold_shard_messages(kShardA, kShardB);
   require_success(make_link("/a/f", "/b/g"));

@@ -144,5 +144,17 @@ TEST_F(PathRaceTest, DirectoryTimeIsTheLatestPartUnlessAssignedSince) {
   EXPECT_EQ(fetch_attributes("/b").mtime_ns, created.attributes.mtime_ns);
 }
 
+TEST(GrantCacheTest, PathWithMoreRemoteRecordsThanTheCapacityNeedsNoLock) {
+  ScriptedCluster cluster(make_scripted_options({.grant_cache_capacity = 1}));
+  std::string path = "/a";
+  for (ShardId depth = 0; depth < 12; ++depth) {
+    cluster.require_success(make_mkdir(path += "/d"));
+    cluster.move_subtree(path, depth % kSpareShard);
+  }
+  EXPECT_GT(cluster.get_trace_point_count("grant.evicted"), 0);
+  EXPECT_EQ(cluster.get_trace_point_count("transaction.required_lock"), 0);
+  cluster.repair_and_verify();
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -4,6 +4,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
-  target_link_libraries(${name} canopy_storage canopy_client canopy_allocator
+  target_link_libraries(${name} canopy_shard canopy_client canopy_allocator
                         benchmark::benchmark_main)
 endforeach()

@@ -5,6 +5,8 @@
 // index of their alternative. A struct is the concatenation of its fields.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <stdexcept>
@@ -43,37 +45,78 @@ template <typename T>
 inline constexpr bool kIsByteString =
     std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
 
-inline void append_varint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
+inline constexpr size_t kMaxVarintSize = 10;
+
+// The write functions return the end of their output.
+inline char* write_bytes(char* output, std::string_view bytes) {
+  return std::copy(bytes.begin(), bytes.end(), output);
 }
 
-template <typename T>
-void append_value(std::string& output, const T& value) {
+inline char* write_varint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
+// Passes the encoding of `value` to `sink`, as varints and byte strings.
+template <typename Sink, typename T>
+[[gnu::always_inline]] inline void emit_value(Sink& sink, const T& value) {
   if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-    append_varint(output, static_cast<uint64_t>(value));
+    sink.add_varint(static_cast<uint64_t>(value));
   } else if constexpr (kIsByteString<T>) {
-    append_varint(output, value.size());
-    output.append(value);
+    sink.add_varint(value.size());
+    sink.add_bytes(value);
   } else if constexpr (kIsInstanceOf<T, std::vector>) {
-    append_varint(output, value.size());
-    for (const auto& element : value) append_value(output, element);
+    sink.add_varint(value.size());
+    for (const auto& element : value) emit_value(sink, element);
   } else if constexpr (kIsInstanceOf<T, std::optional>) {
-    append_value(output, value.has_value());
-    if (value) append_value(output, *value);
+    emit_value(sink, value.has_value());
+    if (value) emit_value(sink, *value);
   } else if constexpr (kIsInstanceOf<T, std::variant>) {
-    append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_value(output, alternative); }, value);
+    sink.add_varint(value.index());
+    std::visit([&](const auto& alternative) { emit_value(sink, alternative); }, value);
   } else if constexpr (!std::is_empty_v<T>) {
-    std::apply([&](const auto&... fields) { (append_value(output, fields), ...); },
-               tie_fields(value));
+    std::apply([&](const auto&... fields) { (emit_value(sink, fields), ...); }, tie_fields(value));
   }
 }
 
-// Appends the encodings of `values` to `output`.
+struct SizeBoundSink {
+  size_t size = 0;
+
+  void add_varint(uint64_t /*value*/) { size += kMaxVarintSize; }
+  void add_bytes(std::string_view bytes) { size += bytes.size(); }
+};
+
+struct MemorySink {
+  char* end = nullptr;
+
+  void add_varint(uint64_t value) { end = write_varint(end, value); }
+  void add_bytes(std::string_view bytes) { end = write_bytes(end, bytes); }
+};
+
+struct StringSink {
+  std::string& output;
+
+  void add_varint(uint64_t value) {
+    std::array<char, kMaxVarintSize> buffer;
+    output.append(buffer.data(), write_varint(buffer.data(), value) - buffer.data());
+  }
+  void add_bytes(std::string_view bytes) { output.append(bytes); }
+};
+
+// Appends the encodings of `values` to `output`. Small values take one append in all.
 template <typename... Ts>
 void append_encoded(std::string& output, const Ts&... values) {
-  (append_value(output, values), ...);
+  SizeBoundSink bound;
+  (emit_value(bound, values), ...);
+  if (std::array<char, 4096> buffer; bound.size <= buffer.size()) {
+    MemorySink sink{buffer.data()};
+    (emit_value(sink, values), ...);
+    output.append(buffer.data(), sink.end - buffer.data());
+  } else {
+    StringSink sink{output};
+    (emit_value(sink, values), ...);
+  }
 }
 
 template <typename... Ts>
@@ -92,17 +135,11 @@ class Decoder {
   bool is_at_end() const { return input_.empty(); }
   std::string_view get_remainder() const { return input_; }
 
-  uint64_t read_varint() {
-    uint64_t value = 0;
-    for (size_t index = 0; index < input_.size() && index < 10; ++index) {
-      const auto byte = static_cast<uint8_t>(input_[index]);
-      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
-      if (byte < 0x80) {
-        input_.remove_prefix(index + 1);
-        return value;
-      }
-    }
-    throw DecodeError("truncated or overlong integer");
+  [[gnu::always_inline]] uint64_t read_varint() {
+    if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) return read_long_varint();
+    const auto value = static_cast<uint8_t>(input_.front());
+    input_.remove_prefix(1);
+    return value;
   }
 
   std::string_view read_bytes(uint64_t size) {
@@ -126,8 +163,11 @@ class Decoder {
       const uint64_t raw = read_varint();
       value = static_cast<T>(raw);
       if (static_cast<uint64_t>(value) != raw) throw DecodeError("integer out of range");
-    } else if constexpr (kIsByteString<T>) {
+    } else if constexpr (std::is_same_v<T, std::string_view>) {
       value = read_bytes(read_varint());
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      value.clear();
+      if (const uint64_t size = read_varint()) value.append(read_bytes(size));
     } else if constexpr (kIsInstanceOf<T, std::vector>) {
       uint64_t count = read_varint();
       if (count > input_.size()) throw DecodeError("element count exceeds the remaining input");
@@ -143,6 +183,21 @@ class Decoder {
   }
 
  private:
+  uint64_t read_long_varint() {
+    uint64_t value = 0;
+#pragma GCC unroll 10
+    for (size_t index = 0; index < kMaxVarintSize; ++index) {
+      if (index == input_.size()) break;
+      const auto byte = static_cast<uint8_t>(input_[index]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
+      if (byte < 0x80) {
+        input_.remove_prefix(index + 1);
+        return value;
+      }
+    }
+    throw DecodeError("truncated or overlong integer");
+  }
+
   template <size_t kIndex, typename Variant>
   void read_alternative(Variant& value, uint64_t index) {
     if constexpr (kIndex == std::variant_size_v<Variant>) {

@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
+
 namespace canopy {
 
 static_assert(std::endian::native == std::endian::little, "the disk format is little-endian");
@@ -28,16 +30,6 @@ template <typename T>
 std::string_view view_object_bytes(const T& value) {
   static_assert(std::has_unique_object_representations_v<T>);
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
-}
-
-// These return the end of the output.
-inline char* write_bytes(char* output, std::string_view bytes) {
-  return std::copy(bytes.begin(), bytes.end(), output);
-}
-inline char* write_varint(char* output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
-  *output++ = static_cast<char>(value);
-  return output;
 }
 
 // Starts to load `kSize` bytes at `address` into the CPU cache. They need not be accessible.

@@ -5,6 +5,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <bit>
+
 #include "canopy/types.h"
 
 namespace canopy {
@@ -49,12 +51,13 @@ std::string make_slot(std::string_view placement, uint32_t hash32) {
 }
 
 std::string make_record_key(const KeyParts& parts) {
-  std::string key;
-  key.reserve(parts.placement.size() + kRecordHeaderSize + parts.suffix.size());
-  key.append(parts.placement);
-  append_tagged_hash(key, get_hash32(parts.hash), kSlotTag);
-  append_tagged_hash(key, static_cast<uint32_t>(parts.hash), static_cast<char>(parts.kind));
-  key.append(parts.suffix);
+  std::string key(parts.placement.size() + kRecordHeaderSize + parts.suffix.size(), kSlotTag);
+  char* const header = write_bytes(key.data(), parts.placement);
+  const auto hash = std::bit_cast<std::array<char, 8>>(__builtin_bswap64(parts.hash));
+  std::copy_n(hash.begin(), 4, header);
+  std::copy_n(hash.begin() + 4, 4, header + kStepSize);
+  header[kRecordHeaderSize - 1] = static_cast<char>(parts.kind);
+  write_bytes(header + kRecordHeaderSize, parts.suffix);
   return key;
 }
 

@@ -16,6 +16,7 @@ class Namespace {
   Status execute_request(const Request& request, Execution& execution, Response& response);
   // Drops a bounded number of expired forwarding records. Returns the time of the next call.
   Nanoseconds expire_forwarding_records(Nanoseconds now_ns);
+  const PathCache& get_path_cache() const { return path_cache_; }
 
  private:
   Participant& participant_;

@@ -8,6 +8,7 @@ namespace canopy {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
+constexpr int kCachedPrefixCount = 4;
 
 // The length of the part of `path` before its last component; all of it if it has none.
 size_t find_last_component(std::string_view path) {
@@ -25,14 +26,23 @@ std::string_view take_component(std::string_view& path) {
 
 }  // namespace
 
+PathKey make_parent_key(const Location& location, const Credentials& user) {
+  const std::string_view path = location.path;
+  return {location.base, path.substr(0, find_last_component(path)), user};
+}
+
 Result<Parent> PathResolver::resolve_parent(const Location& location) {
   const std::string_view path = location.path;
   if (path.empty()) return Status{ENOENT};
   if (path.size() >= kMaxPathSize) return Status{ENAMETOOLONG};
   if (path.find('\0') != std::string_view::npos) return Status{EINVAL};
-  const size_t name_offset = find_last_component(path);
-  ASSIGN_OR_RETURN(directory, resolve_cached_directory(location.base, path.substr(0, name_offset)));
-  ASSIGN_OR_RETURN(parent, make_parent(std::move(directory), path.substr(name_offset)));
+  const PathKey key = make_parent_key(location, request_.credentials);
+  const size_t name_offset = key.path.size();
+  parent_path_ = key.path;
+  ASSIGN_OR_RETURN(resolution, resolve_directory(key, kCachedPrefixCount));
+  const Node* directory = &resolution->directory;
+  ASSIGN_OR_RETURN(parent,
+                   make_parent({std::move(resolution), directory}, path.substr(name_offset)));
 
   const Operation operation = request_.operation;
   const Location& anchored =
@@ -98,35 +108,44 @@ Result<bool> PathResolver::is_within(const Node& directory, uint64_t inode_numbe
   return true;
 }
 
-Result<DirectoryNode> PathResolver::resolve_directory(const Handle& base, std::string_view path) {
-  ASSIGN_OR_RETURN(start,
-                   path.starts_with('/') ? Node{} : read_handle_node(base, ReadMode::kShared));
-  ASSIGN_OR_RETURN(directory, walk_path(std::move(start), path));
-  return std::make_shared<const Node>(std::move(directory));
-}
-
-Result<DirectoryNode> PathResolver::resolve_cached_directory(const Handle& base,
-                                                             std::string_view path) {
-  std::string& key = cache_.get_key_buffer();
-  key.clear();
-  append_encoded(key, base, path, request_.credentials);
-  PathCache::Resolution& cached = cache_.find_entry(key);
-  if (cached.key == key && execution_.reuse_reads(cached.stamp)) {
-    symlink_count_ = cached.symlink_count;
-    return cached.directory;
+Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& key,
+                                                                 int prefix_count) {
+  Resolution& cached = cache_.find_entry(key.compute_hash());
+  if (cached && cached->matches(key) && execution_.reuse_reads(cached->stamp)) {
+    symlink_count_ = cached->symlink_count;
+    return cached;
   }
   symlink_count_ = 0;
-  ReadStamp stamp;
-  Result<DirectoryNode> directory = Status{};
-  const bool is_reusable =
-      execution_.stamp_reads(stamp, [&] { directory = resolve_directory(base, path); });
-  if (is_reusable && directory.get_status().is_ok()) {
-    cached.key = key;
-    cached.stamp = std::move(stamp);
-    cached.directory = directory.get_value();
-    cached.symlink_count = symlink_count_;
+  Resolution prefix;
+  if (const size_t prefix_size = find_last_component(key.path);
+      prefix_count > 0 && prefix_size < key.path.size()) {
+    ASSIGN_OR_RETURN(
+        resolved,
+        resolve_directory({key.base, key.path.substr(0, prefix_size), key.user}, prefix_count - 1));
+    prefix = std::move(resolved);
   }
-  return directory;
+  auto resolution = std::make_shared<PathCache::Resolution>();
+  if (prefix) resolution->stamp = prefix->stamp;
+  execution_.begin_stamp(resolution->stamp);
+  Result<Node> directory = prefix
+                               ? walk_path(prefix->directory, key.path.substr(prefix->path.size()))
+                               : walk_from_base(key);
+  const bool is_reusable = execution_.end_stamp();
+  RETURN_IF_ERROR(directory.get_status());
+
+  resolution->base = key.base;
+  resolution->path = key.path;
+  resolution->user = key.user;
+  resolution->symlink_count = symlink_count_;
+  resolution->directory = std::move(directory.get_value());
+  if (is_reusable) cached = resolution;
+  return Resolution(std::move(resolution));
+}
+
+Result<Node> PathResolver::walk_from_base(const PathKey& key) {
+  ASSIGN_OR_RETURN(
+      start, key.path.starts_with('/') ? Node{} : read_handle_node(key.base, ReadMode::kShared));
+  return walk_path(start, key.path);
 }
 
 Result<Parent> PathResolver::make_parent(DirectoryNode directory,
@@ -136,30 +155,32 @@ Result<Parent> PathResolver::make_parent(DirectoryNode directory,
   return Parent{std::move(directory), name, !last_component.empty()};
 }
 
-Result<Node> PathResolver::read_handle_node(const Handle& handle, ReadMode mode) {
+Result<Node> PathResolver::read_handle_node(std::string_view handle, ReadMode mode) {
   std::optional<InodeAddress> address = decode_handle(handle);
   if (!address) return Status{EBADF};
   return read_addressed_node(execution_, std::move(*address), mode);
 }
 
 // Every component of `path` must be a directory or a symlink to one.
-Result<Node> PathResolver::walk_path(Node directory, std::string_view path) {
-  if (path.starts_with('/')) {
-    ASSIGN_OR_RETURN(root, read_handle_node({}, ReadMode::kShared));
-    directory = std::move(root);
-  }
+Result<Node> PathResolver::walk_path(const Node& start, std::string_view path) {
+  Result<Node> reached = path.starts_with('/') ? read_handle_node({}, ReadMode::kShared) : Status{};
+  RETURN_IF_ERROR(reached.get_status());
+  const Node* directory = path.starts_with('/') ? &reached.get_value() : &start;
   while (true) {
-    if (!directory.inode.is_directory()) return Status{ENOTDIR};
+    if (!directory->inode.is_directory()) return Status{ENOTDIR};
     const std::string_view unresolved = path;
     const std::string_view name = take_component(path);
-    if (name.empty()) return directory;
-    RETURN_IF_ERROR(check_access(request_.credentials, directory.inode, X_OK));
+    if (name.empty()) break;
+    RETURN_IF_ERROR(check_access(request_.credentials, directory->inode, X_OK));
     if (name == ".") continue;
-    Result<Node> child = walk_component(directory, name);
-    if (execution_.has_started_fetch()) prefetch_path(directory.inode.placement, unresolved);
+    Result<Node> child = walk_component(*directory, name);
+    if (execution_.has_started_fetch()) prefetch_path(directory->inode.placement, unresolved);
     RETURN_IF_ERROR(child.get_status());
-    directory = std::move(child.get_value());
+    reached = std::move(child);
+    directory = &reached.get_value();
   }
+  if (directory == &start) return start;
+  return reached;
 }
 
 Result<Node> PathResolver::walk_component(const Node& directory, std::string_view name) {
@@ -174,6 +195,8 @@ Result<Node> PathResolver::walk_component(const Node& directory, std::string_vie
 
 // Requests the grants for all of `path` at once, on the guess that no component was renamed.
 void PathResolver::prefetch_path(std::string placement, std::string_view path) {
+  // Outside a symlink, `path` is a part of `parent_path_`, all the rest of which is needed too.
+  if (symlink_count_ == 0) path = parent_path_.substr(path.data() - parent_path_.data());
   while (has_predictable_children(placement)) {
     const std::string_view name = take_component(path);
     if (name.empty() || name == "." || name == ".." || name.size() > kMaxNameSize) return;

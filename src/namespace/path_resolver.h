@@ -15,6 +15,9 @@ struct Parent {
   bool has_ordinary_name() const { return !name.empty() && name != "." && name != ".."; }
 };
 
+// The key of the part of `location` before its last component.
+PathKey make_parent_key(const Location& location, const Credentials& user);
+
 // Resolves the paths of one request during one execution.
 class PathResolver {
  public:
@@ -36,17 +39,22 @@ class PathResolver {
   Result<bool> is_within(const Node& directory, uint64_t inode_number);
 
  private:
-  Result<DirectoryNode> resolve_directory(const Handle& base, std::string_view path);
-  Result<DirectoryNode> resolve_cached_directory(const Handle& base, std::string_view path);
+  using Resolution = std::shared_ptr<const PathCache::Resolution>;
+
+  // On a cache miss, continues from the resolution of a path that is one component shorter, up to
+  // `prefix_count` times.
+  Result<Resolution> resolve_directory(const PathKey& key, int prefix_count);
+  Result<Node> walk_from_base(const PathKey& key);
   Result<Parent> make_parent(DirectoryNode directory, std::string_view last_component) const;
-  Result<Node> read_handle_node(const Handle& handle, ReadMode mode);
-  Result<Node> walk_path(Node directory, std::string_view path);
+  Result<Node> read_handle_node(std::string_view handle, ReadMode mode);
+  Result<Node> walk_path(const Node& start, std::string_view path);
   Result<Node> walk_component(const Node& directory, std::string_view name);
   void prefetch_path(std::string placement, std::string_view path);
 
   const Request& request_;
   Execution& execution_;
   PathCache& cache_;
+  std::string_view parent_path_;  // What resolve_parent is resolving.
   int symlink_count_ = 0;
   std::string symlink_target_;
 };

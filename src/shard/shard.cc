@@ -4,6 +4,7 @@
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
 #include "shard/admin_service.h"
+#include "shard/task_batch.h"
 
 namespace canopy {
 namespace {
@@ -43,7 +44,7 @@ class Shard::Components : public BalancerHost {
           {KeyedType::kClientRequest, generation, 0, request.anchor, forward_buffer_});
       driver_.release_task(std::move(task));
     }
-    participant_.scheduler.run_ready_waiters();
+    if (batch_.is_full()) batch_.run_tasks();
   }
 
   void handle_admin_request(const ClientRoute& route, std::string_view payload) {
@@ -73,6 +74,7 @@ class Shard::Components : public BalancerHost {
   void handle_cluster_map(const ClusterMap& map) { balancer_.handle_cluster_map(map); }
 
   Nanoseconds finish_turn() {
+    batch_.run_tasks();
     const Nanoseconds now_ns = transport_.context.clock.get_monotonic_ns();
     Nanoseconds deadline_ns = kNoDeadline;
     const auto lower_deadline = [&](Nanoseconds time_ns) {
@@ -118,13 +120,14 @@ class Shard::Components : public BalancerHost {
     transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
                       transport_.context.epoch};
     balancer_.record_access(transaction.client_request.anchor);
-    driver_.run_task(std::move(task));
+    batch_.add_task(std::move(task), transaction.client_request.anchor);
   }
 
   void handle_peer_messages(ShardId sender, std::string_view messages) {
     for (Decoder decoder(messages); !decoder.is_at_end();) {
       handle_peer_message(sender, decoder);
       participant_.scheduler.run_ready_waiters();
+      if (batch_.is_full()) batch_.run_tasks();
     }
   }
 
@@ -179,7 +182,7 @@ class Shard::Components : public BalancerHost {
         std::unique_ptr<Task> task = driver_.allocate_task();
         decode_into(message.body, task->transaction);
         balancer_.record_access(key);
-        return driver_.run_task(std::move(task));
+        return batch_.add_task(std::move(task), key);
       }
       case KeyedType::kUnlock:
         return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
@@ -205,6 +208,7 @@ class Shard::Components : public BalancerHost {
   RequestGate gate_{participant_};
   TransactionDriver driver_{participant_, gate_,
                             std::bind_front(&Namespace::execute_request, &namespace_)};
+  TaskBatch batch_{participant_, driver_, namespace_};
   Exporter exporter_{participant_};
   Balancer balancer_;
   AdminService admin_service_{participant_, driver_, exporter_, balancer_};

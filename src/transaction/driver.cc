@@ -7,6 +7,7 @@ namespace canopy {
 namespace {
 
 constexpr std::string_view kParkedPrefix = "t";
+constexpr size_t kMaxSpareTaskCount = 64;
 
 bool has_unrevoked_grants(const Transaction& transaction) {
   return std::any_of(transaction.locks.begin(), transaction.locks.end(),
@@ -34,10 +35,16 @@ TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate
 }
 
 std::unique_ptr<Task> TransactionDriver::allocate_task() {
-  if (!spare_task_) return std::make_unique<Task>();
-  ClientRequest buffers = std::move(spare_task_->transaction.client_request);
-  *spare_task_ = {{.client_request = std::move(buffers)}};
-  return std::move(spare_task_);
+  if (spare_tasks_.empty()) return std::make_unique<Task>();
+  std::unique_ptr<Task> task = std::move(spare_tasks_.back());
+  spare_tasks_.pop_back();
+  return task;
+}
+
+void TransactionDriver::release_task(std::unique_ptr<Task> task) {
+  if (spare_tasks_.size() == kMaxSpareTaskCount) return;
+  task->reset_progress();
+  spare_tasks_.push_back(std::move(task));
 }
 
 void TransactionDriver::run_task(std::unique_ptr<Task> task) {

@@ -24,7 +24,7 @@ class TransactionDriver {
 
   // Returns a task in its initial state, except that its ClientRequest is unspecified.
   std::unique_ptr<Task> allocate_task();
-  void release_task(std::unique_ptr<Task> task) { spare_task_ = std::move(task); }
+  void release_task(std::unique_ptr<Task> task);
   // Runs a new, arriving or resumed task until it finishes, waits or leaves the shard.
   void run_task(std::unique_ptr<Task> task);
   size_t get_waiting_count() const { return waiting_tasks_.size(); }
@@ -53,7 +53,7 @@ class TransactionDriver {
   OperationFunction execute_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Task>> waiting_tasks_;
   uint64_t next_wait_id_ = 0;
-  std::unique_ptr<Task> spare_task_;  // Reused for the capacity of its request's strings.
+  std::vector<std::unique_ptr<Task>> spare_tasks_;  // Reused for the capacity of their strings.
 };
 
 }  // namespace canopy

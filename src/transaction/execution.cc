@@ -100,14 +100,8 @@ bool Execution::is_slot_vacant(std::string_view key) const {
   return is_vacant;
 }
 
-bool Execution::stamp_reads(ReadStamp& stamp, absl::FunctionRef<void()> read) {
-  const uint64_t digest_before = read_digest_;
-  stamp.version = participant_.changes.get_version();
-  stamp.buckets.clear();
-  stamp_ = &stamp;
-  read();
-  stamp_ = nullptr;
-  stamp.digest = read_digest_ - digest_before;
+bool Execution::end_stamp() {
+  std::exchange(stamp_, nullptr)->version = participant_.changes.get_version();
   return transaction_.locks.empty();  // A carried value is valid for its transaction only.
 }
 
@@ -147,8 +141,12 @@ Status Execution::block_execution(Blocker blocker) {
 
 std::string_view Execution::record_read(std::string_view key, std::string_view value) {
   if (value.empty()) return value;
-  read_digest_ += hash_name(value);
-  if (stamp_ != nullptr) stamp_->buckets.push_back(ChangeTracker::compute_bucket(key));
+  const uint64_t hash = hash_name(value);
+  read_digest_ += hash;
+  if (stamp_ != nullptr) {
+    stamp_->digest += hash;
+    stamp_->buckets.push_back(ChangeTracker::compute_bucket(key));
+  }
   return value;
 }
 

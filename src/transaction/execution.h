@@ -62,9 +62,10 @@ class Execution {
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
 
-  // Runs `read`, which makes only shared reads, and describes those in `stamp`. Returns whether
-  // the stamp may be passed to reuse_reads.
-  bool stamp_reads(ReadStamp& stamp, absl::FunctionRef<void()> read);
+  // Adds the reads up to end_stamp, which must be shared reads, to `stamp`.
+  void begin_stamp(ReadStamp& stamp) { stamp_ = &stamp; }
+  // Returns whether the stamp may be passed to reuse_reads.
+  bool end_stamp();
   // If the reads of `stamp` would give the same values now, counts them as made and returns true.
   bool reuse_reads(const ReadStamp& stamp);
 

@@ -10,14 +10,14 @@ namespace {
 // A later logical time would keep its record from expiring.
 constexpr uint64_t kMaxLeadMs = 3'600'000;
 
-std::string make_lane_key(const RequestId& request) {
-  std::string key;
-  append_big_endian64(key, request.client);
-  append_big_endian32(key, request.lane);
-  return key;
-}
-
 }  // namespace
+
+std::string make_lane_key(const RequestId& request) {
+  const std::array<uint32_t, 3> words = {__builtin_bswap32(request.client >> 32),
+                                         __builtin_bswap32(request.client),
+                                         __builtin_bswap32(request.lane)};
+  return {reinterpret_cast<const char*>(words.data()), sizeof(words)};
+}
 
 std::optional<RetryRecord> RetryTable::find_record(const RequestId& request) const {
   return find_by_key(make_lane_key(request));

@@ -17,6 +17,9 @@ struct RetryRecord {
 };
 CANOPY_FIELDS(RetryRecord, anchor, sequence, logical_time_ms, response)
 
+// The key of Table::kRetry: the client and the lane, big-endian.
+std::string make_lane_key(const RequestId& request);
+
 class RetryTable {
  public:
   explicit RetryTable(ShardTransport& transport)

@@ -28,6 +28,19 @@ struct Task {
   Nanoseconds next_revocation_ns = 0;
   OptimisticRead optimistic_read;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
+
+  // Resets all but the transaction's id, request and route.
+  void reset_progress() {
+    transaction.forward_count = transaction.failed_read_count =
+        transaction.revocation_timeout_count = 0;
+    transaction.needs_range_hints = transaction.is_registered = transaction.has_travelled = false;
+    transaction.locks.clear();
+    transaction.keys_to_lock.clear();
+    is_parked = false;
+    revocation_deadline_ns = next_revocation_ns = 0;
+    optimistic_read = {};
+    fetched_key_hashes.clear();
+  }
 };
 
 }  // namespace canopy

@@ -115,9 +115,8 @@ TEST_F(ReplayReportTest, MergedPartsAndHistoriesGiveTheSameReport) {
   EXPECT_EQ(make_replay_report(merge_summary_files(trace, {odd, even}), 50), expected);
 
   std::array<std::string, 2> histories;
-  for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
-    append_history_line(histories[row->index % 2], *row);
-  }
+  std::reverse(rows.begin(), rows.end());
+  for (const HistoryRow& row : rows) append_history_line(histories[row.index % 2], row);
   const std::vector<std::string> files = {write_file("0.tsv", histories[0]),
                                           write_file("1.tsv", histories[1])};
   EXPECT_EQ(make_replay_report(merge_history_files(trace, files), 50), expected);

@@ -89,7 +89,7 @@ class Backtracker {
       if (calls_.contains(reader)) candidates.push_back(reader);
     }
     absl::c_sort(candidates);
-    if (scope_ == Scope::kFocused) remove_unrelated_calls(candidates);
+    if (scope_ != Scope::kExhaustive) remove_unrelated_calls(candidates);
     return candidates;
   }
 

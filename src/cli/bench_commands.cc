@@ -36,11 +36,13 @@ void add_processes_option(CLI::App& command, uint32_t& process_count) {
 }
 
 void set_report_callback(CLI::App& command, std::function<Report()> make_report) {
-  const CLI::Option* json_flag = command.add_flag("--json")->description("Print the report as JSON");
+  const CLI::Option* json_flag =
+      command.add_flag("--json")->description("Print the report as JSON");
   command.callback([json_flag, make_report = std::move(make_report)] {
     try {
       const Report report = make_report();
-      fmt::print("{}", json_flag->empty() ? format_report_text(report) : format_json(report) + '\n');
+      fmt::print("{}",
+                 json_flag->empty() ? format_report_text(report) : format_json(report) + '\n');
       require_correct_replay(report);
     } catch (const WrongResultError& error) {
       throw CommandError(ExitCode::kInconsistent, error.what());

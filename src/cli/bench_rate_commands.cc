@@ -38,7 +38,8 @@ void add_peak_command(CLI::App& bench, const GlobalOptions& global_options) {
       add_number_option(command, "--depth", options->pipeline_depth, 1, kMaxPipelineDepth,
                         "Outstanding requests per set of connections");
   const CLI::Option* one_per_message =
-      command.add_flag("--one-per-message")->description("Depth 1 on 256 connections to each server")
+      command.add_flag("--one-per-message")
+          ->description("Depth 1 on 256 connections to each server")
           ->excludes(depth);
   add_number_option(command, "--seconds", options->seconds, 0.1, kMaxBenchSeconds, "Measured time");
   add_number_option(command, "--warmup-seconds", options->warmup_seconds, 0, kMaxBenchSeconds,

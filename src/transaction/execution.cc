@@ -38,8 +38,10 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
 }
 
 Result<std::string_view> Execution::read_shared_record(std::string_view key) {
-  if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr)
+  if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr) {
+    has_shared_locked_record_ = true;
     return read_record(key);
+  }
   RETURN_IF_ERROR(check_no_earlier_probe());
   if (transport_.ownership.owns_key(key)) return read_local_record(key);
   if (const auto value = participant_.grant_cache.find_value(key)) return record_read(key, *value);
@@ -102,7 +104,7 @@ bool Execution::is_slot_vacant(std::string_view key) const {
 
 bool Execution::end_stamp() {
   std::exchange(stamp_, nullptr)->version = participant_.changes.get_version();
-  return transaction_.locks.empty();  // A carried value is valid for its transaction only.
+  return !has_shared_locked_record_;  // A carried value is valid for its transaction only.
 }
 
 bool Execution::reuse_reads(const ReadStamp& stamp) {

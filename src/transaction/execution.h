@@ -110,6 +110,7 @@ class Execution {
   Transaction& transaction_;
   bool is_read_only_;
   bool has_used_probe_ = false;
+  bool has_shared_locked_record_ = false;  // A shared read was of a record to be locked.
   uint64_t read_digest_ = 0;
   ReadStamp* stamp_ = nullptr;
   Nanoseconds time_ns_ = 0;

@@ -1,0 +1,22 @@
+# The client's range cache
+
+## Problem
+
+In a replay with 20,000 logical clients and about 320 range rows, a profile put half of the client CPU in applying range hints: about 25 µs per
+forwarded reply. Each cache was a `RangeMap`, a B-tree of heap strings, and each of a reply's 25 hints searched it several times. A cache is used so rarely that every access misses the CPU caches.
+
+## Options
+
+- One cache per process: rejected, because each logical client must learn by itself, as a separate machine would.
+- Boundaries interned per process: not built. The strings would stay in the CPU caches, but need reference counts across threads.
+- Two flat arrays per cache, rows and key bytes, with each run of adjacent hints merged in one pass: chosen. An update moves the tail of both arrays, which the limit of 16,384 rows bounds.
+
+## Measurements
+
+`client_core_benchmark --benchmark_filter=hints`, alternating runs. An iteration is one lookup and 25 hints, and includes producing the hints.
+Rough: a shared 32-core machine at a load average above 40. The replay was not profiled again.
+
+| Cache | CPU per iteration | Peak memory of 20,000 caches |
+| --- | --- | --- |
+| `RangeMap` | 18.7, 23.1, 24.5 µs | 586 MB |
+| `RangeCache` | 4.9, 6.1, 5.1 µs | 369 MB |

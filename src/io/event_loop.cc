@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/slow_step_log.h"
+
 namespace canopy {
 namespace {
 
@@ -55,6 +57,7 @@ void EventLoop::unwatch_descriptor(int descriptor) {
 
 Nanoseconds EventLoop::run_turn(Process& process, Nanoseconds deadline_ns) {
   const auto events = wait_for_events(deadline_ns);
+  const SlowStepLog log("turn");
   run_posted_tasks();
   if (source_ == nullptr) return process.finish_turn();
   source_->deliver_input(events, process);

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/slow_step_log.h"
 
 namespace canopy {
 namespace {
@@ -128,7 +129,8 @@ class FileDisk::Directory {
 class FileDisk::Worker {
  public:
   Worker(const char* thread_name, const PostFunction& post)
-      : thread_([this, post](const std::stop_token& stop) { execute_operations(stop, post); }) {
+      : thread_name_(thread_name),
+        thread_([this, post](const std::stop_token& stop) { execute_operations(stop, post); }) {
     pthread_setname_np(thread_.native_handle(), thread_name);
   }
 
@@ -153,12 +155,16 @@ class FileDisk::Worker {
 
   void execute_operations(const std::stop_token& stop, const PostFunction& post) {
     try {
-      while (const std::function<void()> operation = wait_for_operation(stop)) operation();
+      while (const std::function<void()> operation = wait_for_operation(stop)) {
+        const SlowStepLog log(thread_name_);
+        operation();
+      }
     } catch (const std::exception& error) {
       post([message = std::string(error.what())] { throw DiskError(message); });
     }
   }
 
+  const char* thread_name_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<std::function<void()>> operations_;

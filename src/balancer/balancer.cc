@@ -44,8 +44,9 @@ struct Balancer::State {
   }
 
   void answer_offer(ShardId sender, const OfferRequest& request, Nanoseconds now_ns) {
-    // The burst window shows a burst that began too recently for the report window.
-    const LoadWindow burst = context.find_burst_window();
+    // A short window shows load that began too recently for the report window.
+    const LoadWindow burst = context.meter.find_window(context.settings.burst_window_ns,
+                                                       context.settings.burst_access_count / 4);
     const LoadWindow recent = context.find_report_window();
     const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
     const LoadReport load = reservations.add_reserved_load(gossip.make_report(window), now_ns);

@@ -24,8 +24,9 @@ struct BalancerSettings {
   double hot_ratio = 2;              // A shard is hot above this multiple of its peers' mean rate.
   double saturated_hot_ratio = 1.4;  // Replaces hot_ratio in a saturated process.
   double saturated_busy_fraction = 0.9;
-  uint32_t max_importer_count = 7;             // Per decision.
-  uint32_t max_saturated_importer_count = 15;  // Replaces it in a saturated process.
+  uint32_t max_importer_count = 7;              // Per decision.
+  uint32_t max_saturated_importer_count = 15;   // Replaces it in a saturated process.
+  uint32_t small_directory_record_count = 100;  // Only a saturated process divides such a one.
   uint32_t cheap_record_count = 1000;  // Cold records that an export may include to save a cut.
 
   // Splitting by size, and merging.

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "balancer/directory_atoms.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -91,8 +92,15 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
       .max_segment_record_count = hot_spot_.urgency == Urgency::kImbalance
                                       ? kMaxSegmentSizeFactor * context_.get_size_limit()
                                       : context_.state.get_record_count(Table::kEntry)};
-  const std::vector<SampledRange> ranges =
-      select_hot_ranges(list_movable_ranges(samples, now_ns), limits, context_.state);
+  const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
+  const AtomLimits atom_limits{
+      .max_sample_count = static_cast<size_t>(
+          samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),
+      .max_small_sample_count =
+          hot_spot_.urgency == Urgency::kImbalance ? samples.size() : limits.max_slot_sample_count,
+      .small_record_count = context_.settings.small_directory_record_count};
+  collapse_directories(samples, atom_limits, context_.state);
+  const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
   if (selected_count < kMinShedFraction * samples.size()) return {};

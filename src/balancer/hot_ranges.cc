@@ -132,7 +132,7 @@ class HotRangeSelector {
       std::string begin = std::max(min_begin, std::string(prefix));
       if (is_cheap(begin, slot, run)) return begin;
     }
-    return std::string(slot);
+    return std::max(min_begin, std::string(slot));
   }
 
   std::string choose_end(const Segment& run) const {
@@ -143,7 +143,7 @@ class HotRangeSelector {
       std::string end = std::min(max_end, get_prefix_range(prefix).end);
       if (is_cheap(slot, end, run)) return end;
     }
-    return get_prefix_range(slot).end;
+    return std::min(max_end, get_prefix_range(slot).end);
   }
 
   const HotRangeLimits& limits_;

@@ -121,12 +121,14 @@ TEST_P(HeatPolicyTest, SimultaneousBurstsDoNotOverloadOneImporter) {
   EXPECT_LE(get_max_served_count(run_for(100, bursts)), 4500);
 }
 
-TEST_P(HeatPolicyTest, SpreadsFewHotSlotsAndLeavesSingleOne) {
+TEST_P(HeatPolicyTest, DividesSmallDirectoryOnlyWhenSaturated) {
   start_cluster(3000);
   EXPECT_EQ(run_for(1000, {make_flat_burst(50'000, 1)}).started_exports.size(), 0);
-  run_for(1000, {make_flat_burst(60'000, 4)});
-  const auto settled = run_for(1000, {make_flat_burst(60'000, 4)});
-  EXPECT_LE(get_max_served_count(settled), 25'000);
+  run_for(1000, {make_flat_burst(50'000, 4)});
+  EXPECT_EQ(list_job_owners().size(), 1);
+  run_for(1000, {make_flat_burst(2 * kCapacity, 4)});
+  const auto settled = run_for(1000, {make_flat_burst(2 * kCapacity, 4)});
+  EXPECT_LE(get_max_served_count(settled), 0.6 * kCapacity);
   EXPECT_EQ(settled.started_exports.size(), 0);
 }
 

@@ -1,0 +1,47 @@
+#include "balancer/directory_atoms.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "balancer/access_sampler.h"
+
+namespace canopy {
+namespace {
+
+// The parent's placement and the directory's hash32. `placement` is not the root's.
+std::string_view get_entry_prefix(std::string_view placement) {
+  const auto placements = list_enclosing_placements(placement);
+  return placement.substr(0, placements[placements.size() - 2].size() + sizeof(uint32_t));
+}
+
+bool is_indivisible(const KeyRange& range, size_t sample_count, const AtomLimits& limits,
+                    const StateStore& state) {
+  return sample_count <= limits.max_sample_count ||
+         (sample_count <= limits.max_small_sample_count &&
+          state.skip_entries(range.begin, range.end, UINT64_MAX).record_count <=
+              limits.small_record_count);
+}
+
+}  // namespace
+
+void collapse_directories(std::span<std::string_view> samples, const AtomLimits& limits,
+                          const StateStore& state) {
+  const std::vector<std::string_view> slots(samples.begin(), samples.end());
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const std::string_view placement = get_placement(slots[index]);
+    if (placement.empty()) continue;
+    const std::string_view prefix = get_entry_prefix(placement);
+    if (prefix.find_first_not_of('\xff') == std::string_view::npos) continue;  // Has no successor.
+    const KeyRange range = get_prefix_range(prefix);
+    const SampleSpan members = find_samples(slots, range.begin, range.end);
+    const auto is_deeper = [&](std::string_view slot) { return slot.size() > slots[index].size(); };
+    if (std::any_of(members.begin(), members.end(), is_deeper)) continue;
+    const size_t first_index = members.data() - slots.data();
+    if (is_indivisible(range, members.size(), limits, state)) {
+      std::fill_n(samples.begin() + first_index, members.size(), prefix);
+    }
+    index = first_index + members.size() - 1;
+  }
+}
+
+}  // namespace canopy

@@ -58,5 +58,7 @@ SampleSpan find_samples(SampleSpan samples, std::string_view begin, std::string_
 // The largest difference between the fractions of `first` and of `second` in any one key range
 // (Kuiper's statistic), from 0 to 1. Returns 1 if either is empty.
 double compute_sample_distance(SampleSpan first, SampleSpan second);
+// Two samples of one distribution, of 128 and 384 slots, are about 0.12 apart.
+inline constexpr double kSignificantSampleDistance = 0.4;
 
 }  // namespace canopy

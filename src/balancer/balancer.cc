@@ -50,8 +50,9 @@ struct Balancer::State {
     const LoadWindow recent = context.find_report_window();
     const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
     const LoadReport load = reservations.add_reserved_load(gossip.make_report(window), now_ns);
-    gossip.send_message(
-        sender, {load, OfferReply{request.round_id, admit_offer(request.offer, load, now_ns)}});
+    const OfferReply reply{request.round_id, admit_offer(request.offer, load, now_ns),
+                           sweep_filter.get_remaining_ns(now_ns)};
+    gossip.send_message(sender, {load, reply});
   }
 
   void run_tick(Nanoseconds now_ns) {
@@ -73,7 +74,8 @@ struct Balancer::State {
   BalancerContext context;
   LoadGossip gossip{context};
   Reservations reservations;
-  HeatPolicy heat_policy{context};
+  SweepFilter sweep_filter{context};
+  HeatPolicy heat_policy{context, sweep_filter};
   SizePolicy size_policy{context};
   MergePolicy merge_policy{context};
   std::array<OfferRound, 3> rounds = {make_round(heat_policy, MoveReason::kHeat),
@@ -96,8 +98,9 @@ void Balancer::record_access(std::string_view key) {
 
 void Balancer::record_import(const KeyRange& range, ShardId /*exporter*/, MoveReason reason,
                              uint64_t /*record_count*/) {
-  state_->context.holds.add_hold(range, reason, state_->context.clock.get_monotonic_ns());
-  if (reason == MoveReason::kHeat) state_->heat_policy.record_import();
+  const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
+  state_->context.holds.add_hold(range, reason, now_ns);
+  if (reason == MoveReason::kHeat) state_->heat_policy.record_import(range, now_ns);
 }
 
 void Balancer::record_operator_move(const KeyRange& range) {
@@ -113,6 +116,7 @@ void Balancer::handle_message(ShardId sender, std::string_view payload) {
     state_->answer_offer(sender, *request, now_ns);
   } else if (const auto* reply = std::get_if<OfferReply>(&message.body)) {
     for (OfferRound& round : state_->rounds) round.handle_reply(sender, *reply, now_ns);
+    state_->sweep_filter.activate_until(now_ns + reply->sweep_filter_ns);
     state_->next_tick_ns = 0;
   }
 }

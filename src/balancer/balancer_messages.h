@@ -46,8 +46,9 @@ CANOPY_FIELDS(OfferRequest, round_id, offer)
 struct OfferReply {
   uint64_t round_id = 0;
   bool is_admitted = false;
+  Nanoseconds sweep_filter_ns = 0;  // How long the sender's SweepFilter stays active.
 };
-CANOPY_FIELDS(OfferReply, round_id, is_admitted)
+CANOPY_FIELDS(OfferReply, round_id, is_admitted, sweep_filter_ns)
 
 struct BalancerMessage {
   using Body = std::variant<std::monostate, OfferRequest, OfferReply>;

@@ -23,7 +23,9 @@ struct BalancerSettings {
   double min_hot_rate = 1000;        // A shard below this rate is never hot.
   double hot_ratio = 2;              // A shard is hot above this multiple of its peers' mean rate.
   double saturated_hot_ratio = 1.4;  // Replaces hot_ratio in a saturated process.
-  double saturated_busy_fraction = 0.9;
+  double saturated_busy_fraction = 0.95;
+  Nanoseconds sweep_delay_ns = 48 * kMillisecond;  // See SweepFilter.
+  Nanoseconds sweep_memory_ns = 2 * kSecond;
   uint32_t max_importer_count = 7;              // Per decision.
   uint32_t max_saturated_importer_count = 15;   // Replaces it in a saturated process.
   uint32_t small_directory_record_count = 100;  // Only a saturated process divides such a one.

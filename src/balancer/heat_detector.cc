@@ -5,9 +5,9 @@
 namespace canopy {
 namespace {
 
-// Two samples of one distribution, of 128 and 384 slots, are about 0.12 apart.
-constexpr double kMinSampleDistance = 0.4;
-constexpr double kRisingRatio = 1.25;  // Between two consecutive sustained windows.
+constexpr double kRisingRatio = 1.25;  // Of the sustained rate to its past and to the peers' mean.
+// A distribution is new relative to this many times as many earlier accesses.
+constexpr uint64_t kReferenceFactor = 8;
 // A burst that saturates the process is assumed to be this many times the measured rate.
 constexpr double kSaturatedDemandFactor = 3;
 // Below this busy fraction, the shards of one process do not delay each other.
@@ -51,24 +51,31 @@ double HeatDetector::compute_threshold(const LoadWindow& window) const {
 }
 
 bool HeatDetector::is_rate_high() const {
+  const LoadMeter& meter = context_.meter;
   const LoadWindow window = context_.find_burst_window();
-  if (window.get_access_rate() <= context_.settings.min_hot_rate) return false;
   const double threshold = compute_threshold(window);
-  // A hot preceding window shows that all of `window` lies after the onset.
+  // The preceding window shows that `window` lies after the onset. The last third shows that the
+  // load has not ended, in which case the peers would already report less.
   return window.get_access_rate() > threshold &&
-         context_.meter.find_preceding_window(window).get_access_rate() > threshold;
+         meter.find_preceding_window(window).get_access_rate() > threshold &&
+         meter.find_window(window.get_duration_ns() / 3).get_access_rate() > threshold;
 }
 
 bool HeatDetector::has_new_distribution(const LoadWindow& window) const {
   const uint64_t first_access = window.begin.access_count;
-  return compute_sample_distance(context_.sampler.list_samples(0, first_access),
-                                 context_.sampler.list_samples(first_access)) >= kMinSampleDistance;
+  const uint64_t reference_count =
+      std::min(first_access, kReferenceFactor * window.get_access_count());
+  const auto reference =
+      context_.sampler.list_samples(first_access - reference_count, first_access);
+  return compute_sample_distance(reference, context_.sampler.list_samples(first_access)) >=
+         kSignificantSampleDistance;
 }
 
 bool HeatDetector::is_demand_rising() const {
   const LoadWindow window = context_.meter.find_window(context_.settings.sustained_window_ns);
+  const double preceding_rate = context_.meter.find_preceding_window(window).get_access_rate();
   return window.get_access_rate() >
-         kRisingRatio * context_.meter.find_preceding_window(window).get_access_rate();
+         kRisingRatio * std::max(preceding_rate, context_.loads.compute_mean_rate());
 }
 
 bool HeatDetector::is_overloaded() const {
@@ -81,9 +88,13 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const LoadWindow burst = context_.find_burst_window();
   // The backlog after a stall has the rate of a burst, but it has the keys of the earlier load and
   // leaves the sustained rate unchanged.
-  if ((context_.is_saturated(burst) && is_demand_rising()) || has_new_distribution(burst)) {
-    return make_hot_spot(burst, true);
+  const double hot_rate = context_.settings.hot_ratio * context_.loads.compute_mean_rate();
+if ((context_.is_saturated(burst) && burst.get_access_rate() > hot_rate && is_demand_rising()) || has_new_distribution(burst)) {
+    HotSpot hot_spot = make_hot_spot(burst);
+    if (context_.is_saturated(burst)) hot_spot.demand_rate *= kSaturatedDemandFactor;
+    return hot_spot;
   }
+  
 
   LoadWindow sustained = context_.meter.find_window(context_.settings.sustained_window_ns);
   sustained.begin.access_count =
@@ -92,17 +103,16 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   if (sustained.begin.time_ns < history_begin_.time_ns) sustained.begin = history_begin_;
   const bool is_burst =
       burst.get_access_rate() > context_.settings.saturated_hot_ratio * sustained.get_access_rate();
-  return make_hot_spot(is_burst ? burst : sustained, is_burst);
+  return make_hot_spot(is_burst ? burst : sustained);
 }
 
-HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_burst) const {
+HotSpot HeatDetector::make_hot_spot(const LoadWindow& window) const {
   HotSpot hot_spot{window, Urgency::kImbalance, window.get_access_rate(),
                    get_colocated_rate(window), compute_threshold(window)};
   hot_spot.max_importer_rate =
       (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
   if (context_.is_saturated(window)) {
     hot_spot.urgency = is_overloaded() ? Urgency::kOverload : Urgency::kSaturation;
-    if (is_burst) hot_spot.demand_rate *= kSaturatedDemandFactor;
   }
   return hot_spot;
 }

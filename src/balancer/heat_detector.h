@@ -41,7 +41,7 @@ class HeatDetector {
   bool has_new_distribution(const LoadWindow& window) const;
   bool is_demand_rising() const;
   bool is_overloaded() const;
-  HotSpot make_hot_spot(const LoadWindow& window, bool is_burst) const;
+  HotSpot make_hot_spot(const LoadWindow& window) const;
 
   const BalancerContext& context_;
   LoadReading history_begin_ = context_.meter.get_last_reading();

@@ -21,11 +21,23 @@ constexpr size_t kMinSegmentSampleCount = 8;
 
 }  // namespace
 
+void HeatPolicy::handle_reading() {
+  detector_.handle_reading();
+  sweep_filter_.handle_reading();
+}
+
+void HeatPolicy::record_import(const KeyRange& range, Nanoseconds now_ns) {
+  detector_.tolerate_rate(admitted_rate_);
+  sweep_filter_.record_import(range, now_ns);
+}
+
 std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
-  if (now_ns < next_attempt_ns_ || !detector_.is_rate_high()) return {};
+  if (now_ns < next_attempt_ns_ || context_.find_burst_window().begin.time_ns < last_split_ns_ ||
+      !detector_.is_rate_high())
+    return {};
   next_attempt_ns_ = now_ns + 2 * context_.settings.burst_window_ns;
   const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
-  if (!hot_spot) return {};
+  if (!hot_spot || !sweep_filter_.accept_hot_spot()) return {};
   hot_spot_ = *hot_spot;
 
   std::vector<ShardId> importers = context_.loads.list_available_peers(now_ns);
@@ -58,7 +70,7 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   const double share_rate =
       hot_spot_.window.get_access_rate() / (context_.settings.max_importer_count + 1);
   detector_.tolerate_rate(std::min(plan.retained_rate, 2 * share_rate));
-  next_attempt_ns_ = now_ns + context_.settings.burst_window_ns;
+  last_split_ns_ = next_attempt_ns_ = now_ns;
 }
 
 bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {

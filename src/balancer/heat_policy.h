@@ -4,22 +4,24 @@
 #include "balancer/heat_detector.h"
 #include "balancer/offer_round.h"
 #include "balancer/range_division.h"
+#include "balancer/sweep_filter.h"
 
 namespace canopy {
 
 class HeatPolicy : public ExportPolicy {
  public:
-  explicit HeatPolicy(const BalancerContext& context) : context_(context), detector_(context) {}
+  HeatPolicy(const BalancerContext& context, SweepFilter& sweep_filter)
+      : context_(context), detector_(context), sweep_filter_(sweep_filter) {}
 
   // Must follow each reading of the load meter.
-  void handle_reading() { detector_.handle_reading(); }
+  void handle_reading();
   std::vector<Proposal> make_proposals(Nanoseconds now_ns) override;
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
 
   // Decides on another shard's offer, given this shard's `load`.
   bool admit_offer(const HeatOffer& offer, const LoadReport& load);
   // Part of an admitted offer has arrived.
-  void record_import() { detector_.tolerate_rate(admitted_rate_); }
+  void record_import(const KeyRange& range, Nanoseconds now_ns);
 
  private:
   struct Plan {
@@ -38,9 +40,11 @@ class HeatPolicy : public ExportPolicy {
 
   const BalancerContext& context_;
   HeatDetector detector_;
+  SweepFilter& sweep_filter_;
   HotSpot hot_spot_;  // The cause of the last proposals.
   Nanoseconds next_attempt_ns_ = 0;
-  double admitted_rate_ = 0;  // The expected rate of this shard with the last admitted offer.
+  Nanoseconds last_split_ns_ = 0;  // The next split needs a burst window that begins after this.
+  double admitted_rate_ = 0;       // The expected rate of this shard with the last admitted offer.
 };
 
 }  // namespace canopy

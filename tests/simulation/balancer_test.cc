@@ -116,7 +116,7 @@ TEST_P(BurstKindTest, SpreadsBurstAndThenStopsMigrating) {
   run_tasks(GetParam(), "/job", 10'000, 150);
   EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
 
-  run_tasks(GetParam(), "/job", 10'000, 1200);
+  run_tasks(GetParam(), "/job", 10'000, 2000);
   const auto export_counts = fetch_counters(&ShardCounters::export_count);
   auto operation_counts = fetch_counters(&ShardCounters::operation_count);
   run_tasks(GetParam(), "/job", 10'000, 1000);

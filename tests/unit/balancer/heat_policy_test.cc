@@ -164,6 +164,22 @@ TEST_P(HeatPolicyTest, PulsingBurstStaysSpread) {
   EXPECT_LE(moved_record_count, 30'000);  // Of 80,000 created.
 }
 
+TEST_P(HeatPolicyTest, StopsFollowingTreeWalkAndStillSplitsBurst) {
+  start_cluster(1000, 8);
+  const auto walk_subtrees = [&](int first_index, int end_index) {
+    size_t export_count = 0;
+    for (int index = first_index; index < end_index; ++index) {
+      const std::string subtree = fmt::format("/home{}/walk{}", index % 8, index);
+      export_count += run_for(30, {make_task_burst(kCapacity, subtree)}).started_exports.size();
+    }
+    return export_count;
+  };
+  walk_subtrees(0, 16);
+  EXPECT_LE(walk_subtrees(16, 100), 7);  // One split, for 84 subtrees.
+  EXPECT_LE(run_for(500, {make_task_burst(3 * kCapacity)}).max_latency_ns, 300 * kMillisecond);
+  EXPECT_GE(list_job_owners().size(), 6);
+}
+
 TEST_P(HeatPolicyTest, ExportsNothingToUnresponsiveShard) {
   start_cluster(3000, 8);
   cluster->stall_shard(5, 10 * kSecond);

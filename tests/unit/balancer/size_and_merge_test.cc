@@ -65,9 +65,9 @@ TEST(MergePolicyTest, RangeMapStaysBoundedUnderMovingHotSpots) {
     const std::string directory = fmt::format("/job{}", job);
     const Traffic burst{
         20'000, [&](uint64_t value) { return fmt::format("{}/f{}", directory, value % 300); }};
-    cluster.run_traffic(100 * kMillisecond, {burst});
+    cluster.run_traffic(200 * kMillisecond, {burst});
     ASSERT_GE(cluster.list_owners(make_subtree_range(directory)).size(), 4) << directory;
-    cluster.run_traffic(900 * kMillisecond, {});
+    cluster.run_traffic(800 * kMillisecond, {});
     ASSERT_LE(cluster.get_range_map().get_row_count(), 2 * kShardCount * settings.merge_row_count);
   }
   cluster.run_traffic(10 * kSecond, {});

@@ -1,0 +1,87 @@
+# Balancer
+
+The problem: decide within about 10 ms that a burst has begun, from a hundred samples and load
+reports that are 100 ms old, and yet never migrate under steady load.
+
+"Model" is the queueing model in `tests/unit/balancer/model_cluster.h` (80,000 requests/s per
+server, 1 ms per message), with real balancers. "Cluster" is a local cluster on a 32-core machine
+that other work held at a load average of 28 to 72. Its latencies were dominated by that load and are
+left out; its counts are rough.
+
+## Detection, one rule at a time
+
+Model, 5 seeds, before the changes of the later sections and with saturation at 90% busy. The bursts
+are 240,000 creates/s on 16 shards. Latency is the longest of any request in the worst seed.
+
+| Variant | First export | Latency, background 6,000/s per shard | The same, 30,000/s | Exports after five 100 ms stalls | Owners of a 30,000/s burst among 64 idle shards |
+| --- | --- | --- | --- | --- | --- |
+| Chosen | 10.5 ms | 26.5 ms | 54 ms | 0 | 8 |
+| Rate alone | 10.5 ms | 26.5 ms | 54.5 ms | 4 | 8 |
+| 500 ms window alone | 58.5 ms | 131.5 ms | 444 ms | 0 | 8 |
+| That, or saturated and rising | 26.5 ms | 62.5 ms | 250.5 ms | 0 | 8 |
+| Demand taken as the measured rate | 10.5 ms | 26.5 ms | 88 ms | 0 | 8 |
+| No tolerated rate after a split | 10.5 ms | 26.5 ms | 54 ms | 0 | 52 |
+
+A backlog after a stall has the rate of a burst but the old keys, so the chosen rule compares key
+distributions (Kuiper's statistic). A token bucket that credits a stall's deficit was considered and
+not built: the end of a bulk load would earn the same credit and hide the next burst.
+
+The sampler costs about 9 ns per access. Cut selection for 15 importers over a million records takes
+0.3 ms.
+
+## Wrong guesses
+
+- **Reservations in every report.** An importer's periodic report could include the offer that it had
+  just admitted, so the exporter gave it too little. With 3 shards, 5 of 12 seeds needed a late
+  second split. Only replies to offers include reservations now, and none does.
+- **100 ms of saturation as overload.** A 150 ms stall then undid an operator's move in 20 of 20
+  seeds. The rate must also have risen, or the saturation must last 500 ms.
+- **A hold after every import.** In the simulator a burst into a freshly merged range was not spread.
+  Only imports by heat hold against heat now.
+- **The shallowest cut near the quantile is enough.** A directory of ten files with 3% of the
+  cluster's traffic exceeded one share and was cut. Each listing became a gather, and in the first
+  cluster run those did not finish. Directories are now indivisible unless they alone make a shard hot.
+- **A burst window may be long.** At low rates it reached back into a load that had ended, while the
+  peers already reported less: 9 splits in the 250 ms after one run's end. Its last third must now
+  be hot too.
+
+## Tree walks
+
+Each subtree of a bulk load looks like a burst. The rows that its splits leave are costly, because
+each of 20,000 location caches learns them by forwards. At 10 ms nothing tells a walk from a burst,
+so `SweepFilter` learns from a split whose range went cold. Cluster, 16 servers, 220,000 entries,
+`task-directories --rate 30000 --burst-rate 25000 --bursts 2`, three alternating runs, with a delay
+of 64 ms from the start of the window:
+
+| | Splits during the load | Rows after it | Forwards per operation, first burst |
+| --- | --- | --- | --- |
+| Without | 58, 57, 60 | 358, 368, 368 | 0.33, 0.30, 0.30 |
+| With | 24, 28, 22 | 179, 187, 180 | 0.25, 0.28, 0.24 |
+
+The cost: a burst of three times the capacity during a walk had a longest write of up to 240 ms in
+the model, against 26.5 ms. A shard that never imported did not learn, so replies to offers carry
+the filter's state. Merging the rows back quickly was not built: each merge invalidates the caches
+again.
+
+## Repeated splits
+
+An importer's keys stayed "new" and its rate "rising" for a second, so any moment of saturation
+split it again. The reference is now the last eight windows instead of all 4,096 samples, and a
+rise counts only above the peers' mean. Cluster, 8 servers, 4,000 clients, three alternating runs.
+The change was measured together with the filter state in replies, and without the threefold
+demand for a rising rate:
+
+| | Before | After |
+| --- | --- | --- |
+| `write-rename`, migrations in two bursts | 86, 72, 38 | 51, 19, 20 |
+| `flat-populated`, splits during the load | 59, 88, 74 | 40, 43, 28 |
+| The same, millions of records moved by heat during the load | 2.6, 3.6, 2.7 | 1.6, 2.2, 0.6 |
+| The same, during the run | 0.32, 0.15, 0.04 | 0.60, 0.12, 0.40 |
+
+The threefold demand was then restored, because without it the model's populated directory still had
+a backlog after 400 ms in 5 of 12 seeds.
+
+## Open
+
+A pipelined load into one directory still moves about as many records as it creates. The cost of a
+move does not yet raise the evidence that it needs.

@@ -78,8 +78,10 @@ demand for a rising rate:
 | The same, millions of records moved by heat during the load | 2.6, 3.6, 2.7 | 1.6, 2.2, 0.6 |
 | The same, during the run | 0.32, 0.15, 0.04 | 0.60, 0.12, 0.40 |
 
-The threefold demand was then restored, because without it the model's populated directory still had
-a backlog after 400 ms in 5 of 12 seeds.
+The model's populated directory then still had a backlog after 400 ms in 5 of 12 seeds. Restoring the
+threefold demand left 4. The cause was that the exporter kept a full share while it forwarded its
+backlog for 200 ms. It now keeps 40% of a share, and offers name the estimated demand.
+With both, no seed has one.
 
 ## Open
 

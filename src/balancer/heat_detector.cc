@@ -89,12 +89,12 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   // The backlog after a stall has the rate of a burst, but it has the keys of the earlier load and
   // leaves the sustained rate unchanged.
   const double hot_rate = context_.settings.hot_ratio * context_.loads.compute_mean_rate();
-if ((context_.is_saturated(burst) && burst.get_access_rate() > hot_rate && is_demand_rising()) || has_new_distribution(burst)) {
+  if ((context_.is_saturated(burst) && burst.get_access_rate() > hot_rate && is_demand_rising()) ||
+      has_new_distribution(burst)) {
     HotSpot hot_spot = make_hot_spot(burst);
     if (context_.is_saturated(burst)) hot_spot.demand_rate *= kSaturatedDemandFactor;
     return hot_spot;
   }
-  
 
   LoadWindow sustained = context_.meter.find_window(context_.settings.sustained_window_ns);
   sustained.begin.access_count =

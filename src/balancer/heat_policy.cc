@@ -16,6 +16,9 @@ constexpr double kMinShedFraction = 0.15;
 constexpr uint64_t kMaxSegmentSizeFactor = 2;
 // A slot with a larger fraction of the load would only make its importer hot.
 constexpr double kMaxSlotFraction = 0.6;
+// After a wide split, a saturated exporter needs this part of its share to forward its backlog.
+constexpr double kForwardingFraction = 0.6;
+constexpr size_t kMinWideImporterCount = 4;
 constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
 
@@ -53,7 +56,7 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
           {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});
     }
     std::get<HeatOffer>(proposals.back().offer).offered_rate +=
-        planned.sample_count * plan.sample_rate;
+        planned.sample_count * plan.sample_demand_rate;
   }
   return proposals;
 }
@@ -93,6 +96,10 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
 
   double shed_rate = 0;
   for (const ImporterShare& share : shares) shed_rate += share.access_rate;
+  if (hot_spot_.urgency != Urgency::kImbalance && shares.size() >= kMinWideImporterCount) {
+    shed_rate += kForwardingFraction * (demand_rate - shed_rate) * demand_rate /
+                 (demand_rate + hot_spot_.colocated_rate);
+  }
   const auto shed_count = static_cast<size_t>(samples.size() * shed_rate / demand_rate);
   const HotRangeLimits limits{
       .sample_count = shed_count,
@@ -116,7 +123,7 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
   if (selected_count < kMinShedFraction * samples.size()) return {};
-  return {divide_ranges(ranges, shares), sample_rate,
+  return {divide_ranges(ranges, shares), demand_rate / samples.size(),
           sample_rate * (samples.size() - selected_count)};
 }
 

@@ -26,8 +26,8 @@ class HeatPolicy : public ExportPolicy {
  private:
   struct Plan {
     std::vector<PlannedExport> exports;
-    double sample_rate = 0;    // The measured rate that one sample stands for.
-    double retained_rate = 0;  // The measured rate that stays after the exports.
+    double sample_demand_rate = 0;  // The demand that one sample stands for.
+    double retained_rate = 0;       // The measured rate that stays after the exports.
   };
 
   Plan make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const;

@@ -15,7 +15,7 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 SHELL_FILES = .ci/run $(wildcard scripts/*.sh spec/*.sh)
 
-.PHONY: build test demo lint format configure clean
+.PHONY: build test demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -27,6 +27,10 @@ test: configure
 
 demo: build
 	scripts/demo.sh
+
+bench: build
+	@scripts/install-packages.sh jq
+	scripts/bench.sh
 
 lint: configure
 	@scripts/install-packages.sh clang-format clang-tidy shellcheck

@@ -164,6 +164,7 @@ Result<Node> PathResolver::read_handle_node(std::string_view handle, ReadMode mo
 // Every component of `path` must be a directory or a symlink to one.
 Result<Node> PathResolver::walk_path(const Node& start, std::string_view path) {
   Result<Node> reached = path.starts_with('/') ? read_handle_node({}, ReadMode::kShared) : Status{};
+  if (execution_.has_started_fetch()) prefetch_path({}, path);
   RETURN_IF_ERROR(reached.get_status());
   const Node* directory = path.starts_with('/') ? &reached.get_value() : &start;
   while (true) {

@@ -1,0 +1,110 @@
+#!/usr/bin/env bash
+# Runs the benchmarks of docs/performance.md on local clusters and prints one line for each.
+# Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
+set -euo pipefail
+
+repository=$(dirname "$(dirname "$(realpath "$0")")")
+canopy=$(realpath "${CANOPY:-$repository/build/release/bin/canopy}")
+# Beside the program, because /tmp is often a memory file system, whose syncs cost nothing.
+work_directory=$(mktemp -d "$(dirname "$canopy")/bench-XXXXXX")
+cluster=$work_directory/cluster
+workload=$work_directory/workload
+export CANOPY_CONFIG=$cluster/client.toml
+
+readonly short_bursts=(--warmup-seconds 2 --burst-seconds 1.5 --burst-interval 2)
+# shellcheck disable=SC2016  # A jq program.
+readonly burst_figures='.worst_burst as $b | "onset_p999_ms=\($b.onset_p999_ms) relief_ms=\($b.relief_ms)" +
+  " longest_ms=\(.run.longest_write_ms) median_ms=\($b.median_write_ms)" +
+  " background_p999_ms=\(.run.background_p999_ms) forwards=\(.servers.forwards_per_op)" +
+  " cpu_us=\(.servers.cpu_us_per_op) cross_shard=\(.servers.cross_shard_share) moves=\(.servers.migrations)"'
+
+stop_cluster() {
+  if [[ -d $cluster ]]; then "$canopy" cluster down "$cluster" >/dev/null 2>&1; fi
+  rm -rf "$cluster"
+}
+trap 'stop_cluster; rm -rf "$work_directory"' EXIT
+
+# Arguments: the server count, then options of `cluster up`.
+start_cluster() {
+  stop_cluster
+  sync # Earlier writes and deletions must not delay the log syncs of this run.
+  "$canopy" cluster up "$cluster" --servers "$@" >/dev/null 2>&1
+}
+
+generate_workload() {
+  rm -rf "$workload"
+  "$canopy" bench generate "$1" "$workload" "${@:2}" >/dev/null 2>&1
+}
+
+# Runs `canopy bench ${@:2}` and applies the jq filter $1. A wrong answer is an error.
+measure() {
+  "$canopy" bench "${@:2}" --json 2>"$work_directory/errors" | jq -r "$1" ||
+    { tail -n 5 "$work_directory/errors" >&2 && return 1; }
+}
+
+# Arguments: the kind of workload, then options of `bench generate`.
+run_burst() {
+  generate_workload "$@"
+  start_cluster 16
+  measure "$burst_figures" replay "$workload" --processes 8
+}
+
+run_peak() {
+  start_cluster "$1"
+  measure '"per_s=\(.peak.operations_per_s) cpu_us=\(.servers.cpu_us_per_op)"' peak "${@:2}" --seconds 3
+}
+
+run_move() {
+  start_cluster 8
+  measure '.move | "duration_ms=\(.duration_ms) records_per_s=\(.records_per_s | floor) longest_ms=\(.longest_write_ms)"' \
+    move --files "$1" --rate 50000 --to 4 --seconds "$2"
+}
+
+# Sends the signal $1 to a loaded owner. The longest write is the outage.
+run_failover() {
+  generate_workload creates --rate 0 --bursts 1 --warmup-seconds 0 --burst-seconds 3 --clients 2000
+  start_cluster 8 --balancer off
+  "$canopy" bench setup "$workload" >/dev/null 2>&1
+  local pid
+  pid=$(<"$cluster/server-0/pid")
+  (sleep 2 && kill "-$1" "$pid" && sleep 1.5 && { kill -CONT "$pid" 2>/dev/null || true; }) &
+  measure '"longest_ms=\(.run.longest_write_ms)"' replay "$workload" --skip-setup
+  wait
+}
+
+run_benchmark() {
+  case $1 in
+    overload) run_burst creates --burst-rate 600000 --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2 ;;
+    move-small) run_move 10000 1 ;;
+    move-large) run_move 1000000 4 ;;
+    kill) run_failover KILL ;;
+    silence) run_failover STOP ;;
+    single) run_peak 3 create --shard 0 --one-per-message ;;
+    pipelined) run_peak 3 create --shard 0 ;;
+    one-directory) run_peak 16 create-flat --depth 2048 ;;
+    rename-file | rename-directory) run_peak 16 "$1" ;;
+    memory) start_cluster 3 && measure '"bytes_per_file=\(.load.resident_bytes_per_file_per_replica)"' load --files 10000000 ;;
+    steady)
+      generate_workload steady --seconds 8
+      start_cluster 16
+      measure '"median_ms=\(.run.median_ms) p999_ms=\(.run.background_p999_ms) moves=\(.servers.migrations)"' replay "$workload"
+      ;;
+    full-load)
+      generate_workload task-directories "${short_bursts[@]}" --rate 400000
+      start_cluster 64
+      measure "$burst_figures" replay "$workload" --processes 8
+      ;;
+    overlapping | pulsing) run_burst "$1" ;;
+    *) run_burst "$1" "${short_bursts[@]}" ;;
+  esac
+}
+
+if (($# == 0)); then
+  set -- task-directories populated-tree flat-empty flat-populated write-rename hard-links \
+    ancestor-rename overlapping pulsing purge overload move-small move-large kill silence single \
+    pipelined one-directory rename-file rename-directory memory steady full-load
+fi
+for benchmark in "$@"; do
+  printf '%s: ' "$benchmark"
+  run_benchmark "$benchmark"
+done

@@ -51,3 +51,4 @@ endforeach()
 
 enable_testing()
 add_subdirectory(tests)
+add_subdirectory(spec)

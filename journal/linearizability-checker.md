@@ -1,0 +1,62 @@
+# The linearizability checker
+
+Two kinds of history need a check: a simulation's thousand calls on a few names, and a replay's
+millions of calls with thousands in flight during a failover. All timings below are single runs on a
+busy machine, so they are rough.
+
+## Options
+
+**One check per file** was rejected without being built. Each file could then choose its own instant
+for the rename of an ancestor, and a half-applied rename would pass.
+
+**One search over the whole history** is what was built.
+
+- A greedy planner appends a call when its return is due, after the pending writes that it needs and
+  the pending calls that it would invalidate. A distance (differing entries of a listing, say) guides it.
+- On failure, the search jumps back only to steps that write what the conflict reads. Footprints come
+  from a unification-based alias analysis of the paths, so they hold in every order.
+- Independent partitions are scheduled one after the other, which keeps jumps short.
+- Contended counts get a range check instead, because they make all creates in a directory dependent.
+
+Histories from the model, with a 600 ms outage for a quarter of the calls every 2 s (measured before
+the changes in the next section; memory includes the generator):
+
+| Workload | Operations | Accept | Refute one wrong result | Memory | Counts checked by range |
+| --- | --- | --- | --- | --- | --- |
+| task-directories | 2.19 million | 15 s | 15 s | 1.6 GB | 586 |
+| ancestor-rename | 2.08 million | 16 s | 14 s | 1.3 GB | 669 |
+| hard-links | 2.27 million | 16 s | 13 s | 1.5 GB | 221,481 |
+
+The profile is flat (15% in the largest function), so it was not tuned.
+
+## What was inconclusive
+
+**Eight lock files under 64 clients.** The first guess was that removed inodes kept equivalent states
+apart. Dropping them from the fingerprint was not enough. The files were also in one partition,
+through an entry count that nobody read; without that count the history passes in 0.4 s.
+
+**One file, or eight lock files, under 20,000 clients during an outage**, so dozens of concurrent
+writes to each. This is still inconclusive, and the tests of these cases use 64 clients.
+
+**About one simulator seed in 4,000.** With handles and symlinks all calls count as dependent, so each
+unobserved order between a wrong choice and its detection doubles the search. Incomplete passes before
+the exhaustive one cannot cause a wrong verdict, and reorder only writes to what the failed calls did read.
+
+| First pass | Inconclusive: 40 clients | Inconclusive: 5% unknown outcomes | Two known seeds |
+| --- | --- | --- | --- |
+| None | 3 of 100 | 2 of 300 | both fail |
+| Related writes and any call before one | 2 | 2 | one passes |
+| A: the same, without unrelated unknown outcomes | 2 | 1 | both pass |
+| B: related writes only | 1 | 1 | the other passes |
+| A, with a rising limit on discrepancies | 1 | 1 | both pass |
+| B, with that limit | 0 | 1 | as B |
+
+The search runs B, then A, then everything. The limit on discrepancies gained too little for five more
+passes. A history of 1,000 calls by 6 clients takes 2 to 4 ms at the median.
+
+## Checking the checker
+
+3,000 small histories with randomly shrunk intervals get the same verdict from a search of all
+permutations, and 3,000 traces get the same verdict with and without footprints. The model agrees with
+Linux on 200 sequences of 1,000 random requests. At first only 9% of the random calls were successful
+writes, which made the concurrent histories too easy; their generator now reaches 34%.

@@ -1,0 +1,40 @@
+# The Spin models
+
+The implementation has rules that only reasoning supported: tickets on grants, one retry record per
+lane, transactions that follow their key, and recovery from two intact disks. The models in `spec/` were
+written from the code. They found no hole within their bounds. Each of the 28 switches that remove a
+safeguard or an assumption gives a counterexample.
+
+## One model of a shard
+
+Separate models of handoff and commit would be smaller, but the doubt was about their combination. The
+two are therefore scenarios of one model. Records are version numbers, and the property is that every
+read is current at the decision, from which the absence of directory cycles follows.
+
+Wake-ups are explicit, so a lost one leaves a task unfinished. Every fault has a budget, so any cycle of
+states is a livelock, and one acceptance label finds both forwarding loops and deadlocks that
+retransmit forever.
+
+## State counts
+
+| Configuration | States |
+| --- | --- |
+| Failover: 2 epochs, 2 restarts, one write per epoch (first version) | 3.3 million |
+| With one write in all, symmetric backups, and finished epochs erased | 0.55 million |
+| Failover: 3 epochs, 2 restarts, 2 disk faults | 18.6 million |
+| Replacement of a member, 1 restart, 1 disk fault | 7.8 million |
+| With no stream to a server that cannot join later | 5.3 million |
+| Handoff: 2 moves, 1 retransmission, 1 failover | 2.7 million |
+| Commit, `PAIR`: 1 move | 4.1 million |
+| Commit, `PAIR`: 1 grant fault | 19.7 million |
+
+`ANCESTOR` with a move, a failover and a grant fault together was stopped before it finished.
+
+## Switches that at first found nothing
+
+Each showed a bound or a scenario that was too small.
+
+- `NO_MARKER_RULE` needs four epochs and a write; markers alone do not show it.
+- `NO_TICKET_RENEWAL` passed in `PAIR`, where a common entry serializes the two renames. `ANCESTOR`,
+  in which a second request reuses a cached grant, finds it in 50 states.
+- `NO_SHARER_HANDOFF` needs two moves with two shards: after one, the sharer is the owner.

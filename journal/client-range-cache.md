@@ -14,9 +14,11 @@ forwarded reply. Each cache was a `RangeMap`, a B-tree of heap strings, and each
 ## Measurements
 
 `client_core_benchmark --benchmark_filter=hints`, alternating runs. An iteration is one lookup and 25 hints, and includes producing the hints.
-Rough: a shared 32-core machine at a load average above 40. The replay was not profiled again.
+Rough: a shared 32-core machine at a load average above 40.
 
 | Cache | CPU per iteration | Peak memory of 20,000 caches |
 | --- | --- | --- |
 | `RangeMap` | 18.7, 23.1, 24.5 µs | 586 MB |
 | `RangeCache` | 4.9, 6.1, 5.1 µs | 369 MB |
+
+The original replay was not repeated. In a lighter one (4 servers, 0.14 forwards per operation), no function of the client took more than 3.3% of its CPU.

@@ -1,6 +1,7 @@
 #include "io/address.h"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -29,6 +30,12 @@ Address parse_address(std::string_view text) {
         text));
   }
   return {std::string(host), port};
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
 }  // namespace canopy

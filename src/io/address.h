@@ -15,4 +15,7 @@ struct Address {
 // Parses "host:port" or "[IPv6 address]:port". Throws std::invalid_argument.
 Address parse_address(std::string_view text);
 
+// Whether `host` is an IPv4 or IPv6 address, as opposed to a name.
+bool is_ip_address(const std::string& host);
+
 }  // namespace canopy

@@ -10,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/address.h"
 #include "io/files.h"
 #include "io/random.h"
 
@@ -143,9 +144,16 @@ void generate_cluster_keys(const std::filesystem::path& directory) {
   for (const std::string_view role_name : kRoleNames) authority.issue_key(role_name);
 }
 
-void generate_etcd_keys(const std::filesystem::path& directory) {
+void generate_etcd_keys(const std::filesystem::path& directory,
+                        const std::vector<std::string>& addresses) {
+  std::string names;
+  for (const std::string& address : addresses) {
+    const std::string host = parse_address(address).host;
+    names +=
+        fmt::format("{}{}:{}", names.empty() ? "" : ",", is_ip_address(host) ? "IP" : "DNS", host);
+  }
   const CertificateAuthority authority(directory);
-  authority.issue_key("etcd", {{NID_subject_alt_name, "IP:127.0.0.1"}});
+  authority.issue_key("etcd", {{NID_subject_alt_name, names.c_str()}});
   authority.issue_key("controller");
 }
 

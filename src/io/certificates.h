@@ -31,8 +31,9 @@ TlsFiles get_key_files(const std::filesystem::path& directory, std::string_view 
 
 // Picks a random cluster id, and writes one key per role name.
 void generate_cluster_keys(const std::filesystem::path& directory);
-// Writes the keys "etcd" (valid for 127.0.0.1) and "controller".
-void generate_etcd_keys(const std::filesystem::path& directory);
+// Writes the keys "etcd" (valid for the hosts of `addresses`) and "controller".
+void generate_etcd_keys(const std::filesystem::path& directory,
+                        const std::vector<std::string>& addresses);
 
 // Describes the oldest error in the calling thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();

@@ -32,6 +32,17 @@ std::unique_ptr<httplib::SSLClient> make_client(const std::string& endpoint, con
   return client;
 }
 
+Json send_request(httplib::SSLClient& client, const char* path, const Json& request) {
+  const auto result = client.Post(path, request.dump(), "application/json");
+  if (!result) throw std::runtime_error("HTTPS error: " + httplib::to_string(result.error()));
+  Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+  if (result->status != 200 || !response.contains("header")) {
+    throw std::runtime_error(
+        fmt::format("HTTP status {}: {:?}", result->status, result->body.substr(0, 200)));
+  }
+  return response;
+}
+
 // The gateway encodes 64-bit integers as strings, and omits fields that have their default value.
 VersionedValue parse_range_response(const Json& response) {
   if (!response.contains("kvs")) return {};
@@ -78,7 +89,7 @@ class EtcdStore::Worker {
                          callback = std::move(callback)]() mutable {
       std::optional<Result> result;
       try {
-        result = parse_response(send_request(path, request));
+        result = parse_response(send_request(*endpoints_[endpoint_index_].client, path, request));
         record_outcome("");
       } catch (const std::exception& error) {
         record_outcome(error.what());
@@ -94,18 +105,6 @@ class EtcdStore::Worker {
     std::unique_ptr<httplib::SSLClient> client;
     std::string last_failure;
   };
-
-  Json send_request(const char* path, const Json& request) {
-    const auto result =
-        endpoints_[endpoint_index_].client->Post(path, request.dump(), "application/json");
-    if (!result) throw std::runtime_error("HTTPS error: " + httplib::to_string(result.error()));
-    Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-    if (result->status != 200 || !response.contains("header")) {
-      throw std::runtime_error(
-          fmt::format("HTTP status {}: {:?}", result->status, result->body.substr(0, 200)));
-    }
-    return response;
-  }
 
   // Logs only changes. `failure` is empty after a success.
   void record_outcome(const std::string& failure) {
@@ -150,6 +149,17 @@ void EtcdStore::compare_and_swap(const std::string& key, int64_t expected_revisi
   };
   worker_->submit_request("/v3/kv/txn", std::move(request), std::move(parse_response),
                           std::move(callback));
+}
+
+std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, const TlsFiles& tls) {
+  const std::unique_ptr<httplib::SSLClient> client = make_client(endpoint, tls);
+  block_sigpipe();
+  try {
+    send_request(*client, "/v3/kv/range", {{"key", absl::Base64Escape("/canopy/")}});
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  return std::nullopt;
 }
 
 }  // namespace canopy

@@ -28,4 +28,7 @@ class EtcdStore final : public ConsensusStore {
   std::unique_ptr<Worker> worker_;
 };
 
+// Performs one blocking read, and returns the cause if it fails. Throws ConfigurationError.
+std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, const TlsFiles& tls);
+
 }  // namespace canopy

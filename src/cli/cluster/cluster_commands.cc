@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "cli/cluster/init_command.h"
 #include "cli/cluster/ports.h"
 #include "cli/cluster/readiness.h"
 #include "cli/command.h"
@@ -132,8 +133,9 @@ void run_cluster_down(const ClusterOptions& options) {
 }
 
 void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_options*/) {
-  CLI::App* group = program.add_subcommand("cluster", "Run a whole cluster on this machine");
+  CLI::App* group = program.add_subcommand("cluster", "Initialize a cluster, or run one locally");
   group->require_subcommand(1);
+  add_init_command(*group);
   auto options = std::make_shared<ClusterOptions>();
   const auto add_command = [&](const char* name, const char* description, auto* run_command) {
     CLI::App* command = group->add_subcommand(name, description);

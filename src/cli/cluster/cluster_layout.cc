@@ -1,11 +1,12 @@
 #include "cli/cluster/cluster_layout.h"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
+#include <unistd.h>
 
+#include "cli/cluster/configuration_text.h"
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
 #include "io/certificates.h"
-#include "io/files.h"
 #include "io/toml_reader.h"
 
 namespace canopy {
@@ -31,28 +32,20 @@ std::vector<Daemon> make_daemons(const std::filesystem::path& directory, const s
   return daemons;
 }
 
-std::string format_address_array(std::string_view key, uint16_t first_port, uint32_t count) {
+std::string format_loopback_array(std::string_view key, uint16_t first_port, uint32_t count) {
   std::vector<std::string> addresses(count);
   for (std::string& address : addresses) address = format_loopback_address(first_port++);
-  return fmt::format("{} = {}\n", key, addresses);
-}
-
-std::string format_tls_table(std::string_view table, const char* key_directory,
-                             std::string_view key_name) {
-  const TlsFiles files = get_key_files(key_directory, key_name);
-  return fmt::format("\n[{}]\nca_file = {:?}\ncertificate_file = {:?}\nkey_file = {:?}\n", table,
-                     files.ca_file.string(), files.certificate_file.string(),
-                     files.key_file.string());
+  return format_address_array(key, addresses);
 }
 
 std::string format_controller_array(const ClusterLayout& layout) {
-  return format_address_array("controllers", layout.get_controller_port(0),
-                              ClusterLayout::kControllerCount);
+  return format_loopback_array("controllers", layout.get_controller_port(0),
+                               ClusterLayout::kControllerCount);
 }
 
 std::string format_client_file(const ClusterLayout& layout, Role role) {
   return format_controller_array(layout) +
-         format_address_array("servers", layout.get_server_port(0), layout.server_count) +
+         format_loopback_array("servers", layout.get_server_port(0), layout.server_count) +
          format_tls_table("tls", "keys", get_role_name(role));
 }
 
@@ -76,15 +69,8 @@ std::string format_server_file(const ClusterLayout& layout, ServerId server) {
 std::string format_controller_file(const ClusterLayout& layout, uint32_t index) {
   return fmt::format("id = {}\nserver_count = {}\n", index, layout.server_count) +
          format_controller_array(layout) + format_tls_table("tls", "../keys", "server") +
-         "\n[etcd]\n" + format_address_array("endpoints", layout.first_port, 1) +
+         "\n[etcd]\n" + format_loopback_array("endpoints", layout.first_port, 1) +
          format_tls_table("etcd.tls", "../etcd/keys", "controller");
-}
-
-void write_file(const std::filesystem::path& file, std::string_view contents) {
-  if (std::filesystem::create_directory(file.parent_path())) {
-    std::filesystem::permissions(file.parent_path(), std::filesystem::perms::owner_all);
-  }
-  write_private_file(file, contents);
 }
 
 void check_absent(const std::filesystem::path& path) {
@@ -123,18 +109,21 @@ void ClusterLayout::create_directory() const {
 void ClusterLayout::write_configuration() const {
   write_etcd_files(get_etcd().get_directory(), first_port, first_port + get_port_count() - 1);
   for (uint32_t index = 0; index < kControllerCount; ++index) {
-    write_file(get_process_file(directory, "controller", index),
-               format_controller_file(*this, index));
+    write_configuration_file(get_process_file(directory, "controller", index),
+                             format_controller_file(*this, index));
   }
   for (ServerId server = 0; server < server_count; ++server) {
-    write_file(get_process_file(directory, "server", server), format_server_file(*this, server));
+    write_configuration_file(get_process_file(directory, "server", server),
+                             format_server_file(*this, server));
   }
-  write_file(get_client_configuration_file(), format_client_file(*this, Role::kAdministrator));
-  write_file(directory / kUnprivilegedClientName, format_client_file(*this, Role::kClient));
-  write_file(directory / kManifestName,
-             fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
-                         "server_count = {}\nfirst_port = {}\nbalancer = {}\n",
-                         server_count, first_port, is_balancer_enabled));
+  write_configuration_file(get_client_configuration_file(),
+                           format_client_file(*this, Role::kAdministrator));
+  write_configuration_file(directory / kUnprivilegedClientName,
+                           format_client_file(*this, Role::kClient));
+  write_configuration_file(directory / kManifestName,
+                           fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
+                                       "server_count = {}\nfirst_port = {}\nbalancer = {}\n",
+                                       server_count, first_port, is_balancer_enabled));
 }
 
 Daemon ClusterLayout::get_etcd() const { return make_etcd_daemon(directory / "etcd"); }

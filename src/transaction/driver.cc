@@ -258,7 +258,11 @@ void TransactionDriver::update_parked_record(Task& task, bool is_parked) {
   const std::string key = std::string(kParkedPrefix) + encode(task.transaction.id);
   if (is_parked) {
     mark_trace_point("transaction.parked");
-    context_.store.put_record(Table::kParked, key, encode(task.transaction));
+    // A task that polls an unresponsive sharer must not add a log entry for each attempt.
+    const std::string value = encode(task.transaction);
+    if (context_.get_state().find_value(Table::kParked, key) != value) {
+      context_.store.put_record(Table::kParked, key, value);
+    }
   } else {
     context_.store.erase_record(Table::kParked, key);
   }

@@ -116,26 +116,47 @@ TEST_F(CommitRaceTest, RemoteReadIsRepeatedIfItsPathChangedAndChangedBack) {
   EXPECT_EQ(get_trace_point_count("transaction.failed_validation"), 1);
 }
 
-TEST_F(CommitRaceTest, ListingAcrossShardsIsAtomicAndDoesNotStarve) {
-  split_directory("/a", {kShardA, kShardB, kShardC});
-  constexpr size_t kFileCount = 6;
-  bool is_stopped = false;
-  size_t running_count = kFileCount;
-  const std::function<void(size_t)> rename_file = [&](size_t number) {
-    if (is_stopped) {
-      --running_count;
-      return;
-    }
-    const size_t next_number = number + kFileCount;
-    get_subject_client().submit_request(
-        make_rename(fmt::format("/a/{}", number), fmt::format("/a/{}", next_number)),
-        [&, next_number](const Response&) { rename_file(next_number); });
-  };
-  create_files("/a/", kFileCount);
-  for (size_t number = 0; number < kFileCount; ++number) rename_file(number);
-  for (int round = 0; round < 20; ++round) EXPECT_EQ(list_directory("/a").size(), kFileCount + 1);
-  is_stopped = true;
-  ASSERT_TRUE(run_until([&] { return running_count == 0; }));
+struct ListingRaceTest : ScriptedTest {
+  using ScriptedTest::ScriptedTest;
+
+  // Every listing must finish and hold each file once.
+  void list_during_continuous_renames() {
+    split_directory("/a", {kShardA, kShardB, kShardC});
+    constexpr size_t kFileCount = 6;
+    bool is_stopped = false;
+    size_t running_count = kFileCount;
+    const std::function<void(size_t)> rename_file = [&](size_t number) {
+      if (is_stopped) {
+        --running_count;
+        return;
+      }
+      const size_t next_number = number + kFileCount;
+      get_subject_client().submit_request(
+          make_rename(fmt::format("/a/{}", number), fmt::format("/a/{}", next_number)),
+          [&, next_number](const Response&) { rename_file(next_number); });
+    };
+    create_files("/a/", kFileCount);
+    for (size_t number = 0; number < kFileCount; ++number) rename_file(number);
+    for (int round = 0; round < 20; ++round) EXPECT_EQ(list_directory("/a").size(), kFileCount);
+    is_stopped = true;
+    ASSERT_TRUE(run_until([&] { return running_count == 0; }));
+  }
+};
+
+TEST_F(ListingRaceTest, PausesWritesAndTakesNoLock) {
+  list_during_continuous_renames();
+  EXPECT_GT(get_trace_point_count("probe.paused_writes"), 0);
+  EXPECT_EQ(get_trace_point_count("transaction.required_lock"), 0);
+}
+
+struct ExpiringPauseTest : ListingRaceTest {
+  ExpiringPauseTest()
+      : ListingRaceTest(make_scripted_options(
+            {.optimistic_read_count = 1, .retransmit_interval_ns = 300 * kMicrosecond})) {}
+};
+
+TEST_F(ExpiringPauseTest, ListingFallsBackToALock) {
+  list_during_continuous_renames();
   EXPECT_GT(get_trace_point_count("transaction.required_lock"), 0);
 }
 

@@ -1,0 +1,45 @@
+# Deterministic simulation
+
+## Problem
+
+Recovery must be exact at every step of every protocol. Real processes reach a given interleaving by luck and cannot
+replay it, so the protocol cores do no I/O and run unchanged on a simulated host.
+
+## Decisions
+
+- **A crash at a trace point does not unwind.** Throwing from the observer would run destructors that a real crash
+  does not. A turn and the flush of its output are separate events instead, and the crash is scheduled between them.
+- **The network is TCP, not datagrams.** The protocols may rely on order within a connection, so a message is lost
+  only with its connection. Delaying one connection produces the reordering that exposed bug 5.
+- **Crash points are recorded, not listed.** A run without faults records each turn that marks a trace point. The
+  test repeats the run for each turn, commit stage and victim, so a new protocol step is covered without an edit.
+- **Rare trace points get most of the faults.** An armed fault fires with probability 1 / (4 × the point's count so far).
+- **Each round reads the whole tree.** With only a final read, the checker's search was inconclusive in 5 of 20,000
+  seeds; in one, the order of two writes was first observed about 2,000 events later. With a read per round it was 1 of
+  25,000. The checker improved at the same time, so the two gains are not separated.
+
+## Bugs found
+
+The generators changed between these runs, so the seeds identify the runs but do not replay on later commits.
+
+| # | Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 1 | 29 | `rename("/b/c", "/b/")` gave ENOTDIR; the model and Linux 7.3 give ENOTEMPTY | Trailing slashes were checked before ancestry | Reordered |
+| 2 | 184 | A listing with attributes omitted a name that existed throughout | The client dropped an entry whose inode was replaced before its attributes were fetched | The entry stays, without attributes |
+| 3 | 360 | Requests on deep paths never finished and held a lock on the root | A path with more remote records than the grant cache's capacity evicted its own prefix | Reserve capacity while a fetch is outstanding |
+| 4 | 4094 | An unprivileged `mknod` of character device 0 was reported as a violation | The model lacked Linux's exception for whiteouts | Model corrected |
+| 5 | 13093 | A backup stayed behind forever while it reported that it could take over | A snapshot chunk overtook an Append, which then cancelled the snapshot; later chunks were ignored | The snapshot restarts |
+| 6 | 2564 | etcd held an epoch that no server ran | A swap of unknown outcome took effect after the controller had read the key again | Controllers reread the map periodically |
+| 7 | 20764 | A listing never finished on an overloaded shard | A gather needed all segments from one transmission, and a part of each burst of replies was dropped | Only missing segments are requested again |
+| 8 | 34518 | Requests never finished; one shard logged an entry every 2 ms | A transaction that polled an unresponsive sharer logged its unchanged record on each attempt, with a replication window of one entry | An unchanged record is not logged |
+
+Mistakes in the simulator itself: fsck scanned the shards while the balancer moved a range (seed 1116), and a disk
+was wiped before the replicas of an added server's shard had caught up, which is beyond the fault model (seed 6187).
+
+## Runs
+
+With bugs 1 to 7 fixed (commit 6a56d13), seeds 1 to 34,517 passed, and bug 8 was the only failure up to seed 55,000.
+Seeds 1 to 30,000 made 20.0 million calls (5.1 million successful mutations; 818,000 transactions that visited another
+shard), 1.7 million handoffs and 204,000 faults. A seed took about 0.09 s of CPU time on a machine shared with other work.
+
+No seed reached `replication.repeat_seal`, `server.undo_unfinished_turn` or `controller.detect_lost_map`.

@@ -178,7 +178,10 @@ TEST_F(FailoverTest, PrimaryThatIsDeposedWithinTurnUndoesThatTurn) {
   SimulatedHost& host = cluster->get_host(make_server_node(0));
   host.post_task(0, [&] {
     Process& server = *host.get_process();
-    server.handle_message({client.get_node(), Role::kAdministrator}, request);
+    // A shard runs requests before the end of a turn only when its batch is full.
+    for (int copy = 0; copy < 1000 && get_status(0).entry_count == entry_count; ++copy) {
+      server.handle_message({client.get_node(), Role::kAdministrator}, request);
+    }
     EXPECT_EQ(get_status(0).entry_count, entry_count + 1);
     server.handle_message({make_controller_node(0), Role::kServer},
                           encode(MessageType::kControl, ControllerMessage(make_map_update(

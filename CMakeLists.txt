@@ -45,7 +45,7 @@ endfunction()
 
 # A layer depends only on layers that precede it.
 foreach(layer base runtime model storage replication channel transaction namespace migration
-              balancer shard io controller server client bench cli)
+              balancer shard io controller server client fuse bench cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -11,6 +11,8 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 	libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev \
 	libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev mold ninja-build \
 	nlohmann-json3-dev pkgconf spin
+# For `canopy mount`, and the programs that its tests run.
+PACKAGES += attr fuse3 git libfuse3-dev rsync sqlite3
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 SHELL_FILES = .ci/run $(wildcard scripts/*.sh spec/*.sh)

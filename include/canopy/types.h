@@ -42,24 +42,25 @@ struct Credentials {
 
 // Each comment lists the fields of Request that the operation reads besides `location`.
 enum class Operation : uint8_t {
-  kStat,         // kFollowSymlink, kSkipDirectoryTimes.
-  kAccess,       // mode (R_OK | W_OK | X_OK), kFollowSymlink.
-  kReadlink,     // Returns the target in `value`.
-  kReaddir,      // cookie, limit, kWithAttributes. Follows a final symlink.
-  kGetXattr,     // name, kFollowSymlink. Returns `value`.
-  kListXattr,    // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
-  kMkdir,        // mode.
-  kCreate,       // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
-  kMknod,        // mode (with the file type), device.
-  kSymlink,      // value (the target).
-  kLink,         // destination (the new name), kFollowSymlink.
-  kUnlink,       //
-  kRmdir,        //
-  kRename,       // destination, kNoReplace, kExchange.
-  kSetattr,      // The fields that the kSet* flags select, kFollowSymlink, kOpenForWriting.
-  kSetXattr,     // name, value, kExclusive (XATTR_CREATE), kMustExist, kFollowSymlink.
-  kRemoveXattr,  // name, kFollowSymlink.
-  kRetainHandle  // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
+  kStat,          // kFollowSymlink, kSkipDirectoryTimes.
+  kAccess,        // mode (R_OK | W_OK | X_OK), kFollowSymlink.
+  kReadlink,      // Returns the target in `value`.
+  kReaddir,       // cookie, limit, kWithAttributes. Follows a final symlink.
+  kGetXattr,      // name, kFollowSymlink. Returns `value`.
+  kListXattr,     // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
+  kMkdir,         // mode.
+  kCreate,        // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
+  kMknod,         // mode (with the file type), device.
+  kSymlink,       // value (the target).
+  kLink,          // destination (the new name), kFollowSymlink.
+  kUnlink,        //
+  kRmdir,         //
+  kRename,        // destination, kNoReplace, kExchange.
+  kSetattr,       // The fields that the kSet* flags select, kFollowSymlink, kOpenForWriting.
+  kSetXattr,      // name, value, kExclusive (XATTR_CREATE), kMustExist, kFollowSymlink.
+  kRemoveXattr,   // name, kFollowSymlink.
+  kRetainHandle,  // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
+  kMountCall      // value. Sessions, locks and file contents; only for `canopy mount`.
 };
 
 constexpr bool is_mutation(Operation operation) { return operation >= Operation::kMkdir; }
@@ -84,6 +85,11 @@ enum RequestFlag : uint32_t {
   kSetMtimeNow = 1U << 14,
   // The caller opened the file for writing, so kSetSize and kSetMtimeNow need no permission.
   kOpenForWriting = 1U << 15,
+  // Only for `canopy mount`. kCreate: the new file may get an object in the data directory.
+  kWithContents = 1U << 16,
+  // Only for `canopy mount`. kStat: looks up each name of a relative path, follows no symlink, and
+  // returns in `entries` the results before the first failure. Fails if the first lookup does.
+  kEachName = 1U << 17,
 };
 
 struct Request {

@@ -40,5 +40,5 @@ class [[nodiscard]] Result {
 #define ASSIGN_OR_RETURN(name, expression)     \
   auto name##_result = (expression);           \
   RETURN_IF_ERROR(name##_result.get_status()); \
-  auto& name = name##_result.get_value()
+  [[maybe_unused]] auto& name = name##_result.get_value()
 // NOLINTEND(bugprone-macro-parentheses)

@@ -72,10 +72,11 @@ void CallbackClient::issue_request(Request request) {
 }
 
 ClusterConnection::ClusterConnection(const std::filesystem::path& configuration_file,
-                                     const ConnectionOptions& options)
-    : thread_(std::make_unique<ClientThread>(
-          load_client_configuration(configuration_file),
-          std::chrono::nanoseconds(std::min(options.timeout, kMaxTimeout)).count())) {}
+                                     const ConnectionOptions& options) {
+  const auto timeout_ns = std::chrono::nanoseconds(std::min(options.timeout, kMaxTimeout)).count();
+  thread_ = std::make_unique<ClientThread>(load_client_configuration(configuration_file),
+                                           timeout_ns, timeout_ns);
+}
 
 ClusterConnection::~ClusterConnection() = default;
 

@@ -5,9 +5,10 @@
 
 namespace canopy {
 
-ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds timeout_ns)
-    : runtime_(configuration, TlsContext(configuration.tls), timeout_ns) {
-  runtime_.wait_for_cluster_map(timeout_ns);
+ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
+                           Nanoseconds request_timeout_ns)
+    : runtime_(configuration, TlsContext(configuration.tls), request_timeout_ns) {
+  runtime_.wait_for_cluster_map(connect_timeout_ns);
   thread_ = std::thread([this] { run_until_closed(); });
 }
 
@@ -62,6 +63,10 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
   });
   future.wait();
   return responses;
+}
+
+void ClientThread::abandon_requests() {
+  runtime_.get_loop().post([this] { runtime_.get_core().abandon_requests(); });
 }
 
 std::string ClientThread::get_last_network_error() {

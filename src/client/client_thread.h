@@ -13,7 +13,8 @@ namespace canopy {
 class ClientThread {
  public:
   // Returns once the cluster map has arrived.
-  ClientThread(const ClientConfiguration& configuration, Nanoseconds timeout_ns);
+  ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
+               Nanoseconds request_timeout_ns);
   // Waits for outstanding requests.
   ~ClientThread();
 
@@ -22,6 +23,8 @@ class ClientThread {
   // Blocks until all have completed.
   std::vector<Response> execute_requests(const std::shared_ptr<LocationCache>& cache,
                                          std::vector<Request> requests);
+  // Makes the outstanding requests fail with kOutcomeUnknown.
+  void abandon_requests();
   std::string get_last_network_error();
 
  private:

@@ -8,9 +8,16 @@ namespace {
 // The first byte of a record is one of these tags, or a set of InodeField bits.
 constexpr uint8_t kReferenceTag = 0x40;
 constexpr uint8_t kForwardingTag = 0x41;
+constexpr uint8_t kSessionTag = 0x42;
 
 // Fields that are omitted while they have the value of a new file.
-enum InodeField : uint8_t { kHasTimes = 1, kHasDevice = 2, kHasXattrs = 4, kAllInodeFields = 7 };
+enum InodeField : uint8_t {
+  kHasTimes = 1,
+  kHasDevice = 2,
+  kHasXattrs = 4,
+  kHasFileState = 8,
+  kAllInodeFields = 15
+};
 
 Inode decode_inode(uint8_t fields, Decoder& decoder) {
   Inode inode;
@@ -22,6 +29,7 @@ Inode decode_inode(uint8_t fields, Decoder& decoder) {
   if ((fields & kHasTimes) != 0) read_all(attributes.atime_ns, attributes.mtime_ns);
   if ((fields & kHasDevice) != 0) read_all(attributes.device);
   if ((fields & kHasXattrs) != 0) read_all(inode.xattrs);
+  if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   return inode;
@@ -55,13 +63,15 @@ std::string encode_record(const Inode& inode) {
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const int fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
-                     (inode.xattrs.empty() ? 0 : kHasXattrs);
+                     (inode.xattrs.empty() ? 0 : kHasXattrs) |
+                     (inode.file_state ? kHasFileState : 0);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
   if (has_times) append_encoded(value, attributes.atime_ns, attributes.mtime_ns);
   if (attributes.device != 0) append_encoded(value, attributes.device);
   if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
+  if (inode.file_state) append_encoded(value, *inode.file_state);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);
@@ -74,12 +84,15 @@ std::string encode_record(const Forwarding& forwarding) {
   return encode(kForwardingTag, forwarding);
 }
 
+std::string encode_record(const SessionRecord& record) { return encode(kSessionTag, record); }
+
 Record decode_record(std::string_view value) {
   Decoder decoder(value);
   const auto tag = decoder.read<uint8_t>();
   if (tag <= kAllInodeFields) return decode_inode(tag, decoder);
   if (tag == kReferenceTag) return decoder.read<Reference>();
   if (tag == kForwardingTag) return decoder.read<Forwarding>();
+  if (tag == kSessionTag) return decoder.read<SessionRecord>();
   throw DecodeError("unknown record tag " + std::to_string(tag));
 }
 

@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "canopy/types.h"
+#include "model/file_state.h"
 
 namespace canopy {
 
@@ -33,15 +34,18 @@ struct Xattr {
 CANOPY_FIELDS(Xattr, name, value)
 
 struct Inode {
-  Attributes attributes;  // Every change of the inode raises ctime_ns.
+  Attributes attributes;  // Every change of the attributes raises ctime_ns.
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
   // Directories only.
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
   Nanoseconds mtime_set_ns = 0;  // When mtime_ns was assigned; supersedes older directory times.
+  // Regular files that a mount has created, opened for writing or registered.
+  std::optional<FileState> file_state;
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
+  bool is_orphan() const { return file_state && attributes.link_count == 0; }
 };
 
 // An entry whose inode is separate.
@@ -58,11 +62,18 @@ struct Forwarding {
 };
 CANOPY_FIELDS(Forwarding, entry_key, logical_time_ms)
 
-using Record = std::variant<Inode, Reference, Forwarding>;
+// A part of the session table (src/namespace/operations/sessions.cc), at an inode key.
+struct SessionRecord {
+  std::string payload;
+};
+CANOPY_FIELDS(SessionRecord, payload)
+
+using Record = std::variant<Inode, Reference, Forwarding, SessionRecord>;
 
 std::string encode_record(const Inode& inode);
 std::string encode_record(const Reference& reference);
 std::string encode_record(const Forwarding& forwarding);
+std::string encode_record(const SessionRecord& record);
 // Throws DecodeError.
 Record decode_record(std::string_view value);
 

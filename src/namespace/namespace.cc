@@ -27,7 +27,7 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
                            PathResolver(request, execution, path_cache_), response};
   switch (request.operation) {
     case Operation::kStat:
-      return execute_stat(context);
+      return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:
       return execute_access(context);
     case Operation::kReadlink:
@@ -62,6 +62,8 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
       return execute_remove_xattr(context);
     case Operation::kRetainHandle:
       return execute_retain_handle(context);
+    case Operation::kMountCall:
+      return execute_mount_call(context);
   }
   return {ENOSYS};
 }

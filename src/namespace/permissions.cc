@@ -9,6 +9,17 @@ bool is_in_group(const Credentials& user, uint32_t gid) {
          std::find(user.groups.begin(), user.groups.end(), gid) != user.groups.end();
 }
 
+bool may_keep_setgid(const Credentials& user, const Attributes& attributes) {
+  return is_root(user) || is_in_group(user, attributes.gid);
+}
+
+void clear_set_id_bits(const Credentials& user, Attributes& attributes) {
+  attributes.mode &= ~S_ISUID;
+  if (is_executable_setgid(attributes.mode) || !may_keep_setgid(user, attributes)) {
+    attributes.mode &= ~S_ISGID;
+  }
+}
+
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access) {
   const Attributes& attributes = inode.attributes;
   uint32_t allowed = attributes.mode;

@@ -16,6 +16,9 @@ bool is_in_group(const Credentials& user, uint32_t gid);
 inline bool is_executable_setgid(uint32_t mode) {
   return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
 }
+bool may_keep_setgid(const Credentials& user, const Attributes& attributes);
+// As after chown, or after a write by a user other than root.
+void clear_set_id_bits(const Credentials& user, Attributes& attributes);
 
 // `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access);

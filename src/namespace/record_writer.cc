@@ -21,13 +21,18 @@ Status separate_node(Execution& execution, Node& node) {
   return {};
 }
 
-void drop_link(Execution& execution, Node& node) {
-  if (node.is_inline()) return;
-  if (--node.inode.attributes.link_count == 0) {
+Status drop_link(Execution& execution, Node& node) {
+  if (node.is_inline()) {
+    if (!node.inode.file_state) return {};
+    node.key = make_inode_key(node.key, node.get_inode_number());
+    RETURN_IF_ERROR(execution.read_record(node.key).get_status());
+  }
+  if (--node.inode.attributes.link_count == 0 && !node.inode.file_state) {
     execution.write_record(node.key, {});
   } else {
     update_node(execution, node);
   }
+  return {};
 }
 
 }  // namespace canopy

@@ -12,6 +12,7 @@ std::string make_reference(Execution& execution, const Node& node);
 // Makes `node` separate if it is inline. The caller must then write it.
 Status separate_node(Execution& execution, Node& node);
 // Accounts for the removal of one entry of `node`. The caller overwrites or erases that entry.
-void drop_link(Execution& execution, Node& node);
+// An inode with a FileState outlives its last link as an orphan.
+Status drop_link(Execution& execution, Node& node);
 
 }  // namespace canopy

@@ -89,6 +89,26 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
   return block_execution({Blocker::Kind::kRunAgain});
 }
 
+Result<std::string> Execution::scan_inode_table(
+    std::string_view begin, size_t limit,
+    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+  if (!transport_.ownership.owns_key(begin))
+    return block_execution({Blocker::Kind::kRemoteRecord, std::string(begin)});
+  const std::string_view range_end = transport_.ownership.get_map().find_row(begin).end;
+  std::string end(range_end);
+  transport_.context.get_state().scan_range(Table::kInode, begin, range_end,
+                                            [&](std::string_view key, std::string_view value) {
+                                              if (limit-- == 0) {
+                                                end = key;
+                                                return false;
+                                              }
+                                              if (!participant_.records.find_lock_holder(key))
+                                                visit(key, value);
+                                              return true;
+                                            });
+  return end;
+}
+
 bool Execution::is_slot_vacant(std::string_view key) const {
   bool is_vacant = transport_.ownership.owns_key(key);
   const KeyRange slot = get_prefix_range(round_down_to_boundary(key));

@@ -59,6 +59,11 @@ class Execution {
   // Reads the entries of the directory whose inode was read from `directory_key`. Must be the
   // operation's last read. An empty result of a kEmptiness query holds until the commit.
   Result<DirectoryScan> scan_directory(std::string_view directory_key, const Query& query);
+  // Moves to the owner of the record key `begin`, and visits the unlocked ones among the next
+  // `limit` records of Table::kInode in that range. Returns the key at which the scan ended.
+  Result<std::string> scan_inode_table(
+      std::string_view begin, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
 

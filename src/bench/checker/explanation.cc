@@ -18,10 +18,10 @@ constexpr size_t kMaxEntryCount = 40;
 constexpr size_t kMaxRelatedCallCount = 30;
 
 constexpr std::array kOperationNames{
-    "stat",  "access", "readlink", "readdir",  "getxattr",    "listxattr",
-    "mkdir", "create", "mknod",    "symlink",  "link",        "unlink",
-    "rmdir", "rename", "setattr",  "setxattr", "removexattr", "retain_handle"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kRetainHandle) + 1);
+    "stat",    "access",   "readlink",    "readdir",       "getxattr",  "listxattr", "mkdir",
+    "create",  "mknod",    "symlink",     "link",          "unlink",    "rmdir",     "rename",
+    "setattr", "setxattr", "removexattr", "retain_handle", "mount_call"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kMountCall) + 1);
 
 std::string quote_text(const std::string& text) {
   const std::string quoted = '"' + absl::CHexEscape(text.substr(0, kMaxTextSize)) + '"';

@@ -78,6 +78,7 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode, uint64_t v
     add_problem(ProblemKind::kMisplacedRecord, key, version,
                 fmt::format("the key does not hold the inode number {}", attributes.inode_number));
   }
+  if (inode.is_orphan()) return;  // It awaits reclamation, and a reference to it is dangling.
   LinkTarget& target = link_targets_[std::string(key)];
   target.inode_number = attributes.inode_number;
   target.file_type = attributes.mode & S_IFMT;

@@ -47,6 +47,8 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
     node.inode.placement = choose_placement(execution, node);
     node.inode.parent = directory.get_address();
     node.inode.mtime_set_ns = now_ns;
+  } else if (S_ISREG(mode) && context.has_flag(kWithContents)) {
+    node.inode.file_state.emplace();
   }
   execution.write_entry(node.key, encode_record(node.inode));
   describe_node(node, context.response);

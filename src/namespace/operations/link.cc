@@ -25,6 +25,7 @@ Status execute_link(OperationContext& context) {
   if (!may_link(context.user, node.inode)) return {EPERM};
   RETURN_IF_ERROR(check_may_create(context.user, name.get_value().directory->inode));
   if (node.inode.is_directory()) return {EPERM};
+  if (node.inode.is_orphan()) return {ENOENT};
   if (node.inode.attributes.link_count == UINT32_MAX) return {EMLINK};
 
   RETURN_IF_ERROR(separate_node(context.execution, node));

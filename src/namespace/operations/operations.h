@@ -18,6 +18,7 @@ struct OperationContext {
 };
 
 Status execute_stat(OperationContext& context);
+Status execute_lookup_names(OperationContext& context);  // kStat with kEachName.
 Status execute_access(OperationContext& context);
 Status execute_readlink(OperationContext& context);
 Status execute_readdir(OperationContext& context);
@@ -35,6 +36,7 @@ Status execute_setattr(OperationContext& context);
 Status execute_set_xattr(OperationContext& context);
 Status execute_remove_xattr(OperationContext& context);
 Status execute_retain_handle(OperationContext& context);
+Status execute_mount_call(OperationContext& context);
 
 // A name that does not exist yet.
 struct NewName {

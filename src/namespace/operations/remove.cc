@@ -19,7 +19,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
   RETURN_IF_ERROR(
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
   if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
-  drop_link(execution, node);
+  RETURN_IF_ERROR(drop_link(execution, node));
   execution.write_entry(entry.key, {});
   return {};
 }

@@ -90,7 +90,7 @@ Status exchange_nodes(Execution& execution, const Side& source, const Side& dest
 Status replace_destination(Execution& execution, Side& source, Side& destination) {
   if (destination.is_directory())
     RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
-  if (destination.node) drop_link(execution, *destination.node);
+  if (destination.node) RETURN_IF_ERROR(drop_link(execution, *destination.node));
   move_node(execution, std::move(*source.node), destination);
   execution.write_entry(source.entry.key, {});
   return {};

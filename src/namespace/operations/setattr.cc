@@ -7,6 +7,7 @@ namespace {
 Status check_size(const OperationContext& context, const Inode& inode) {
   if (inode.is_directory()) return {EISDIR};
   if (!S_ISREG(inode.attributes.mode)) return {EINVAL};
+  if (inode.file_state) return {EOPNOTSUPP};  // Only a mount can resize the object too.
   return context.has_flag(kOpenForWriting) ? Status{} : check_access(context.user, inode, W_OK);
 }
 
@@ -33,19 +34,12 @@ Status check_times(const OperationContext& context, const Inode& inode) {
   return check_access(context.user, inode, W_OK);
 }
 
-bool may_keep_setgid(const Credentials& user, const Attributes& attributes) {
-  return is_root(user) || is_in_group(user, attributes.gid);
-}
-
 void apply_changes(const OperationContext& context, Inode& inode) {
   const Request& request = context.request;
   Attributes& attributes = inode.attributes;
   if ((context.has_flag(kSetUid | kSetGid) && !inode.is_directory()) ||
       (context.has_flag(kSetSize) && !is_root(context.user))) {
-    attributes.mode &= ~S_ISUID;
-    if (is_executable_setgid(attributes.mode) || !may_keep_setgid(context.user, attributes)) {
-      attributes.mode &= ~S_ISGID;
-    }
+    clear_set_id_bits(context.user, attributes);
   }
   if (context.has_flag(kSetUid)) attributes.uid = request.uid;
   if (context.has_flag(kSetGid)) attributes.gid = request.gid;

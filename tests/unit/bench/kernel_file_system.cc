@@ -151,6 +151,8 @@ int KernelFileSystem::invoke_system_call(const Request& request, Response& respo
   const int at_flags = follows ? 0 : AT_SYMLINK_NOFOLLOW;
   const auto map_flag = [&](uint32_t flag, int value) { return request.flags & flag ? value : 0; };
   switch (request.operation) {
+    case kMountCall:  // Has no system call.
+      break;
     case kStat:
     case kRetainHandle:
     case kAccess:

@@ -1,0 +1,121 @@
+// canopy mount.
+#include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include "cli/command.h"
+#include "client/blocking_client.h"
+#include "fuse/mount.h"
+#include "io/files.h"
+
+namespace canopy {
+namespace {
+
+struct MountArguments {
+  GlobalOptions global_options;
+  std::string mount_point;
+  std::string data_directory;
+  uint32_t session_timeout_s = 30;
+  bool is_foreground = false;
+  std::vector<std::string> mount_options;
+};
+
+// The options that an fstab entry can give as -o NAME=VALUE.
+void add_value_options(CLI::App& command, MountArguments& arguments) {
+  command
+      .add_option("--data-directory", arguments.data_directory,
+                  "Directory for file contents, on storage that all mounts share (required)")
+      ->check(CLI::ExistingDirectory);
+  command
+      .add_option("--session-timeout", arguments.session_timeout_s,
+                  "Seconds without contact until this mount loses its locks")
+      ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+}
+
+// Applies the -o options that are Canopy's, and returns the others.
+std::vector<std::string> apply_mount_options(MountArguments& arguments) {
+  CLI::App parser;
+  add_value_options(parser, arguments);
+  parser.add_option("--config", arguments.global_options.config_option);
+  std::vector<std::string> own_options;
+  std::vector<std::string> fuse_options;
+  for (const std::string& option : arguments.mount_options) {
+    if (parser.get_option_no_throw("--" + option.substr(0, option.find('='))) != nullptr) {
+      own_options.push_back("--" + option);
+    } else {
+      fuse_options.push_back(option);
+    }
+  }
+  parser.parse(own_options);
+  return fuse_options;
+}
+
+// Returns only in a child process. The parent exits with 0 once the child writes to the returned
+// pipe, or else with the child's exit code.
+FileDescriptor fork_daemon() {
+  std::array<int, 2> ends{};
+  check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  const FileDescriptor read_end(ends[0]);
+  FileDescriptor write_end(ends[1]);
+  const pid_t child = check_system_call(fork(), "fork");
+  if (child == 0) return write_end;
+  write_end = {};
+  if (char byte = 0; read(read_end.get(), &byte, 1) == 1) _exit(0);
+  int status = 0;
+  check_system_call(waitpid(child, &status, 0), "waitpid");
+  _exit(WIFEXITED(status) ? WEXITSTATUS(status) : static_cast<int>(ExitCode::kFailure));
+}
+
+void detach_daemon(const FileDescriptor& parent_pipe) {
+  spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "canopy", LOG_PID, LOG_DAEMON));
+  check_system_call(setsid(), "setsid");
+  std::filesystem::current_path("/");
+  const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
+    check_system_call(dup2(null_device.get(), stream), "dup2");
+  check_system_call(write(parent_pipe.get(), "", 1), "write");
+}
+
+void run_mount_command(MountArguments arguments) {
+  std::vector<std::string> fuse_options = apply_mount_options(arguments);
+  if (arguments.data_directory.empty()) throw CLI::RequiredError("--data-directory");
+  const auto configuration =
+      load_client_configuration(arguments.global_options.get_configuration_file());
+  const fuse::MountOptions options{std::filesystem::canonical(arguments.mount_point),
+                                   arguments.data_directory, arguments.session_timeout_s * kSecond,
+                                   std::move(fuse_options)};
+  const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
+  try {
+    fuse::run_mount(configuration, options, [&] {
+      if (parent_pipe.is_open()) detach_daemon(parent_pipe);
+      spdlog::info("mounted on {}", options.mount_point.native());
+    });
+  } catch (const UnavailableError& error) {
+    throw CommandError(ExitCode::kUnavailable, error.what());
+  }
+}
+
+void add_mount_command(CLI::App& program, const GlobalOptions& global_options) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App* command = program.add_subcommand("mount", "Mount the cluster as a file system");
+  command->add_option("MOUNT_POINT", arguments->mount_point)
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  add_value_options(*command, *arguments);
+  command->add_flag("--foreground", arguments->is_foreground,
+                    "Keep running until the unmount, and log to stderr instead of syslog");
+  command->add_option("-o", arguments->mount_options, "Mount options, as in fstab")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command->callback([arguments, &global_options] {
+    arguments->global_options = global_options;
+    run_mount_command(*arguments);
+  });
+}
+
+const CommandGroup kMountCommand(add_mount_command);
+
+}  // namespace
+}  // namespace canopy

@@ -1,0 +1,53 @@
+#include "fuse/inode_table.h"
+
+#include "model/key.h"
+#include "model/record.h"
+
+namespace canopy::fuse {
+namespace {
+
+void merge_inode(KnownInode& known, const KnownInode& observed) {
+  if (observed.attributes.link_count > 0)
+    known.linked_sequence = std::max(known.linked_sequence, observed.linked_sequence);
+  if (observed.attributes.ctime_ns < known.attributes.ctime_ns) return;
+  known.attributes = observed.attributes;
+  known.handle = observed.handle;
+}
+
+}  // namespace
+
+InodeTable::InodeTable() {
+  add_reference({encode_handle({kRootInodeNumber, get_root_inode_key()}),
+                 {.inode_number = kRootInodeNumber, .mode = S_IFDIR}});
+}
+
+Result<KnownInode> InodeTable::find_inode(uint64_t inode_number) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(inode_number);
+  if (entry == entries_.end()) return Status{ESTALE};
+  return entry->second.inode;
+}
+
+void InodeTable::add_reference(const KnownInode& inode) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_[inode.attributes.inode_number];
+  ++entry.reference_count;
+  merge_inode(entry.inode, inode);
+  if (!inode.symlink_target.empty()) entry.inode.symlink_target = inode.symlink_target;
+  entry.inode.parent_inode_number = inode.parent_inode_number;
+}
+
+void InodeTable::remove_references(uint64_t inode_number, uint64_t count) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(inode_number);
+  if (entry != entries_.end() && (entry->second.reference_count -= count) == 0)
+    entries_.erase(entry);
+}
+
+void InodeTable::update_inode(const KnownInode& inode) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(inode.attributes.inode_number);
+  if (entry != entries_.end()) merge_inode(entry->second.inode, inode);
+}
+
+}  // namespace canopy::fuse

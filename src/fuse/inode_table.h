@@ -1,0 +1,45 @@
+// The inodes that the kernel refers to. A FUSE node id is the inode number.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "base/result.h"
+#include "canopy/types.h"
+
+namespace canopy::fuse {
+
+struct KnownInode {
+  Handle handle;
+  Attributes attributes;
+  // SessionStatus::sequence before the last request that found the inode linked was sent.
+  uint64_t linked_sequence = 0;
+  std::string symlink_target;
+  uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup.
+};
+
+// Thread-safe. Responses can arrive out of order, so the table keeps the one with the latest ctime.
+class InodeTable {
+ public:
+  InodeTable();
+
+  // Fails with ESTALE.
+  Result<KnownInode> find_inode(uint64_t inode_number) const;
+  // Counts one reference of the kernel.
+  void add_reference(const KnownInode& inode);
+  void remove_references(uint64_t inode_number, uint64_t count);
+  // Ignores an inode without references.
+  void update_inode(const KnownInode& inode);
+
+ private:
+  struct Entry {
+    KnownInode inode;
+    uint64_t reference_count = 0;
+  };
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
+};
+
+}  // namespace canopy::fuse

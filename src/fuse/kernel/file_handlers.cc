@@ -1,0 +1,156 @@
+// Open regular files.
+#include "fuse/kernel/handlers.h"
+
+namespace canopy::fuse {
+namespace {
+
+constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
+// Opens the file, and closes it again unless `prepare` succeeds.
+Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint64_t inode_number,
+                                                   absl::FunctionRef<Status(OpenFile&)> prepare) {
+  OpenFileTable& files = request.file_system.files;
+  ASSIGN_OR_RETURN(file, files.open_file(request, inode_number));
+  const Status status = prepare(*file);
+  if (status.is_ok()) return std::move(file);
+  std::ignore = files.close_file(request, file);
+  // ESTALE makes the kernel repeat the lookup and the open.
+  return file->is_lost() ? Status{ESTALE} : status;
+}
+
+Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file_info* info,
+                        bool is_new) {
+  const uint32_t access = get_open_access(info->flags);
+  if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, access));
+  const auto prepare = [&](OpenFile& file) -> Status {
+    RETURN_IF_ERROR(file.check_locks(request));
+    if (is_new || (access & W_OK) == 0) return {};
+    RETURN_IF_ERROR(file.attach_contents(request));
+    if ((info->flags & O_TRUNC) == 0) return {};
+    return file.resize_contents(request, request.get_user(), 0);
+  };
+  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
+  info->fh = reinterpret_cast<uint64_t>(new FileDescription{std::move(file), request.get_user()});
+  // The page cache would split an append, and another mount's could land between the parts.
+  info->direct_io = (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  return {};
+}
+
+Status handle_open(KernelRequest& request, fuse_ino_t inode_number, fuse_file_info* info) {
+  RETURN_IF_ERROR(open_description(request, inode_number, info, /*is_new=*/false));
+  return send_reply(request, fuse_reply_open, info);
+}
+
+// Another client may have added `name` since the kernel's lookup. Only the kernel can follow a
+// symlink or open a special file, which it does after ESTALE.
+Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory, const char* name,
+                                     mode_t mode, bool is_exclusive) {
+  while (true) {
+    Result<Response> result = request.execute_at(
+        directory, {Operation::kCreate, {{}, name}, {}, kExclusive | kWithContents, mode});
+    if (result.get_status().error != EEXIST || is_exclusive) return result;
+    result = request.execute_at(directory, {Operation::kStat, {{}, name}});
+    if (result.get_status().is_ok() && !S_ISREG(result.get_value().attributes.mode))
+      return Status{ESTALE};
+    if (result.get_status().error != ENOENT) return result;
+  }
+}
+
+Status handle_create(KernelRequest& request, fuse_ino_t directory, const char* name, mode_t mode,
+                     fuse_file_info* info) {
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  ASSIGN_OR_RETURN(
+      response, create_or_find_file(request, directory, name, mode, (info->flags & O_EXCL) != 0));
+  ASSIGN_OR_RETURN(entry,
+                   request.make_entry(directory, {response.handle, response.attributes, sequence}));
+  const Status status = open_description(request, entry.ino, info, response.created);
+  if (status.is_ok()) return send_reply(request, fuse_reply_create, &entry, info);
+  request.file_system.inodes.remove_references(entry.ino, 1);
+  return status;
+}
+
+Status handle_read(KernelRequest& request, fuse_ino_t /*inode_number*/, size_t size, off_t offset,
+                   fuse_file_info* info) {
+  const auto buffer = std::make_unique_for_overwrite<char[]>(size);
+  ASSIGN_OR_RETURN(read_size,
+                   get_description(info).file->read_bytes(request, {buffer.get(), size}, offset));
+  return send_reply(request, fuse_reply_buf, buffer.get(), read_size);
+}
+
+Status handle_write(KernelRequest& request, fuse_ino_t inode_number, const char* bytes, size_t size,
+                    off_t offset, fuse_file_info* info) {
+  const FileDescription& description = get_description(info);
+  // The kernel's offset for an append ignores what other mounts have written.
+  const bool is_append = (info->flags & O_APPEND) != 0 && !info->writepage;
+  ASSIGN_OR_RETURN(written_size, description.file->write_bytes(
+                                     request, description.user, {bytes, size},
+                                     is_append ? std::nullopt : std::optional<uint64_t>(offset)));
+  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
+  if ((inode.attributes.mode & (S_ISUID | S_ISGID)) != 0 && description.user.uid != 0)
+    RETURN_IF_ERROR(description.file->publish_writes(request));  // Clears those bits.
+  return send_reply(request, fuse_reply_write, written_size);
+}
+
+Status handle_fsync(KernelRequest& request, fuse_ino_t /*inode_number*/, int /*is_data_only*/,
+                    fuse_file_info* info) {
+  return send_status(request, get_description(info).file->sync_contents(request));
+}
+
+// Each close(2) sends a flush, and removes the fcntl locks of its process.
+Status handle_flush(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info) {
+  OpenFile& file = *get_description(info).file;
+  RETURN_IF_ERROR(file.publish_writes(request));
+  const auto is_closing_process = [&](const LockOwner& owner, OpenFile::Description) {
+    return owner == LockOwner{LockKind::kFcntl, info->lock_owner};
+  };
+  return send_status(request, file.unlock_owners(request, is_closing_process));
+}
+
+// Follows the last close asynchronously. The locks that remain are flock and OFD locks.
+Status handle_release(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info) {
+  const std::unique_ptr<FileDescription> released(&get_description(info));
+  std::ignore = released->file->unlock_owners(
+      request, [&](const LockOwner&, OpenFile::Description description) {
+        return description == released.get();
+      });
+  return send_status(request, request.file_system.files.close_file(request, released->file));
+}
+
+}  // namespace
+
+uint32_t get_open_access(int flags) {
+  if ((flags & kOpenForExecution) != 0) return X_OK;
+  const int mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
+}
+
+Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t access) {
+  const std::optional<SystemCall>& call = request.walk.get_system_call();
+  const bool is_open = call && (call->read_open_flags().value_or(O_PATH) & O_PATH) == 0;
+  if (!is_open || !request.walk.has_ended_at(inode_number))
+    RETURN_IF_ERROR(request.refresh_inode(inode_number));
+  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
+  return request.check_access(inode.attributes, access);
+}
+
+Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size) {
+  RETURN_IF_ERROR(check_open_access(request, inode_number, W_OK));
+  const auto resize = [&](OpenFile& file) {
+    RETURN_IF_ERROR(file.attach_contents(request));
+    return file.resize_contents(request, request.get_user(), size);
+  };
+  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, resize));
+  return request.file_system.files.close_file(request, file);
+}
+
+void add_file_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.open = dispatch_request<handle_open>;
+  handlers.create = dispatch_request<handle_create>;
+  handlers.read = dispatch_request<handle_read>;
+  handlers.write = dispatch_request<handle_write>;
+  handlers.fsync = dispatch_request<handle_fsync>;
+  handlers.flush = dispatch_request<handle_flush>;
+  handlers.release = dispatch_request<handle_release>;
+}
+
+}  // namespace canopy::fuse

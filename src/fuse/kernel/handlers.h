@@ -1,0 +1,33 @@
+// The handlers of FUSE requests.
+#pragma once
+
+#include "fuse/kernel/kernel_request.h"
+
+namespace canopy::fuse {
+
+void add_name_handlers(fuse_lowlevel_ops& handlers);
+void add_attribute_handlers(fuse_lowlevel_ops& handlers);
+void add_directory_handlers(fuse_lowlevel_ops& handlers);
+void add_file_handlers(fuse_lowlevel_ops& handlers);
+void add_lock_handlers(fuse_lowlevel_ops& handlers);
+
+// The state of one open(2) of a regular file.
+struct FileDescription {
+  std::shared_ptr<OpenFile> file;
+  Credentials user;
+};
+
+// fuse_file_info::fh owns a description from the open to the release.
+template <typename Description = FileDescription>
+Description& get_description(const fuse_file_info* info) {
+  return *reinterpret_cast<Description*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
+}
+
+// The R_OK, W_OK and X_OK bits that an open with `flags` needs.
+uint32_t get_open_access(int flags);
+// Uses the attributes from the lookup of this open(2), or else fetches them.
+Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t access);
+// truncate(2), with its permission check.
+Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size);
+
+}  // namespace canopy::fuse

@@ -1,0 +1,114 @@
+#include "fuse/kernel/kernel_request.h"
+
+#include "namespace/permissions.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Programs do not expect EINTR from a file system, so a routine signal waits out a failover.
+constexpr Nanoseconds kMinInterruptibleWait = 5 * kSecond;
+constexpr blksize_t kPreferredTransferSize = 128 << 10;
+
+KernelConnection& get_connection(fuse_req_t request) {
+  return *static_cast<KernelConnection*>(fuse_req_userdata(request));
+}
+
+timespec make_timespec(Nanoseconds time_ns) {
+  const Nanoseconds remainder_ns = time_ns % kSecond;
+  if (remainder_ns < 0) return {time_ns / kSecond - 1, remainder_ns + kSecond};
+  return {time_ns / kSecond, remainder_ns};
+}
+
+}  // namespace
+
+KernelRequest::KernelRequest(fuse_req_t request)
+    : native(request),
+      file_system(get_connection(request).file_system),
+      walk(file_system.walks.take_walk(get_thread())),
+      session_(get_connection(request).session) {}
+
+bool KernelRequest::has_signal() const {
+  return fuse_session_exited(session_) != 0 || fuse_req_interrupted(native) != 0;
+}
+
+bool KernelRequest::is_interrupted(bool is_repeatable) {
+  if (!has_signal()) return false;
+  return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
+         (is_repeatable && read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWait);
+}
+
+const Credentials& KernelRequest::get_user() {
+  if (user_) return *user_;
+  Credentials& user = user_.emplace();
+  user.uid = fuse_req_ctx(native)->uid;
+  user.gid = fuse_req_ctx(native)->gid;
+  if (!is_root(user) || file_system.squashes_root) {
+    std::array<gid_t, kMaxGroupCount> groups;
+    const int count = fuse_req_getgroups(native, groups.size(), groups.data());
+    user.groups.assign(groups.begin(), groups.begin() + std::clamp<int>(count, 0, groups.size()));
+  }
+  if (file_system.squashes_root) squash_root(user);
+  return user;
+}
+
+Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) {
+  return canopy::check_access(get_user(), Inode{attributes}, access);
+}
+
+Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request request) {
+  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
+  const bool has_name = !request.location.path.empty();
+  request.location.base = std::move(inode.handle);
+  request.credentials = get_user();
+  Result<Response> result = file_system.metadata.execute_request(*this, std::move(request));
+  // A removed directory has no entries and accepts none.
+  if (has_name && result.get_status().error == ESTALE) return Status{ENOENT};
+  return result;
+}
+
+Status KernelRequest::refresh_inode(uint64_t inode_number, Request request) {
+  const uint64_t sequence = file_system.session.get_status().sequence;
+  ASSIGN_OR_RETURN(response, execute_at(inode_number, std::move(request)));
+  file_system.inodes.update_inode({std::move(response.handle), response.attributes, sequence});
+  return {};
+}
+
+Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) const {
+  // In this order, a concurrent publication cannot hide the size from both sources.
+  uint64_t size = 0;
+  if (const auto file = file_system.files.find_file(inode_number);
+      file && file->has_unpublished_writes()) {
+    ASSIGN_OR_RETURN(object_size, file->read_object_size());
+    size = object_size;
+  }
+  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
+  const Attributes& attributes = inode.attributes;
+  size = std::max(size, attributes.size);
+  struct stat result {};
+  result.st_ino = inode_number;
+  result.st_mode = attributes.mode;
+  result.st_nlink = attributes.link_count;
+  result.st_uid = attributes.uid;
+  result.st_gid = attributes.gid;
+  result.st_rdev = attributes.device;
+  result.st_size = size;
+  result.st_blksize = kPreferredTransferSize;
+  result.st_blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_atim = make_timespec(attributes.atime_ns);
+  result.st_mtim = make_timespec(attributes.mtime_ns);
+  result.st_ctim = make_timespec(attributes.ctime_ns);
+  return result;
+}
+
+Result<fuse_entry_param> KernelRequest::make_entry(uint64_t directory, KnownInode inode) const {
+  const uint64_t inode_number = inode.attributes.inode_number;
+  inode.parent_inode_number = directory;
+  file_system.inodes.add_reference(inode);
+  Result<struct stat> attributes = make_stat(inode_number);
+  if (attributes.get_status().is_ok())
+    return fuse_entry_param{.ino = inode_number, .attr = attributes.get_value()};
+  file_system.inodes.remove_references(inode_number, 1);
+  return attributes.get_status();
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,73 @@
+// One FUSE request, while a handler serves it.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "fuse/kernel/kernel_session.h"
+
+namespace canopy::fuse {
+
+// The user data of a fuse_session.
+struct KernelConnection {
+  FileSystem& file_system;
+  fuse_session* session = nullptr;
+};
+
+class KernelRequest : public Caller {
+ public:
+  explicit KernelRequest(fuse_req_t request);
+
+  bool is_interrupted(bool is_repeatable) override;
+  // Whether the caller has received any signal, or the mount is ending.
+  bool has_signal() const;
+  pid_t get_thread() const { return fuse_req_ctx(native)->pid; }
+  const Credentials& get_user();
+  // `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
+  Status check_access(const Attributes& attributes, uint32_t access);
+
+  // Executes `request` as the caller, with the handle of `inode_number` as its location's base.
+  Result<Response> execute_at(uint64_t inode_number, Request request);
+  // Executes a kStat or kSetattr, and stores its result in the InodeTable.
+  Status refresh_inode(uint64_t inode_number, Request request = {.flags = kSkipDirectoryTimes});
+  // The attributes in the InodeTable, with the size of unpublished writes.
+  Result<struct stat> make_stat(uint64_t inode_number) const;
+  // Adds a reference to `inode`.
+  Result<fuse_entry_param> make_entry(uint64_t directory, KnownInode inode) const;
+  // Writes back and drops the kernel's cached pages of a file.
+  void invalidate_pages(uint64_t inode_number) const {
+    fuse_lowlevel_notify_inval_inode(session_, inode_number, 0, 0);
+  }
+  // Passes `walk` on to the thread's next request. Must precede the reply.
+  void continue_walk() { file_system.walks.store_walk(get_thread(), std::move(walk)); }
+
+  fuse_req_t native;
+  FileSystem& file_system;
+  PathWalk walk;
+
+ private:
+  fuse_session* session_;
+  Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
+  std::optional<Credentials> user_;
+};
+
+// Adapts a handler to libfuse. A handler either replies and succeeds, or returns an error.
+template <auto kHandler, typename... Arguments>
+void dispatch_request(fuse_req_t native, Arguments... arguments) {
+  KernelRequest request(native);
+  const Status status = kHandler(request, arguments...);
+  if (!status.is_ok()) fuse_reply_err(native, status.error);
+}
+
+// Calls one of libfuse's reply functions, which fail only once the connection has ended.
+template <typename... Parameters>
+Status send_reply(const KernelRequest& request, int (*reply)(fuse_req_t, Parameters...),
+                  std::type_identity_t<Parameters>... arguments) {
+  reply(request.native, arguments...);
+  return {};
+}
+
+inline Status send_status(const KernelRequest& request, Status status) {
+  return send_reply(request, fuse_reply_err, status.error);
+}
+
+}  // namespace canopy::fuse

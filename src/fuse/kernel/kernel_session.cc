@@ -1,0 +1,67 @@
+#include "fuse/kernel/kernel_session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/kernel/handlers.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Every blocked call, a waiting lock included, occupies a thread.
+constexpr unsigned kMaxThreadCount = 8192;
+constexpr unsigned kMaxIdleThreadCount = 64;
+// Releases are background requests. A low limit would delay the unlock that a close implies.
+constexpr unsigned kMaxBackgroundCount = 256;
+
+void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
+  // With attribute timeouts of 0, this feature would cost a request for every read(2).
+  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  connection->max_background = kMaxBackgroundCount;
+}
+
+fuse_session* create_session(KernelConnection& connection, const MountOptions& options) {
+  fuse_lowlevel_ops handlers{.init = negotiate_features};
+  add_name_handlers(handlers);
+  add_attribute_handlers(handlers);
+  add_directory_handlers(handlers);
+  add_file_handlers(handlers);
+  add_lock_handlers(handlers);
+
+  std::string option_list = geteuid() == 0 ? "-oallow_other," : "-o";
+  for (const std::string& option : options.fuse_options) option_list += option + ",";
+  option_list += "fsname=canopy,subtype=canopy,nosuid,nodev,noatime";
+  std::string program = "canopy";
+  std::array argument_pointers{program.data(), option_list.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(argument_pointers.size(), argument_pointers.data());
+  fuse_session* session = fuse_session_new(&arguments, &handlers, sizeof handlers, &connection);
+  fuse_opt_free_args(&arguments);
+  if (session == nullptr) throw ConfigurationError("invalid mount options");
+  return session;
+}
+
+}  // namespace
+
+void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
+                           const std::function<void()>& on_mounted) {
+  KernelConnection connection{file_system};
+  fuse_session* session = connection.session = create_session(connection, options);
+  fuse_loop_config* loop = fuse_loop_cfg_create();
+  const absl::Cleanup destroy_session = [&] {
+    fuse_loop_cfg_destroy(loop);
+    fuse_remove_signal_handlers(session);
+    fuse_session_destroy(session);
+  };
+  fuse_loop_cfg_set_max_threads(loop, kMaxThreadCount);
+  fuse_loop_cfg_set_idle_threads(loop, kMaxIdleThreadCount);
+  // libfuse prints the cause of a failure.
+  if (fuse_set_signal_handlers(session) != 0 ||
+      fuse_session_mount(session, options.mount_point.c_str()) != 0) {
+    throw std::runtime_error("cannot mount on " + options.mount_point.native());
+  }
+  const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
+  on_mounted();
+  if (const int result = fuse_session_loop_mt(session, loop); result < 0)
+    throw std::system_error(-result, std::generic_category(), "/dev/fuse");
+}
+
+}  // namespace canopy::fuse

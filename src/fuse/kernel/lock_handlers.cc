@@ -1,0 +1,82 @@
+// flock(2) and fcntl(2) locks.
+#include <sys/file.h>
+
+#include <thread>
+
+#include "fuse/kernel/handlers.h"
+
+namespace canopy::fuse {
+namespace {
+
+constexpr std::chrono::milliseconds kMinPollInterval{1};
+// The kernel reports the last close of a file only after close(2) has returned. A non-blocking
+// flock polls this often, 15 ms in all, so that it rarely meets a lock that is being released.
+constexpr int kFlockAttemptCount = 5;
+
+FileLock convert_lock(const struct flock& lock, const fuse_file_info* info) {
+  const auto first_offset = static_cast<uint64_t>(lock.l_start);
+  return {.owner = {LockKind::kFcntl, info->lock_owner},
+          .type = lock.l_type == F_RDLCK   ? LockType::kShared
+                  : lock.l_type == F_WRLCK ? LockType::kExclusive
+                                           : LockType::kUnlocked,
+          .first_offset = first_offset,
+          .last_offset = lock.l_len == 0 ? kMaxLockOffset : first_offset + lock.l_len - 1,
+          .pid = static_cast<uint32_t>(lock.l_pid)};
+}
+
+// A waiter polls, because no server keeps state for it. Any signal ends a blocking call.
+Status acquire_lock(KernelRequest& request, const FileDescription& description,
+                    const FileLock& lock, bool is_blocking) {
+  OpenFile& file = *description.file;
+  int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
+  for (auto interval = kMinPollInterval;;
+       interval = std::min(2 * interval, kInterruptPollInterval)) {
+    ASSIGN_OR_RETURN(outcome, file.set_lock(request, lock, &description));
+    if (outcome.has_remote_changes) request.invalidate_pages(file.get_inode_number());
+    if (!outcome.conflict) return send_status(request, {});
+    if (!is_blocking && --attempt_count == 0) return {EAGAIN};
+    std::this_thread::sleep_for(interval);
+    if (is_blocking && request.has_signal()) return {EINTR};
+  }
+}
+
+Status handle_getlk(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+                    struct flock* lock) {
+  ASSIGN_OR_RETURN(outcome,
+                   get_description(info).file->test_lock(request, convert_lock(*lock, info)));
+  lock->l_type = F_UNLCK;
+  if (const std::optional<FileLock>& held = outcome.conflict) {
+    const bool is_local =
+        held->registration.session == request.file_system.session.get_status().session;
+    lock->l_type = held->type == LockType::kShared ? F_RDLCK : F_WRLCK;
+    lock->l_start = held->first_offset;
+    lock->l_len =
+        held->last_offset == kMaxLockOffset ? 0 : held->last_offset - held->first_offset + 1;
+    lock->l_pid = is_local ? held->pid : 0;
+  }
+  return send_reply(request, fuse_reply_lock, lock);
+}
+
+Status handle_setlk(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+                    struct flock* lock, int is_blocking) {
+  return acquire_lock(request, get_description(info), convert_lock(*lock, info), is_blocking != 0);
+}
+
+Status handle_flock(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+                    int operation) {
+  const FileLock lock{.owner = {LockKind::kFlock, info->lock_owner},
+                      .type = (operation & LOCK_SH) != 0   ? LockType::kShared
+                              : (operation & LOCK_EX) != 0 ? LockType::kExclusive
+                                                           : LockType::kUnlocked};
+  return acquire_lock(request, get_description(info), lock, (operation & LOCK_NB) == 0);
+}
+
+}  // namespace
+
+void add_lock_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.getlk = dispatch_request<handle_getlk>;
+  handlers.setlk = dispatch_request<handle_setlk>;
+  handlers.flock = dispatch_request<handle_flock>;
+}
+
+}  // namespace canopy::fuse

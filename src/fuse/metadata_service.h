@@ -1,0 +1,42 @@
+// How a mount's threads call the cluster.
+#pragma once
+
+#include <future>
+
+#include "base/result.h"
+#include "model/mount_messages.h"
+
+namespace canopy::fuse {
+
+inline constexpr std::chrono::milliseconds kInterruptPollInterval{50};
+
+// On whose behalf a thread blocks.
+class Caller {
+ public:
+  virtual ~Caller() = default;
+  // Whether the current wait must end with EINTR. Unless `is_repeatable`, the awaited request may
+  // still take effect afterwards.
+  virtual bool is_interrupted(bool is_repeatable) = 0;
+};
+
+using PendingResponse = std::future<Response>;
+
+// Leaves `pending` valid if the wait is interrupted. Reports kOutcomeUnknown as EIO.
+Result<Response> wait_for_response(Caller& caller, PendingResponse& pending, bool is_repeatable);
+
+// Thread-safe.
+class MetadataService {
+ public:
+  virtual ~MetadataService() = default;
+  // The request is retransmitted until it gets a response.
+  virtual PendingResponse start_request(Request request) = 0;
+
+  Result<Response> execute_request(Caller& caller, Request request);
+  Result<Response> execute_call(Caller& caller, Handle handle, const MountCall& call) {
+    return execute_request(caller, make_mount_request(std::move(handle), call));
+  }
+  // Removes what `session` holds on `file`, if it has ended. Returns whether it has.
+  Result<bool> evict_ended_session(Caller& caller, const Handle& file, SessionId session);
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,145 @@
+#include "fuse/mount.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "client/client_thread.h"
+#include "fuse/kernel/kernel_session.h"
+#include "fuse/reclaimer.h"
+
+namespace canopy::fuse {
+namespace {
+
+constexpr Nanoseconds kStartTimeout = 30 * kSecond;
+constexpr Nanoseconds kShutdownTimeout = 5 * kSecond;
+constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
+constexpr std::chrono::milliseconds kScanPageInterval{2};
+
+class ClusterService : public MetadataService {
+ public:
+  explicit ClusterService(const ClientConfiguration& configuration)
+      : thread_(configuration, kStartTimeout, kRequestTimeout) {}
+  ~ClusterService() override { thread_.abandon_requests(); }
+
+  PendingResponse start_request(Request request) override {
+    const auto promise = std::make_shared<std::promise<Response>>();
+    PendingResponse pending = promise->get_future();
+    thread_.submit_request(cache_, std::move(request), [promise](Response response) {
+      promise->set_value(std::move(response));
+    });
+    return pending;
+  }
+
+ private:
+  std::shared_ptr<LocationCache> cache_ = make_location_cache();
+  ClientThread thread_;
+};
+
+class DeadlineCaller : public Caller {
+ public:
+  explicit DeadlineCaller(Nanoseconds timeout_ns)
+      : deadline_ns_(read_system_clock(CLOCK_MONOTONIC) + timeout_ns) {}
+  bool is_interrupted(bool /*is_repeatable*/) override {
+    return read_system_clock(CLOCK_MONOTONIC) >= deadline_ns_;
+  }
+
+ private:
+  Nanoseconds deadline_ns_;
+};
+
+// A thread that calls `step` after each `interval_ns`, until it is destroyed.
+class PeriodicTask : private Caller {
+ public:
+  PeriodicTask(const char* name, Nanoseconds interval_ns, std::function<Status(Caller&)> step)
+      : thread_([=, this, step = std::move(step)] {
+          while (!wait_for_stop(interval_ns)) {
+            const int error = step(*this).error;
+            if (error != 0 && error != EINTR) spdlog::warn("{}: {}", name, std::strerror(error));
+          }
+        }) {}
+  ~PeriodicTask() override {
+    stop_.set_value();
+    thread_.join();
+  }
+
+ private:
+  bool wait_for_stop(Nanoseconds timeout_ns) const {
+    return stopped_.wait_for(std::chrono::nanoseconds(timeout_ns)) == std::future_status::ready;
+  }
+  bool is_interrupted(bool /*is_repeatable*/) override { return wait_for_stop(0); }
+
+  std::promise<void> stop_;
+  std::future<void> stopped_ = stop_.get_future();
+  std::thread thread_;
+};
+
+void open_session(Session& session, const DataDirectory& data, const MountOptions& options) {
+  DeadlineCaller caller(kStartTimeout);
+  const int error = session.renew_session(caller).error;
+  if (error == EXDEV) {
+    throw ConfigurationError(fmt::format(
+        "{} is not this cluster's data directory: its id is {}, expected {}",
+        options.data_directory.native(), data.get_id(), session.get_status().data_directory_id));
+  }
+  if (error != 0) throw UnavailableError("the owner of the session table did not answer");
+}
+
+Status renew_session(Session& session, Caller& caller) {
+  const SessionId previous = session.get_status().session;
+  RETURN_IF_ERROR(session.renew_session(caller));
+  if (session.get_status().session != previous)
+    spdlog::warn("session {} expired; open files that had locks or no link now fail", previous);
+  return {};
+}
+
+Status scan_orphans(Reclaimer& reclaimer, Caller& caller) {
+  while (!caller.is_interrupted(/*is_repeatable=*/true)) {
+    ASSIGN_OR_RETURN(has_next_page, reclaimer.scan_page(caller));
+    if (!has_next_page) break;
+    std::this_thread::sleep_for(kScanPageInterval);
+  }
+  return {};
+}
+
+}  // namespace
+
+void run_mount(const ClientConfiguration& configuration, const MountOptions& options,
+               const std::function<void()>& on_mounted) {
+  const TlsContext tls_context(configuration.tls);
+  const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
+  const SystemClock clock;
+  ClusterService metadata(configuration);
+  Session session(metadata, clock, options.session_timeout_ns, data.get_id());
+  open_session(session, data, options);
+
+  InodeTable inodes;
+  const MountServices services{metadata, data, session, inodes};
+  FileSystem file_system{services, OpenFileTable(services),
+                         tls_context.get_role() == Role::kClient};
+  OpenFileTable& files = file_system.files;
+  const absl::Cleanup close_session = [&] {
+    DeadlineCaller caller(kShutdownTimeout);
+    if (!files.publish_all_writes(caller).is_ok() || !session.close_session(caller).is_ok())
+      spdlog::warn("cannot close session {}; it will expire", session.get_status().session);
+  };
+
+  // Separate threads, because a shard that is down must not delay the renewals.
+  const Nanoseconds interval_ns = session.get_renewal_interval_ns();
+  const PeriodicTask renewal("session renewal", interval_ns,
+                             std::bind_front(renew_session, std::ref(session)));
+  // Lags by one interval, so that a file that is open for less than that is rarely registered.
+  uint64_t sequence = 0;
+  const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {
+    RETURN_IF_ERROR(files.register_files(caller, sequence));
+    sequence = session.get_status().sequence;
+    return files.publish_all_writes(caller);
+  });
+  Reclaimer reclaimer(services);
+  const PeriodicTask reclamation("reclamation", interval_ns,
+                                 std::bind_front(scan_orphans, std::ref(reclaimer)));
+  serve_kernel_requests(file_system, options, on_mounted);
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,22 @@
+// A FUSE mount of a cluster. See docs/mount.md.
+#pragma once
+
+#include <functional>
+
+#include "io/configuration.h"
+
+namespace canopy::fuse {
+
+struct MountOptions {
+  std::filesystem::path mount_point;  // Absolute.
+  std::filesystem::path data_directory;
+  Nanoseconds session_timeout_ns = 0;
+  std::vector<std::string> fuse_options;  // Such as "ro".
+};
+
+// Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may
+// throw ConfigurationError, UnavailableError or another std::runtime_error.
+void run_mount(const ClientConfiguration& configuration, const MountOptions& options,
+               const std::function<void()>& on_mounted);
+
+}  // namespace canopy::fuse

@@ -1,0 +1,120 @@
+// A regular file that is open on this mount: its object, its registration and its locks.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <map>
+#include <span>
+
+#include "fuse/data_directory.h"
+#include "fuse/inode_table.h"
+#include "fuse/session.h"
+
+namespace canopy::fuse {
+
+struct MountServices {
+  MetadataService& metadata;
+  const DataDirectory& data;
+  Session& session;
+  InodeTable& inodes;
+};
+
+struct LockOutcome {
+  std::optional<FileLock> conflict;
+  bool has_remote_changes = false;  // Another mount may have written since the previous lock.
+};
+
+// Shared by all opens of one inode. Thread-safe.
+//
+// The file is lost if its session ends while it has locks or no link. Then every call fails with
+// EIO. Otherwise it is registered again under the next session.
+class OpenFile {
+ public:
+  // Identifies an open file description.
+  using Description = const void*;
+
+  OpenFile(const MountServices& services, const KnownInode& inode, uint64_t open_id);
+
+  uint64_t get_inode_number() const { return inode_number_; }
+  bool is_lost() const { return is_lost_; }
+
+  // Contents (open_file_contents.cc).
+
+  // Must precede the first change of a file that was not created with kWithContents.
+  Status attach_contents(Caller& caller);
+  Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset);
+  // Without an `offset`, appends to the object.
+  Result<size_t> write_bytes(Caller& caller, const Credentials& user, std::string_view bytes,
+                             std::optional<uint64_t> offset);
+  Status resize_contents(Caller& caller, const Credentials& user, uint64_t size);
+  // Makes the size and mtime of completed writes visible to every client.
+  Status publish_writes(Caller& caller);
+  // fsync(2). Its success also proves that the file's locks were held until the call.
+  Status sync_contents(Caller& caller);
+  bool has_unpublished_writes() const { return write_count_ != published_write_count_; }
+  // Fails with EBADF until the object has been accessed.
+  Result<uint64_t> read_object_size() const;
+
+  // Locks (open_file_locks.cc).
+
+  // Does not wait for a conflicting lock. Sets `lock.registration` itself.
+  Result<LockOutcome> set_lock(Caller& caller, FileLock lock, Description description);
+  Result<LockOutcome> test_lock(Caller& caller, FileLock lock);
+  // Waits while the file has locks that may have expired. Precedes each access to the object.
+  Status check_locks(Caller& caller);
+  // Removes all locks of the selected owners. An owner's description is that of its last set_lock.
+  Status unlock_owners(Caller& caller,
+                       absl::FunctionRef<bool(const LockOwner&, Description)> is_selected);
+
+  // Registration (open_file.cc).
+
+  // Registers the file, unless it is lost or was seen linked at or after `sequence`.
+  Status register_if_older(Caller& caller, uint64_t sequence);
+  // After the last close.
+  Status release_registration(Caller& caller);
+
+ private:
+  using CallLock = std::unique_lock<std::timed_mutex>;
+
+  // Orders the file's requests, also after one whose wait was interrupted.
+  Result<CallLock> lock_calls(Caller& caller);
+  Status mark_lost();
+  Status open_object(Caller& caller, bool creates);
+  Result<bool> was_never_written(Caller& caller, const Attributes& attributes);
+  Status publish_size(Caller& caller, bool may_shrink);
+  void record_write(const Credentials& user);
+
+  // These require the CallLock.
+  Result<Response> execute_call(Caller& caller, const MountCall& call);
+  // Ensures that a session with a valid lease protects the file.
+  Status join_session(Caller& caller, uint64_t min_linked_sequence = 0);
+  Result<LockResult> execute_lock_call(Caller& caller, FileLock lock, bool is_test);
+
+  const MountServices services_;
+  const uint64_t inode_number_;
+  const uint64_t linked_sequence_;
+  std::atomic<bool> is_lost_ = false;
+  std::atomic<bool> may_have_locks_ = false;    // Whether `lock_owners_` is not empty.
+  std::atomic<SessionId> locking_session_ = 0;  // 0 without locks.
+  std::atomic<uint64_t> write_count_ = 0;
+  std::atomic<uint64_t> published_write_count_ = 0;
+  std::atomic<bool> is_object_name_durable_ = false;
+  std::atomic<int> object_descriptor_ = -1;
+
+  std::mutex data_mutex_;  // Guards the next two members.
+  FileDescriptor object_;
+  Credentials last_writer_;
+
+  std::timed_mutex call_mutex_;  // Guards the members below.
+  PendingResponse pending_call_;
+  Handle handle_;
+  Registration registration_;
+  bool is_registered_ = false;
+  bool may_be_registered_ = false;
+  bool is_released_ = false;
+  std::map<LockOwner, Description> lock_owners_;
+  std::optional<uint64_t> cached_content_version_;
+};
+
+}  // namespace canopy::fuse

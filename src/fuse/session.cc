@@ -1,0 +1,44 @@
+#include "fuse/session.h"
+
+namespace canopy::fuse {
+
+SessionStatus Session::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+Status Session::renew_session(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  const RenewSession call{status_.session, std::max(acknowledged_sequence_, status_.session),
+                          static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_};
+  lock.unlock();
+  const Nanoseconds sent_ns = clock_.get_monotonic_ns();
+  ASSIGN_OR_RETURN(response, metadata_.execute_call(caller, get_session_table_handle(), call));
+  lock.lock();
+  status_ = decode<SessionStatus>(response.value);
+  if (status_.session == 0) return {EXDEV};
+  lease_end_ns_ = sent_ns + timeout_ns_ / 2;
+  renewed_.notify_all();
+  return {};
+}
+
+Status Session::close_session(Caller& caller) {
+  const CloseSession call{get_status().session};
+  return metadata_.execute_call(caller, get_session_table_handle(), call).get_status();
+}
+
+void Session::acknowledge_sequence(uint64_t sequence) {
+  const std::lock_guard lock(mutex_);
+  acknowledged_sequence_ = sequence;
+}
+
+Result<SessionId> Session::wait_for_lease(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  while (clock_.get_monotonic_ns() >= lease_end_ns_) {
+    if (caller.is_interrupted(/*is_repeatable=*/true)) return Status{EINTR};
+    renewed_.wait_for(lock, kInterruptPollInterval);
+  }
+  return status_.session;
+}
+
+}  // namespace canopy::fuse

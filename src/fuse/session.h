@@ -1,0 +1,48 @@
+// A mount's entry in the session table.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "fuse/metadata_service.h"
+#include "runtime/environment.h"
+
+namespace canopy::fuse {
+
+// Thread-safe; only one thread may call `renew_session`.
+class Session {
+ public:
+  Session(MetadataService& metadata, const Clock& clock, Nanoseconds timeout_ns,
+          uint64_t data_directory_id)
+      : metadata_(metadata),
+        clock_(clock),
+        timeout_ns_(timeout_ns),
+        data_directory_id_(data_directory_id) {}
+
+  Nanoseconds get_renewal_interval_ns() const { return std::min(timeout_ns_ / 8, 4 * kSecond); }
+  // The result of the last renewal.
+  SessionStatus get_status() const;
+
+  // Opens a new session at first, and after an expiry. Fails with EXDEV if the cluster's files are
+  // in another data directory.
+  Status renew_session(Caller& caller);
+  Status close_session(Caller& caller);
+  // Sets RenewSession::acknowledged_sequence.
+  void acknowledge_sequence(uint64_t sequence);
+  // Waits until the last successful renewal was sent less than half of the timeout ago.
+  Result<SessionId> wait_for_lease(Caller& caller);
+
+ private:
+  MetadataService& metadata_;
+  const Clock& clock_;
+  const Nanoseconds timeout_ns_;
+  const uint64_t data_directory_id_;
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::condition_variable renewed_;
+  SessionStatus status_;
+  uint64_t acknowledged_sequence_ = 0;
+  Nanoseconds lease_end_ns_ = 0;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,61 @@
+// The part of a regular file's inode that only mounts use. See docs/mount.md.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+// The sequence number of the session table when the session was opened. Never reused, never 0.
+using SessionId = uint64_t;
+
+// One mount's use of one inode, from its first open to its last close.
+struct Registration {
+  SessionId session = 0;
+  uint64_t open_id = 0;
+
+  auto operator<=>(const Registration&) const = default;
+};
+CANOPY_FIELDS(Registration, session, open_id)
+
+// flock and fcntl locks do not conflict with each other.
+enum class LockKind : uint8_t { kFcntl, kFlock };
+enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
+
+struct LockOwner {
+  LockKind kind = LockKind::kFcntl;
+  uint64_t id = 0;  // Unique within one Registration.
+
+  auto operator<=>(const LockOwner&) const = default;
+};
+CANOPY_FIELDS(LockOwner, kind, id)
+
+inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
+
+// An advisory lock on the bytes [first_offset, last_offset].
+struct FileLock {
+  Registration registration;
+  LockOwner owner;
+  LockType type = LockType::kUnlocked;
+  uint64_t first_offset = 0;
+  uint64_t last_offset = kMaxLockOffset;
+  uint32_t pid = 0;
+
+  bool operator==(const FileLock&) const = default;
+  bool has_same_owner(const FileLock& other) const {
+    return registration == other.registration && owner == other.owner;
+  }
+};
+CANOPY_FIELDS(FileLock, registration, owner, type, first_offset, last_offset, pid)
+
+// An inode that has this may have an object in the data directory. Removing its last link makes it
+// an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
+struct FileState {
+  uint64_t content_version = 0;
+  std::vector<Registration> registrations;
+  std::vector<FileLock> locks;  // Each belongs to one of `registrations`.
+};
+CANOPY_FIELDS(FileState, content_version, registrations, locks)
+
+}  // namespace canopy

@@ -3,6 +3,7 @@
 #include <array>
 #include <limits>
 
+#include "balancer/capacity_policy.h"
 #include "balancer/heat_policy.h"
 #include "balancer/merge_policy.h"
 #include "balancer/reservations.h"
@@ -15,7 +16,7 @@ constexpr int kTicksPerBurstWindow = 8;
 
 // Distinct across epochs and policies, so that a reply matches only its own round.
 uint64_t make_first_round_id(Epoch epoch, MoveReason reason) {
-  return epoch << 42 | static_cast<uint64_t>(reason) << 40;
+  return epoch << 43 | static_cast<uint64_t>(reason) << 40;
 }
 
 }  // namespace
@@ -30,6 +31,7 @@ struct Balancer::State {
 
   bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
     if (!context.settings.is_enabled) return false;
+    if (context.capacity_level != CapacityLevel::kNormal) return false;
     if (const auto* merge = std::get_if<MergeOffer>(&offer)) {
       return merge_policy.admit_offer(*merge);
     }
@@ -78,9 +80,11 @@ struct Balancer::State {
   HeatPolicy heat_policy{context, sweep_filter};
   SizePolicy size_policy{context};
   MergePolicy merge_policy{context};
-  std::array<OfferRound, 3> rounds = {make_round(heat_policy, MoveReason::kHeat),
+  CapacityPolicy capacity_policy{context};
+  std::array<OfferRound, 4> rounds = {make_round(heat_policy, MoveReason::kHeat),
                                       make_round(size_policy, MoveReason::kSize),
-                                      make_round(merge_policy, MoveReason::kMerge)};
+                                      make_round(merge_policy, MoveReason::kMerge),
+                                      make_round(capacity_policy, MoveReason::kCapacity)};
   Nanoseconds next_tick_ns = 0;  // Turns before this time do nothing.
   Nanoseconds deadline_ns = 0;   // A turn is needed by this time, even without input.
   Nanoseconds survey_ns = 0;

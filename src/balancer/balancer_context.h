@@ -36,6 +36,7 @@ struct BalancerContext {
   const BalancerSettings settings;
   const Clock& clock;
   const StateStore& state;
+  const CapacityLevel& capacity_level;
   BalancerHost& host;
   AccessSampler sampler;
   LoadMeter meter;

@@ -23,7 +23,7 @@ struct HeatOffer {
 };
 CANOPY_FIELDS(HeatOffer, max_process_rate, offered_rate)
 
-// Always admitted. The receiver counts the records in its next reports.
+// The receiver counts the records in its next reports.
 struct SizeOffer {
   uint64_t record_count = 0;
 };
@@ -35,6 +35,7 @@ struct MergeOffer {
 };
 CANOPY_FIELDS(MergeOffer, boundary)
 
+// A receiver above CapacityLevel::kNormal admits none.
 using Offer = std::variant<HeatOffer, SizeOffer, MergeOffer>;
 
 struct OfferRequest {

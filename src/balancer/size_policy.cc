@@ -51,7 +51,7 @@ void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   }
   ShardId previous_owner = context_.find_previous_owner(rest->begin);
   for (size_t index = 0; index < kPiecesPerRound && rest->begin < rest->end; ++index) {
-    const KeyRange piece = cut_first_piece(*rest);
+    const KeyRange piece = cut_first_piece(context_, *rest);
     const ShardId next_owner = context_.host.get_range_map().find_owner(piece.end).shard;
     const auto get_cost = [&](const Recipient& recipient) {
       const bool is_adjacent =
@@ -84,18 +84,19 @@ std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) con
     if (context_.count_records(row) <= size_limit) continue;
     if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
     for (const KeyRange& part : blocked->subtract_from(row)) {
-      if (context_.count_records(part) > size_limit && cut_first_piece(part) != part) return part;
+      if (context_.count_records(part) > size_limit && cut_first_piece(context_, part) != part)
+        return part;
     }
   }
 }
 
-KeyRange SizePolicy::cut_first_piece(const KeyRange& range) const {
-  const uint64_t piece_count = get_piece_record_count(context_);
+KeyRange cut_first_piece(const BalancerContext& context, const KeyRange& range) {
+  const uint64_t piece_count = get_piece_record_count(context);
   const auto find_slot = [&](uint64_t rank) {
     return std::string(
-        round_down_to_boundary(context_.state.skip_entries(range.begin, range.end, rank).next_key));
+        round_down_to_boundary(context.state.skip_entries(range.begin, range.end, rank).next_key));
   };
-  if (context_.count_records(range) < 2 * piece_count) return range;
+  if (context.count_records(range) < 2 * piece_count) return range;
   const std::string first_slot = find_slot(piece_count * 3 / 4);
   const std::string last_slot = find_slot(piece_count * 5 / 4);
   return {range.begin, first_slot == last_slot

@@ -7,6 +7,9 @@
 
 namespace canopy {
 
+// The first piece of `range`; all of it if it is small or one slot.
+KeyRange cut_first_piece(const BalancerContext& context, const KeyRange& range);
+
 // Divides each movable range above the size limit into pieces of about a quarter of the limit. A
 // piece goes to the shard with the fewest records that owns neither adjacent piece, so that it is
 // not split again until it has grown.
@@ -19,8 +22,6 @@ class SizePolicy : public ExportPolicy {
 
  private:
   std::optional<KeyRange> find_oversized_range(Nanoseconds now_ns) const;
-  // The first piece of `range`; all of it if it is small or one slot.
-  KeyRange cut_first_piece(const KeyRange& range) const;
 
   const BalancerContext& context_;
   Nanoseconds next_survey_ns_ = 0;

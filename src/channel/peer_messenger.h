@@ -21,6 +21,7 @@ enum class PeerMessageType : uint8_t {
   kRevocation,
   kProbeReply,
   kBalancer,
+  kImportRefusal,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.

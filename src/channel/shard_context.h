@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "model/admin_messages.h"
+#include "model/capacity.h"
 #include "model/client_messages.h"
 #include "runtime/environment.h"
 #include "storage/logged_store.h"
@@ -48,6 +49,7 @@ struct ShardContext {
   LoggedStore& store;
   ShardOutput& output;
   ShardCounters counters;
+  CapacityLevel capacity_level = CapacityLevel::kNormal;
 
   const StateStore& get_state() const { return store.get_state(); }
 };

@@ -5,12 +5,13 @@
 
 #include <fstream>
 
-#include "cli/command.h"
+#include "cli/lifecycle_commands.h"
 #include "cli/server_heap.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"
 #include "io/random.h"
+#include "io/resource_limits.h"
 #include "io/tls_network.h"
 #include "server/server.h"
 
@@ -82,13 +83,24 @@ void run_server(const ServerConfiguration& configuration) {
   }
   FileDisk disk(configuration.data_directory, std::bind_front(&EventLoop::post, &loop));
   install_prefaulted_heap();
-  Server server(make_server_settings(configuration, context.get_cluster_id()), loop.get_clock(),
-                network, disk);
+  const DiskUsageMonitor disk_monitor(configuration.data_directory, configuration.disk_limit_bytes);
+  // The rest is for a snapshot (see Capacity::has_memory_for_snapshot) and for fragmentation.
+  const uint64_t memory_limit_bytes =
+      std::min(configuration.memory_limit_bytes, read_available_memory() / 3 * 2);
+  ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());
+  settings.measure_capacity = [&] {
+    return Capacity{{measure_heap_bytes(), memory_limit_bytes}, disk_monitor.get_usage()};
+  };
+  Server server(settings, loop.get_clock(), network, disk);
   // Only after recovery: until then, peers get a refusal at once instead of a timeout.
   network.listen_on(configuration.listen_address);
   spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,
                context.get_cluster_id(), configuration.listen_address);
-  loop.run(server);
+  try {
+    loop.run(server);
+  } catch (const SupersededError& error) {
+    throw ConfigurationError(error.what());  // systemd does not restart after this exit code.
+  }
 }
 
 void run_controller(const ControllerConfiguration& configuration) {
@@ -105,18 +117,20 @@ void run_controller(const ControllerConfiguration& configuration) {
 }
 
 void add_run_commands(CLI::App& program, const GlobalOptions& global_options) {
-  program.add_subcommand("server", "Manage metadata servers")
-      ->require_subcommand(1)
+  CLI::App* server_group = program.add_subcommand("server", "Manage metadata servers");
+  server_group->require_subcommand(1)
       ->add_subcommand("run", "Run the server that --config FILE describes, in the foreground")
       ->callback([&global_options] {
         run_server(load_server_configuration(global_options.get_configuration_file()));
       });
-  program.add_subcommand("controller", "Manage controllers")
-      ->require_subcommand(1)
+  add_server_lifecycle_commands(*server_group, global_options);
+  CLI::App* controller_group = program.add_subcommand("controller", "Manage controllers");
+  controller_group->require_subcommand(1)
       ->add_subcommand("run", "Run the controller that --config FILE describes, in the foreground")
       ->callback([&global_options] {
         run_controller(load_controller_configuration(global_options.get_configuration_file()));
       });
+  add_rebuild_map_command(*controller_group, global_options);
 }
 
 const CommandGroup kRunCommands(add_run_commands);

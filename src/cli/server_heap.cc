@@ -4,6 +4,11 @@
 
 void canopy::install_prefaulted_heap() {}  // Sanitizers supply their own allocator.
 
+// NOLINTNEXTLINE(bugprone-reserved-identifier): GCC 12 has no header that declares it.
+extern "C" std::size_t __sanitizer_get_current_allocated_bytes();
+
+uint64_t canopy::measure_heap_bytes() { return __sanitizer_get_current_allocated_bytes(); }
+
 #else
 
 #include <jemalloc/jemalloc.h>
@@ -102,6 +107,14 @@ void install_prefaulted_heap() {
     throw std::system_error(error, std::generic_category(), "mallctl");
   }
   std::thread(touch_reserve).detach();
+}
+
+uint64_t measure_heap_bytes() {
+  uint64_t value = 1;
+  size_t size = sizeof(value);
+  mallctl("epoch", nullptr, nullptr, &value, size);  // Refreshes the statistics.
+  mallctl("stats.allocated", &value, &size, nullptr, 0);
+  return value;
 }
 
 }  // namespace canopy

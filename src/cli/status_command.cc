@@ -32,6 +32,12 @@ const char* get_state_name(const ReplicaStatus* replica) {
       static_cast<size_t>(replica->state));
 }
 
+const char* get_server_state_name(const ClusterStatus& cluster, ServerId server) {
+  const ServerMode mode = cluster.map.servers[server].mode;
+  if (mode != ServerMode::kActive) return get_mode_name(mode);
+  return cluster.servers[server] ? "up" : "down";
+}
+
 ReportJson make_server_json(const ClusterStatus& cluster, ServerId server) {
   const ServerEntry& entry = cluster.map.servers[server];
   const std::optional<ServerStatus>& status = cluster.servers[server];
@@ -39,9 +45,14 @@ ReportJson make_server_json(const ClusterStatus& cluster, ServerId server) {
                        {"address", entry.address},
                        {"failure_domain", entry.failure_domain},
                        {"is_up", status.has_value()},
+                       {"mode", get_mode_name(entry.mode)},
                        {"replicas", ReportJson::array()}};
   if (!status) return object;
   object.update({{"resident_bytes", status->resident_bytes},
+                 {"memory_bytes", status->capacity.memory.used_bytes},
+                 {"memory_limit_bytes", status->capacity.memory.limit_bytes},
+                 {"disk_bytes", status->capacity.disk.used_bytes},
+                 {"disk_limit_bytes", status->capacity.disk.limit_bytes},
                  {"log_bytes", status->log_bytes},
                  {"cpu_ns", status->cpu_ns}});
   for (const ReplicaStatus& replica : status->replicas) {
@@ -81,7 +92,7 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
     session.print_line(
         fmt::format("  {}\n    next step: {}", format_name(finding.cause), finding.next_step));
   }
-  static constexpr std::string_view kRowFormat = "{:>6}  {:5}  {:21}  {:>11}  {:>10}  {:10}  {}";
+  static constexpr std::string_view kRowFormat = "{:>6}  {:10}  {:21}  {:>11}  {:>10}  {:10}  {}";
   session.print_line("\n" + fmt::format(kRowFormat, "SERVER", "STATE", "ADDRESS", "ENTRIES",
                                         "MEMORY MiB", "PRIMARY OF", "BACKUP OF"));
   for (ServerId server = 0; server < cluster.servers.size(); ++server) {
@@ -95,7 +106,7 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
       if (is_primary) entry_count += replica.entry_count;
     }
     session.print_line(
-        fmt::format(kRowFormat, server, cluster.servers[server] ? "up" : "down",
+        fmt::format(kRowFormat, server, get_server_state_name(cluster, server),
                     cluster.map.servers[server].address, entry_count, status.resident_bytes >> 20,
                     fmt::to_string(fmt::join(primary_shards, ",")), fmt::join(backup_shards, ",")));
   }

@@ -83,7 +83,8 @@ std::string format_range(const KeyRange& range, const RangePath& location) {
 }
 
 const char* get_reason_name(MoveReason reason) {
-  return std::array{"operator", "heat", "size", "merge"}.at(static_cast<size_t>(reason));
+  return std::array{"operator", "heat", "size", "merge", "capacity"}.at(
+      static_cast<size_t>(reason));
 }
 
 ReportJson make_listing_json(const SubtreeListing& listing, const ClusterMap& map) {

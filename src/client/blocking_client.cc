@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <limits>
 
 namespace canopy {
 namespace {
@@ -20,8 +19,8 @@ struct PendingResults {
 
 }  // namespace
 
-void BlockingClient::wait_until(const std::function<bool()>& is_done) {
-  if (!is_done()) run_until_(is_done, std::numeric_limits<Nanoseconds>::max());
+void BlockingClient::wait_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns) {
+  if (!is_done()) run_until_(is_done, deadline_ns);
 }
 
 void BlockingClient::wait_poll_interval(Nanoseconds start_ns) {
@@ -86,7 +85,8 @@ std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
   const auto results = std::make_shared<PendingResults<std::optional<ServerStatus>>>();
   results->values.resize(servers.size());
   for (ServerId server = 0; server < servers.size(); ++server) {
-    if (servers[server].address.empty()) continue;
+    const ServerEntry& entry = servers[server];
+    if (entry.address.empty() || (entry.is_drained() && !entry.is_up)) continue;
     ++results->outstanding_count;
     core_.fetch_server_status(server, timeout_ns,
                               [results, server](std::optional<ServerStatus> status) {

@@ -47,7 +47,7 @@ class BlockingClient {
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.
   const ClusterMap& wait_for_cluster_map();
 
-  void wait_until(const std::function<bool()>& is_done);
+  void wait_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns = INT64_MAX);
   // Waits between two polls of a task that began at `start_ns`; longer as the task gets older.
   void wait_poll_interval(Nanoseconds start_ns);
 

@@ -17,7 +17,8 @@ struct ClientCore::State {
       : clock(process_clock),
         subscriber(settings, network),
         requests(settings, clock, network, subscriber, retry_policy),
-        admin_calls(settings, clock, network, subscriber, retry_policy) {}
+        admin_calls(settings, clock, network, subscriber, retry_policy),
+        controller_caller(settings.controller_count, network) {}
 
   void handle_map(NodeId source, ClusterMap map) {
     const bool is_first_map = subscriber.get_map().version == 0;
@@ -33,6 +34,7 @@ struct ClientCore::State {
   ClusterMapSubscriber subscriber;
   RequestTracker requests;
   AdminCallTracker admin_calls;
+  ControllerCaller controller_caller;
 };
 
 ClientCore::ClientCore(const ClientSettings& settings, const Clock& clock, Network& network)
@@ -58,6 +60,8 @@ void ClientCore::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
   state_->admin_calls.fetch_server_status(server, timeout_ns, std::move(callback));
 }
 
+ControllerCaller& ClientCore::get_controller_caller() { return state_->controller_caller; }
+
 void ClientCore::abandon_requests() { state_->requests.abandon_requests(); }
 
 const ClusterMap& ClientCore::get_cluster_map() const { return state_->subscriber.get_map(); }
@@ -73,6 +77,8 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
       return state_->admin_calls.handle_admin_reply(decoder);
     case MessageType::kServerStatus:
       return state_->admin_calls.handle_server_status(decoder);
+    case MessageType::kControllerReply:
+      return state_->controller_caller.handle_reply(decoder);
     case MessageType::kClusterMap:
       return state_->handle_map(sender.node, decoder.read<ClusterMap>());
     default:
@@ -83,6 +89,7 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
 
 void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
   state_->subscriber.handle_disconnect(node, state_->clock.get_monotonic_ns());
+  state_->controller_caller.handle_disconnect(node, cause);
   if (node.kind != NodeKind::kServer) return;
   state_->requests.handle_disconnect(static_cast<ServerId>(node.index));
   state_->admin_calls.handle_disconnect(static_cast<ServerId>(node.index), cause);

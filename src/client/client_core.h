@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/controller_caller.h"
 #include "model/admin_messages.h"
 #include "model/client_messages.h"
 #include "model/cluster_map.h"
@@ -49,6 +50,7 @@ class ClientCore : public Process {
   // Yields std::nullopt if `server` does not answer within `timeout_ns`.
   void fetch_server_status(ServerId server, Nanoseconds timeout_ns,
                            std::function<void(std::optional<ServerStatus>)> callback);
+  ControllerCaller& get_controller_caller();
   // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.
   void abandon_requests();
 

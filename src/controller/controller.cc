@@ -5,7 +5,8 @@
 
 #include <algorithm>
 
-#include "controller/planner.h"
+#include "controller/request_planner.h"
+#include "model/admin_messages.h"
 #include "replication/map_publisher.h"
 #include "runtime/trace_point.h"
 
@@ -50,6 +51,9 @@ class Controller::Components {
       handle_report(sender.node.index, decode<ServerReport>(decoder.get_remainder()));
     } else if (type == MessageType::kSubscribeClusterMap && sender.node.kind == NodeKind::kClient) {
       publisher_.add_subscriber(sender.node);
+    } else if (type == MessageType::kControllerRequest && sender.node.kind == NodeKind::kClient) {
+      handle_call({sender.node, decoder.read<uint64_t>(), decoder.read<ControllerRequest>()},
+                  sender.role);
     } else {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
                                     static_cast<int>(type)));
@@ -70,8 +74,11 @@ class Controller::Components {
     }
     if (is_request_pending_) return check_deadline_ns_;
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
-    if (now_ns >= read_deadline_ns_) {
-      read_map();
+    if (call_) {
+      execute_call(*call_);
+      call_.reset();
+    } else if (now_ns >= read_deadline_ns_) {
+      read_map(find_server_ahead());
     } else if (std::exchange(needs_plan_, false) || now_ns >= takeover_deadline_ns_) {
       run_planner(now_ns);
     }
@@ -79,6 +86,56 @@ class Controller::Components {
   }
 
  private:
+  using Completion = std::function<void(bool is_success)>;
+
+  struct Call {
+    NodeId client;
+    uint64_t id = 0;
+    ControllerRequest request;
+  };
+
+  void send_reply(const Call& call, const std::optional<AdminError>& error) {
+    network_.send(call.client, TrafficClass::kClient,
+                  encode(MessageType::kControllerReply, call.id, error));
+  }
+
+  void handle_call(Call call, Role role) {
+    if (role == Role::kClient) {
+      send_reply(call, AdminError{false, "this request needs an administrator key"});
+    } else if (call_ || (std::holds_alternative<RebuildMap>(call.request) &&
+                         !monitor_.has_waited_for_reports())) {
+      send_reply(call, AdminError{true, "the controller is starting or busy"});
+    } else {
+      call_ = std::move(call);
+    }
+  }
+
+  Plan plan_request(const ControllerRequest& request) const {
+    if (const auto* rebuild = std::get_if<RebuildMap>(&request)) {
+      return plan_map_rebuild(*rebuild, map_, monitor_, clock_.get_wall_ns());
+    }
+    return plan_server_mode(std::get<SetServerMode>(request), map_);
+  }
+
+  // Reads first, so that no refusal is based on an outdated map.
+  void execute_call(const Call& call) {
+    const auto request_retry = [this, call] {
+      send_reply(call, AdminError{true, failure_cause_.empty() ? "the cluster map has changed"
+                                                               : failure_cause_});
+    };
+    const bool is_rebuild = std::holds_alternative<RebuildMap>(call.request);
+    read_map(is_rebuild ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
+      if (!is_read) return request_retry();
+      try {
+        write_map(plan_request(call.request), [=, this](bool is_written) {
+          is_written ? send_reply(call, std::nullopt) : request_retry();
+        });
+      } catch (const RequestRefusal& refusal) {
+        send_reply(call, AdminError{false, refusal.what()});
+      }
+    });
+  }
+
   void send_to_server(ServerId server, const ControllerMessage& message) {
     network_.send(make_server_node(server), TrafficClass::kControl,
                   encode(MessageType::kControl, message));
@@ -116,10 +173,8 @@ class Controller::Components {
   // time, and is then the active one.
   void run_planner(Nanoseconds now_ns) {
     const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
-    if (find_server_ahead()) {
-      read_map();
-      return;
-    }
+    if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
+    monitor_.discard_superseded_reports(map_);
     std::optional<Plan> plan = plan_next_map(map_, monitor_, settings_);
     const uint32_t distance = (settings_.index + settings_.controller_count -
                                map_.active_controller % settings_.controller_count) %
@@ -135,28 +190,44 @@ class Controller::Components {
     write_map(std::move(*plan));
   }
 
-  void write_map(Plan plan) {
+  void write_map(
+      Plan plan, Completion on_completion = [](bool) {}) {
+    plan.map.active_controller = settings_.index;
     mark_trace_point("controller.begin_swap");
     is_request_pending_ = true;
     store_.compare_and_swap(
         key_, revision_, encode(plan.map),
-        [this, events = std::move(plan.events)](const std::optional<SwapResult>& result) {
-          if (!result) return fail_request("a write to etcd failed or timed out");
-          mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
-          if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
-          finish_request(result->current);
+        [this, events = std::move(plan.events),
+         on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
+          handle_swap_result(result, events);
+          on_completion(result && result->is_swapped);
         });
   }
 
-  void read_map() {
+  void handle_swap_result(const std::optional<SwapResult>& result,
+                          const std::vector<std::string>& events) {
+    if (!result) return fail_request("a write to etcd failed or timed out");
+    mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
+    if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
+    finish_request(result->current);
+  }
+
+  void read_map(
+      std::optional<ServerId> server_ahead, Completion on_completion = [](bool) {}) {
     is_request_pending_ = true;
-    store_.read_value(key_, [this, server_ahead = find_server_ahead()](
+    store_.read_value(key_, [this, server_ahead, on_completion = std::move(on_completion)](
                                 const std::optional<VersionedValue>& result) {
-      if (!result) return fail_request("a read from etcd failed or timed out");
-      // The read is linearizable, so it returns every map that a server had seen before it began.
-      if (server_ahead && result->revision == revision_) return report_lost_map(*server_ahead);
-      finish_request(*result);
+      handle_read_result(result, server_ahead);
+      on_completion(failure_cause_.empty());
     });
+  }
+
+  void handle_read_result(const std::optional<VersionedValue>& result,
+                          std::optional<ServerId> server_ahead) {
+    if (!result) return fail_request("a read from etcd failed or timed out");
+    // The read is linearizable, so it returns every map that a server had seen before it began.
+    if (server_ahead && result->revision == revision_) return report_lost_map(*server_ahead);
+    finish_request(*result);
   }
 
   // Planning on would reuse epochs, or start empty shards over the servers' data.
@@ -164,7 +235,8 @@ class Controller::Components {
     mark_trace_point("controller.detect_lost_map");
     const std::string cause = fmt::format(
         "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
-        "is possible; restore the etcd key {}, or configure the etcd that has it",
+        "is possible; configure the etcd that has the key {}, or see `canopy controller "
+        "rebuild-map`",
         server_ahead, map_.version, key_);
     for (const auto& [server, report] : monitor_.get_reports()) {
       send_to_server(server, RegistrationRefusal{cause});
@@ -218,6 +290,7 @@ class Controller::Components {
   ServerMonitor monitor_;
   MapPublisher publisher_;
 
+  std::optional<Call> call_;  // Waits for the running etcd request.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
   std::string failure_cause_;  // Of the last request; logged once.

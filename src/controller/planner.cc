@@ -14,7 +14,11 @@ void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
   const ServerReport* report = monitor.find_report(server);
   if (report != nullptr &&
       (entry.changed_version == 0 || report->incarnation != entry.incarnation)) {
-    entry = {report->address, report->failure_domain, true, report->incarnation};
+    entry = {.address = report->address,
+             .failure_domain = report->failure_domain,
+             .is_up = true,
+             .incarnation = report->incarnation,
+             .mode = entry.is_drained() ? ServerMode::kDrained : ServerMode::kActive};
     plan.events.push_back(fmt::format("server {}: registered at {}", server, entry.address));
     plan.justifies_takeover = true;
   } else if (entry.is_up ? monitor.is_down(server) : report != nullptr) {
@@ -28,8 +32,9 @@ void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
 
 // Admits the servers with the next ids, if enough are up for the replicas of their shards.
 void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
-  size_t up_count = absl::c_count_if(
-      monitor.get_reports(), [&](const auto& report) { return report.first < map.servers.size(); });
+  size_t up_count = absl::c_count_if(monitor.get_reports(), [&](const auto& report) {
+    return report.first < map.servers.size() && !map.servers[report.first].is_drained();
+  });
   while (monitor.is_up(map.servers.size()) &&
          ++up_count >= std::min(kMaxMemberCount, map.servers.size() + 1)) {
     map.servers.emplace_back();
@@ -57,7 +62,6 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
   const bool is_new_cluster = map.version == 0;
   Plan plan{.map = map};
   ++plan.map.version;
-  plan.map.active_controller = settings.index;
   if (is_new_cluster) plan.map.servers.resize(settings.initial_server_count);
   add_servers(plan.map, monitor);
 

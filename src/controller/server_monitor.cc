@@ -24,6 +24,13 @@ void ServerMonitor::expire_reports() {
   });
 }
 
+void ServerMonitor::discard_superseded_reports(const ClusterMap& map) {
+  std::erase_if(reports_, [&](const auto& report) {
+    return report.second.is_registered && report.first < map.servers.size() &&
+           report.second.address != map.servers[report.first].address;
+  });
+}
+
 const ServerReport* ServerMonitor::find_report(ServerId server) const {
   const auto report = reports_.find(server);
   return report == reports_.end() ? nullptr : &report->second;
@@ -44,8 +51,7 @@ Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {
 }
 
 bool ServerMonitor::is_down(ServerId server) const {
-  return !is_up(server) &&
-         (heard_ns_.contains(server) || checked_ns_ >= settings_.report_timeout_ns);
+  return !is_up(server) && (heard_ns_.contains(server) || has_waited_for_reports());
 }
 
 bool ServerMonitor::is_lost(ServerId server) const {

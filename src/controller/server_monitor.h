@@ -22,14 +22,23 @@ class ServerMonitor {
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
   void expire_reports();
+  // Forgets each process whose id was taken over at another address. It has missed what its
+  // successor acknowledged, so it must never be registered again. No report is ahead of `map`.
+  void discard_superseded_reports(const ClusterMap& map);
 
   const std::map<ServerId, ServerReport>& get_reports() const { return reports_; }
   // Both return null if the server is not known to be up.
   const ServerReport* find_report(ServerId server) const;
   const ReplicaReport* find_replica(ServerId server, ShardId shard) const;
+  // Whether every running server has had time to report since this controller started.
+  bool has_waited_for_reports() const { return checked_ns_ >= settings_.report_timeout_ns; }
   // A server can be neither up nor down just after this controller has started.
   bool is_up(ServerId server) const { return reports_.contains(server); }
   bool is_down(ServerId server) const;
+  // Whether the server is up, at `max_level` or below.
+  bool has_capacity(ServerId server, CapacityLevel max_level = CapacityLevel::kNormal) const {
+    return is_up(server) && reports_.at(server).capacity_level <= max_level;
+  }
   // Whether the server has been down for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;
 

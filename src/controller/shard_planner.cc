@@ -51,6 +51,10 @@ void ShardPlanner::count_replicas(const ShardEntry& entry) {
   for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
 }
 
+bool ShardPlanner::accepts_replicas(ServerId server) const {
+  return monitor_.has_capacity(server) && !is_drained(server);
+}
+
 const ReplicaReport* ShardPlanner::find_current_replica(ServerId server, ShardId shard) const {
   const ReplicaReport* replica = monitor_.find_replica(server, shard);
   const ShardEntry& entry = map_.shards[shard];
@@ -75,7 +79,7 @@ ServerId ShardPlanner::choose_primary(ShardId shard,
   return choose_cheapest(candidates, [&](ServerId server) {
     const ReplicaReport* found = monitor_.find_replica(server, shard);
     const ReplicaReport replica = found == nullptr ? ReplicaReport{} : *found;
-    return std::tuple(!replica.is_eligible, !replica.is_intact,
+    return std::tuple(!replica.is_eligible, !replica.is_intact, !is_active(server),
                       server != entry.preferred_members.front(), primary_counts_[server],
                       ~replica.last.epoch, ~replica.last.index);
   });
@@ -110,12 +114,15 @@ std::optional<ServerId> ShardPlanner::choose_new_member(const ShardEntry& entry,
   std::vector<ServerId> hosts = list_hosts(entry);
   std::vector<ServerId> candidates;
   for (ServerId server = 0; server < map_.servers.size(); ++server) {
-    if (monitor_.is_up(server) && !contains_server(hosts, server)) candidates.push_back(server);
+    // A new shard is empty, and needs members even if all other servers are full.
+    const bool is_suitable = entry.members.empty() ? monitor_.is_up(server) && !is_drained(server)
+                                                   : accepts_replicas(server);
+    if (is_suitable && !contains_server(hosts, server)) candidates.push_back(server);
   }
   if (candidates.empty()) return std::nullopt;
   std::erase(hosts, leaving);
   return choose_cheapest(candidates, [&](ServerId server) {
-    return std::tuple(!contains_server(entry.preferred_members, server),
+    return std::tuple(!contains_server(entry.preferred_members, server), !accepts_replicas(server),
                       count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
   });
 }
@@ -131,14 +138,16 @@ void ShardPlanner::add_shard() {
   count_replicas(entry);
 }
 
-// A lost member, or else a substitute whose preferred member has returned.
+// A lost or drained member, or else a substitute whose preferred member has returned.
 std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& entry,
                                                             const ReplicaReport& primary) const {
-  std::vector<ServerId> replaceable = filter_servers(
-      primary.silent_backups, [&](ServerId backup) { return monitor_.is_lost(backup); });
+  std::vector<ServerId> replaceable = filter_servers(entry.members, [&](ServerId member) {
+    return is_drained(member) ||
+           (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
+  });
   const std::vector<ServerId> returned =
       filter_servers(entry.preferred_members, [&](ServerId server) {
-        return !contains_server(entry.members, server) && monitor_.is_up(server);
+        return !contains_server(entry.members, server) && accepts_replicas(server);
       });
   if (replaceable.empty() && !returned.empty()) {
     replaceable = filter_servers(entry.members, [&](ServerId member) {
@@ -171,9 +180,11 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   const bool is_joining_down =
       contains_server(primary.silent_backups, joining) && monitor_.is_down(joining);
   const bool is_leaving_back = leaving && !contains_server(primary.silent_backups, *leaving) &&
-                               monitor_.is_up(*leaving) &&
+                               monitor_.is_up(*leaving) && !is_drained(*leaving) &&
                                contains_server(entry.preferred_members, *leaving);
-  if (is_joining_down || is_leaving_back) {
+  const bool is_joining_full =
+      monitor_.is_up(joining) && !monitor_.has_capacity(joining, CapacityLevel::kShedding);
+  if (is_joining_down || is_leaving_back || is_joining_full || is_drained(joining)) {
     entry.change.reset();
     return fmt::format("server {} no longer joins", joining);
   }
@@ -195,7 +206,7 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   ShardEntry& entry = map_.shards[shard];
   const ServerId old_primary = entry.primary;
   const ServerId preferred = entry.preferred_members.front();
-  if (old_primary == preferred) return std::nullopt;
+  if (old_primary == preferred && is_active(old_primary)) return std::nullopt;
   // A new epoch would restart that member's snapshot.
   const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
@@ -203,8 +214,9 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   });
   const std::vector<ServerId> candidates =
       filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
-        return find_current_replica(member, shard) != nullptr &&
-               (member == preferred || primary_counts_[member] + 1 < primary_counts_[old_primary]);
+        return find_current_replica(member, shard) != nullptr && is_active(member) &&
+               (member == preferred || !is_active(old_primary) ||
+                primary_counts_[member] + 1 < primary_counts_[old_primary]);
       });
   if (is_any_catching_up || candidates.empty()) return std::nullopt;
   raise_epoch(entry, choose_primary(shard, candidates));
@@ -223,8 +235,10 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   }
   if (primary->is_marker_durable && !is_activated(entry)) {
     entry.members = list_voters(entry);
-    if (entry.change && !entry.change->leaving)
+    if (entry.change && !entry.change->leaving &&
+        entry.preferred_members.size() < entry.members.size()) {
       entry.preferred_members.push_back(entry.change->joining);
+    }
     entry.change.reset();
     return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
   }

@@ -32,11 +32,15 @@ class ShardPlanner {
   Decision start_change(ShardId shard, const ReplicaReport& primary);
   Decision plan_handover(ShardId shard, const ReplicaReport& primary);
 
+  bool is_drained(ServerId server) const { return map_.servers[server].is_drained(); }
+  bool is_active(ServerId server) const { return map_.servers[server].mode == ServerMode::kActive; }
+  // Whether `server` is up, is not drained and has capacity.
+  bool accepts_replicas(ServerId server) const;
   // Null unless the replica has seen the shard's latest entry.
   const ReplicaReport* find_current_replica(ServerId server, ShardId shard) const;
   // `candidates` is not empty.
   ServerId choose_primary(ShardId shard, const std::vector<ServerId>& candidates) const;
-  // A server that is up and holds no replica of `entry`, if there is one.
+  // A server that accepts replicas and holds none of `entry`, if there is one.
   std::optional<ServerId> choose_new_member(const ShardEntry& entry,
                                             std::optional<ServerId> leaving) const;
   std::optional<ServerId> choose_leaving_member(const ShardEntry& entry,

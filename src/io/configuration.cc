@@ -24,6 +24,10 @@ std::optional<Nanoseconds> read_duration(const TomlReader& table, std::string_vi
   return table.read_integer(key, minimum, maximum) * unit_ns;
 }
 
+uint64_t read_limit_bytes(const TomlReader& table, std::string_view key) {
+  return table.has_key(key) ? uint64_t{table.read_integer(key, 1, UINT32_MAX)} << 20 : UINT64_MAX;
+}
+
 }  // namespace
 
 ClientConfiguration load_client_configuration(const std::filesystem::path& file) {
@@ -38,7 +42,8 @@ ClientConfiguration load_client_configuration(const std::filesystem::path& file)
 ServerConfiguration load_server_configuration(const std::filesystem::path& file) {
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
-             "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us", "tls"});
+             "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
+             "memory_limit_mib", "disk_limit_mib", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -56,6 +61,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   if (table.has_key("root_gid")) result.root_gid = table.read_integer("root_gid", 0, kMaxUserId);
   result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
+  result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");
+  result.disk_limit_bytes = read_limit_bytes(table, "disk_limit_mib");
   result.tls = read_tls_files(table);
   return result;
 }

@@ -42,6 +42,13 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
   is_retry_index_stale_ = true;
 }
 
+void Exporter::cancel_exports_to(ShardId importer) {
+  for (const Export& job : std::vector(exports_)) {
+    if (job.importer == importer && job.cursor < job.range.end)
+      cancel_exports({job.cursor, job.range.end});
+  }
+}
+
 bool Exporter::send_handoffs() {
   const uint64_t record_limit = kHandoffsPerTurn * context_.settings.handoff_record_count;
   uint64_t record_count = 0;

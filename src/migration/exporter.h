@@ -19,6 +19,7 @@ class Exporter {
   // Exports what this shard owns in `range`, replacing its other exports of that range. With this
   // shard as `importer`, only cancels those.
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason);
+  void cancel_exports_to(ShardId importer);
   // Sends a bounded number of handoffs. Returns whether more could be sent at once.
   bool send_handoffs();
 

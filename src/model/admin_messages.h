@@ -11,7 +11,7 @@
 
 namespace canopy {
 
-enum class MoveReason : uint8_t { kOperator, kHeat, kSize, kMerge };
+enum class MoveReason : uint8_t { kOperator, kHeat, kSize, kMerge, kCapacity };
 
 // A range that the balancer of the shard holding this record does not export.
 struct Pin {

@@ -26,6 +26,8 @@ enum class MessageType : uint8_t {
   kServerStatus,         // Call id, ServerStatus.
   kReplication,          // Between the replicas of a shard; see src/replication.
   kControl,              // Between servers and controllers.
+  kControllerRequest,    // Call id, ControllerRequest.
+  kControllerReply,      // Call id, std::optional<AdminError>.
 };
 
 CANOPY_FIELDS(Location, base, path)

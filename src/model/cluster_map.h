@@ -1,6 +1,7 @@
 // The cluster map that controllers keep in etcd.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,16 +10,29 @@
 
 namespace canopy {
 
+// Set by an administrator.
+enum class ServerMode : uint8_t {
+  kActive,
+  kRestarting,  // Hands its shards over to their backups. Ends when its next process registers.
+  kDrained,     // Its replicas move to other servers.
+};
+
+inline const char* get_mode_name(ServerMode mode) {
+  return std::array{"active", "restarting", "drained"}.at(static_cast<size_t>(mode));
+}
+
 struct ServerEntry {
   std::string address;  // "host:port".
   std::string failure_domain;
   bool is_up = false;            // The failure detector's opinion.
   uint64_t incarnation = 0;      // Random; chosen by the process when it starts.
   uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
+  ServerMode mode = ServerMode::kActive;
 
+  bool is_drained() const { return mode == ServerMode::kDrained; }
   bool operator==(const ServerEntry&) const = default;
 };
-CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version)
+CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version, mode)
 
 // The addition or replacement of one member of a shard.
 struct MemberChange {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "model/capacity.h"
 
 namespace canopy {
 
@@ -38,8 +38,9 @@ struct ServerStatus {
   uint64_t log_bytes = 0;  // On disk.
   uint64_t sync_count = 0;
   std::string problem;  // Why the server cannot join the cluster and what to do, or empty.
+  Capacity capacity;
 };
 CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count,
-              problem)
+              problem, capacity)
 
 }  // namespace canopy

@@ -55,7 +55,8 @@ void Backup::handle_seal_request(const SealRequest& request) {
   const uint64_t max_bytes = context_.process.settings.window_bytes;
   SealReply reply{.is_eligible = context_.store.is_eligible(),
                   .is_intact = context_.store.is_intact(),
-                  .last = log.get_last_position()};
+                  .last = log.get_last_position(),
+                  .incarnation = context_.process.incarnation};
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);
   if (reply.last > request.log.front() && common_index &&
       log.count_bytes(*common_index, reply.last.index) <= max_bytes) {
@@ -97,6 +98,11 @@ void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
     snapshot_.emplace(context_, primary_, chunk.transfer);
   }
   if (!snapshot_) return;
+  if (!context_.process.capacity.has_memory_for_snapshot()) {
+    mark_trace_point("replication.abandon_snapshot");
+    context_.log_event("abandoned a snapshot that exceeds this server's memory limit");
+    return start_session();
+  }
   snapshot_->handle_chunk(chunk);
   if (snapshot_->is_obsolete()) start_session();
 }
@@ -137,17 +143,21 @@ Nanoseconds Backup::update_suspicion() {
 
 void Backup::send_replies() {
   const ReplicaStore& store = context_.store;
-  if (std::exchange(needs_session_start_, false)) {
+  // Paces the snapshots that would be abandoned at once.
+  const bool may_start_session =
+      context_.process.capacity.has_memory_for_snapshot() || context_.process.is_heartbeat_due;
+  if (may_start_session && std::exchange(needs_session_start_, false)) {
     context_.send_message(
-        primary_,
-        SessionStart{session_, store.get_log().make_summary(store.get_committed_index())});
+        primary_, SessionStart{session_, store.get_log().make_summary(store.get_committed_index()),
+                               context_.process.incarnation});
   }
   const uint64_t durable_index = std::min(matched_index_, store.get_durable_index());
   if (durable_index > acknowledged_index_) mark_trace_point("replication.acknowledge_entries");
   if (std::exchange(needs_reply_, false) || durable_index > acknowledged_index_) {
     acknowledged_index_ = durable_index;
     context_.send_message(primary_,
-                          AppendReply{session_, durable_index, round_, store.is_eligible()});
+                          AppendReply{session_, durable_index, round_, store.is_eligible(),
+                                      context_.process.capacity.get_level()});
   }
 }
 

@@ -48,6 +48,7 @@ void BackupLink::handle_session_start(const SessionStart& start) {
 
 bool BackupLink::handle_append_reply(const AppendReply& reply) {
   record_reply();
+  capacity_level_ = reply.capacity_level;
   if (reply.session != session_ || !is_streaming()) return false;
   durable_index_ = std::max(durable_index_, reply.durable_index);
   window_index_ = std::max(window_index_, durable_index_);

@@ -16,6 +16,7 @@ class BackupLink {
 
   uint64_t get_durable_index() const { return durable_index_; }
   bool is_silent() const { return context_.process.has_timed_out(heard_ns_); }
+  CapacityLevel get_capacity_level() const { return capacity_level_; }
   // Whether an answer of the backup would confirm the epoch.
   bool can_confirm() const { return is_streaming() && is_connected_ && is_eligible_; }
   // Whether the backup has been eligible and has kept up for `handover_delay_ns`.
@@ -56,6 +57,7 @@ class BackupLink {
   uint64_t window_index_ = 0;  // The window begins after this entry.
   uint64_t durable_index_ = 0;
   bool is_eligible_ = false;
+  CapacityLevel capacity_level_ = CapacityLevel::kNormal;
 
   uint64_t transfer_count_ = 0;
   std::optional<SnapshotSender> snapshot_;

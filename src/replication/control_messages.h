@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/capacity.h"
 #include "replication/map_update.h"
 #include "storage/log_store.h"
 
@@ -45,10 +46,13 @@ struct ServerReport {
   std::string failure_domain;
   uint64_t map_version = 0;
   std::vector<ReplicaReport> replicas;
+  bool is_registered = false;  // Some map has named `incarnation`.
+  CapacityLevel capacity_level = CapacityLevel::kNormal;
 
   bool operator==(const ServerReport&) const = default;
 };
-CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, map_version, replicas)
+CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, map_version, replicas,
+              is_registered, capacity_level)
 
 // Why the controller does not register the server, and what to do.
 struct RegistrationRefusal {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/capacity.h"
 #include "storage/log_store.h"
 
 namespace canopy {
@@ -43,8 +44,9 @@ struct SealReply {
   LogPosition last;
   // What the candidate lacks, if this log is more recent, retains that, and it fits the window.
   std::optional<LogExcerpt> excerpt;
+  uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_FIELDS(SealReply, is_eligible, is_intact, last, excerpt)
+CANOPY_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
@@ -54,8 +56,9 @@ using SessionId = uint64_t;
 struct SessionStart {
   SessionId session = 0;
   LogSummary log;
+  uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_FIELDS(SessionStart, session, log)
+CANOPY_FIELDS(SessionStart, session, log, incarnation)
 
 // Primary to backup: entries, a heartbeat, or a request to confirm the epoch.
 struct Append {
@@ -76,8 +79,9 @@ struct AppendReply {
   uint64_t durable_index = 0;  // The backup's disk matches the primary's log through this entry.
   uint64_t round = 0;          // The highest one received.
   bool is_eligible = false;
+  CapacityLevel capacity_level = CapacityLevel::kNormal;
 };
-CANOPY_FIELDS(AppendReply, session, durable_index, round, is_eligible)
+CANOPY_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level)
 
 enum class ChunkKind : uint8_t {
   kRedo,  // A MutationBatch.

@@ -37,6 +37,17 @@ uint64_t Primary::get_uncommitted_bytes() const {
   return log.count_bytes(context_.store.get_committed_index(), log.get_last_index());
 }
 
+CapacityLevel Primary::get_capacity_level() const {
+  CapacityLevel level = context_.process.capacity.get_level();
+  for (const auto& [backup, link] : links_) {
+    if (link.get_capacity_level() > level && contains_server(voters_, backup) &&
+        !link.is_silent()) {
+      level = link.get_capacity_level();
+    }
+  }
+  return level;
+}
+
 OutputBarrier Primary::append_turn(Changes changes, bool has_output) {
   if (has_output) ++round_;
   if (voters_.size() == 1) confirmed_round_ = round_;

@@ -30,6 +30,8 @@ class Primary : public ReplicaRole {
   // False while too few voters answer.
   bool has_majority() const { return has_majority_; }
   uint64_t get_uncommitted_bytes() const;
+  // The highest level of the voters that are not silent.
+  CapacityLevel get_capacity_level() const;
 
   // Logs the changes that one turn made to the state, if any. Requires is_serving().
   OutputBarrier append_turn(Changes changes, bool has_output);

@@ -26,6 +26,7 @@ struct ProcessContext {
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.
   bool is_report_stale = true;
+  Capacity capacity;        // Measured at each heartbeat.
   std::string send_buffer;  // Reused, to save an allocation per message.
 
   // Whether `failure_timeout_ns` has passed since `detector_ns`.

@@ -1,6 +1,7 @@
 #include "server/controller_link.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/core.h>
 
 #include "runtime/trace_point.h"
 
@@ -24,6 +25,13 @@ std::string ControllerLink::describe_problem() const {
   if (is_registered_) return {};
   return "no controller has registered this server; check that etcd and a controller are running, "
          "and for a new cluster that all of its servers are";
+}
+
+void ControllerLink::check_not_superseded() const {
+  if (!is_registered_ || map_.servers[settings_.server].address == settings_.address) return;
+  throw SupersededError(fmt::format("the cluster map assigns id {} to address {:?}, not to {}",
+                                    settings_.server, map_.servers[settings_.server].address,
+                                    settings_.address));
 }
 
 MapChange ControllerLink::apply_update(const MapUpdate& update) {
@@ -63,7 +71,8 @@ std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage&
   return std::nullopt;
 }
 
-void ControllerLink::send_report(std::vector<ReplicaReport> replicas, bool is_heartbeat_due) {
+void ControllerLink::send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,
+                                 bool is_heartbeat_due) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const bool is_waiting =
       !has_own_incarnation() || absl::c_any_of(replicas, is_waiting_for_controller);
@@ -79,7 +88,9 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas, bool is_he
                                                  .address = settings_.address,
                                                  .failure_domain = settings_.failure_domain,
                                                  .map_version = map_.version,
-                                                 .replicas = std::move(replicas)});
+                                                 .replicas = std::move(replicas),
+                                                 .is_registered = is_registered_,
+                                                 .capacity_level = capacity_level});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

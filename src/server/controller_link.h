@@ -25,13 +25,16 @@ class ControllerLink {
   const ClusterMap& get_map() const { return map_; }
   // For ServerStatus::problem.
   std::string describe_problem() const;
+  // Throws SupersededError.
+  void check_not_superseded() const;
 
   // Returns std::nullopt if the map is unchanged. No shard counts as changed until the server is
   // registered, and then all do.
   std::optional<MapChange> handle_message(const ControllerMessage& message);
   // Sends a report if it differs from the last one, or if one is due. Call at least once per
   // heartbeat.
-  void send_report(std::vector<ReplicaReport> replicas, bool is_heartbeat_due);
+  void send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,
+                   bool is_heartbeat_due);
 
  private:
   bool has_own_incarnation() const;

@@ -59,6 +59,7 @@ class Server::Components {
     for (const auto& [shard, host] : hosts_) {
       status.replicas.push_back(host->get_replica().get_status());
     }
+    status.capacity = process_.capacity;
     settings_.add_process_usage(status);
     return status;
   }
@@ -88,6 +89,9 @@ class Server::Components {
     process_.is_heartbeat_due = now_ns >= heartbeat_deadline_ns_;
     if (process_.is_heartbeat_due) {
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
+      process_.capacity = settings_.measure_capacity();
+      log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
+      controller_link_.check_not_superseded();
     }
     deliver_local_messages();
 
@@ -134,13 +138,26 @@ class Server::Components {
     }
   }
 
+  // A replaced machine may still run, and must not vote in addition to its successor. Every vote
+  // is a SealReply or belongs to a session.
+  bool is_from_other_incarnation(ServerId sender, const ReplicationMessage& message) const {
+    const auto* start = std::get_if<SessionStart>(&message);
+    const auto* reply = std::get_if<SealReply>(&message);
+    if ((start == nullptr && reply == nullptr) || sender >= get_map().servers.size()) return false;
+    return (start != nullptr ? start->incarnation : reply->incarnation) !=
+           get_map().servers[sender].incarnation;
+  }
+
   void handle_server_message(const Peer& sender, MessageType type, Decoder& decoder) {
     if (type == MessageType::kReplication) {
       ShardHost* host = find_host(decoder.read<ShardId>());
       const auto epoch = decoder.read<Epoch>();
       if (host == nullptr) return;
-      host->get_replica().handle_message(sender.node.index, epoch,
-                                         decode<ReplicationMessage>(decoder.get_remainder()));
+      const auto message = decode<ReplicationMessage>(decoder.get_remainder());
+      if (is_from_other_incarnation(sender.node.index, message)) {
+        return mark_trace_point("server.ignore_other_incarnation");
+      }
+      host->get_replica().handle_message(sender.node.index, epoch, message);
     } else if (type == MessageType::kShardMessages) {
       handle_shard_input(sender, type, decoder);
     } else if (type == MessageType::kRelayedReply) {
@@ -205,7 +222,8 @@ class Server::Components {
     std::vector<ReplicaReport> reports;
     reports.reserve(hosts_.size());
     for (const auto& [shard, host] : hosts_) reports.push_back(host->get_replica().make_report());
-    controller_link_.send_report(std::move(reports), process_.is_heartbeat_due);
+    controller_link_.send_report(std::move(reports), process_.capacity.get_level(),
+                                 process_.is_heartbeat_due);
   }
 
   void update_backpressure() {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 #include <string>
 
 #include "balancer/balancer.h"
@@ -42,8 +43,16 @@ struct ServerSettings {
   uint64_t max_waiting_count = 200'000;
 
   EventLogger log_event = [](std::string_view) {};
+  // Called at each heartbeat. Must not block.
+  std::function<Capacity()> measure_capacity = [] { return Capacity(); };
   // Sets ServerStatus::cpu_ns and ServerStatus::resident_bytes.
   std::function<void(ServerStatus&)> add_process_usage = [](ServerStatus&) {};
+};
+
+// Another process has registered with this server's id at another address. The process must exit.
+class SupersededError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 // Hosts the replicas that the cluster map assigns to it, and routes all messages. Performs no I/O.
@@ -57,7 +66,7 @@ class Server : public Process {
 
   void handle_message(const Peer& sender, std::string_view message) override;
   void handle_disconnect(NodeId node, std::string_view cause) override;
-  Nanoseconds finish_turn() override;
+  Nanoseconds finish_turn() override;  // Throws SupersededError.
 
   ServerStatus get_status() const;
   // Has version 0 until the first map arrives.

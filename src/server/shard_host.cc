@@ -115,6 +115,7 @@ void ShardHost::start_execution() {
   mark_trace_point("server.start_shard");
   execution_ = std::make_unique<Execution>(context_, shard_, replica_);
   execution_->shard.handle_cluster_map(context_.map);
+  execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
 }
 
 void ShardHost::stop_execution() {
@@ -132,6 +133,7 @@ void ShardHost::stop_execution() {
 
 Nanoseconds ShardHost::run_shard() {
   if (!is_executing_) return kNoDeadline;
+  execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   const Nanoseconds deadline_ns = execution_->shard.finish_turn();
   execution_->output.finish_turn(replica_.find_primary()->append_turn(
       execution_->store.take_changes(), execution_->output.has_turn_output()));

@@ -43,6 +43,13 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
     return AdminError{false, fmt::format("server {} does not exist: the ids are 0 to {}",
                                          request.importer, context_.shard_count - 1)};
   }
+  if (request.importer == context_.shard && context_.capacity_level >= CapacityLevel::kShedding) {
+    return AdminError{
+        false,
+        fmt::format(
+            "shard {} accepts no import: one of its servers is near its memory or disk limit",
+            context_.shard)};
+  }
   exporter_.start_export(request.range, request.importer, MoveReason::kOperator);
   balancer_.record_operator_move(request.range);
   return describe_range(request.range);

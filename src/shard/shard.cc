@@ -15,6 +15,11 @@ struct BalancerMessage {
 };
 CANOPY_FIELDS(BalancerMessage, payload)
 
+// The sender lacks capacity for further handoffs. It still imports those that were sent.
+struct ImportRefusal {
+  static constexpr PeerMessageType kType = PeerMessageType::kImportRefusal;
+};
+
 }  // namespace
 
 // Owns the layers, and dispatches each message to the one that handles it.
@@ -72,6 +77,8 @@ class Shard::Components : public BalancerHost {
   }
 
   void handle_cluster_map(const ClusterMap& map) { balancer_.handle_cluster_map(map); }
+
+  void set_capacity_level(CapacityLevel level) { transport_.context.capacity_level = level; }
 
   Nanoseconds finish_turn() {
     batch_.run_tasks();
@@ -138,9 +145,14 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kHandoff: {
         const auto handoff = decoder.read<Handoff>();
         import_handoff(participant_, handoff);
+        if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
+          transport_.messenger.send_message(sender, ImportRefusal{});
+        }
         return balancer_.record_import(handoff.row.range, sender, handoff.reason,
                                        handoff.record_count);
       }
+      case PeerMessageType::kImportRefusal:
+        return exporter_.cancel_exports_to(sender);
       case PeerMessageType::kChannelBatch: {
         const auto batch = decoder.read<ChannelBatch>();
         if (transport_.channels.accept_batch(sender, batch))
@@ -235,6 +247,8 @@ void Shard::handle_shard_messages(std::string_view payload) {
 void Shard::handle_epoch_change(ShardId shard) { components_->handle_epoch_change(shard); }
 
 void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_cluster_map(map); }
+
+void Shard::set_capacity_level(CapacityLevel level) { components_->set_capacity_level(level); }
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
 

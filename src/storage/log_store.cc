@@ -35,11 +35,12 @@ struct LogStore::State {
     return replicas.try_emplace(shard, shard, false, CheckpointReference()).first->second;
   }
 
-  uint64_t get_log_limit() const {
+  uint64_t get_log_limit(bool is_space_low) const {
     uint64_t checkpoint_bytes = 0;
     for (const auto& [shard, replica] : replicas) {
       checkpoint_bytes += replica.get_row().checkpoint.file_size;
     }
+    if (is_space_low) return std::max(settings.segment_bytes, checkpoint_bytes / 16);
     return std::max(settings.checkpoint_log_bytes, checkpoint_bytes / 2);
   }
 
@@ -83,7 +84,7 @@ struct LogStore::State {
   void rewrite_old_uncommitted_entries() {
     const LogOffset current_start = segments.get_current_start();
     if (std::exchange(checked_segment_start, current_start) == current_start) return;
-    uint64_t max_age_bytes = get_log_limit() + 2 * settings.segment_bytes;
+    uint64_t max_age_bytes = get_log_limit(false) + 2 * settings.segment_bytes;
     for (const auto& [shard, replica] : replicas) {
       for (const RecoveredEntry& entry : replica.get_uncommitted_entries()) {
         max_age_bytes += 2 * (entry.redo.size() + kDiskBlockSize);
@@ -170,7 +171,7 @@ bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index) const 
       replica.find_replay_start(replica.get_row().checkpoint.start.index);
   return replica.find_replay_start(committed_index) > replay_start &&
          replay_start < state_->segments.get_current_start() &&
-         state_->segments.get_end() - replay_start > state_->get_log_limit();
+         state_->segments.get_end() - replay_start > state_->get_log_limit(is_space_low_);
 }
 
 void LogStore::begin_checkpoint(ShardId shard, LogPosition start) {

@@ -95,6 +95,8 @@ class LogStore {
   // Whether a checkpoint that starts at `committed_index` is needed now to bound the log. False
   // while any checkpoint is running. Called in every turn.
   bool is_checkpoint_due(ShardId shard, uint64_t committed_index) const;
+  // While set, checkpoints are due earlier, so that deleted and exported records free disk space.
+  void set_space_low(bool is_space_low) { is_space_low_ = is_space_low; }
   // `start` is committed, and the source state contains the effects of all entries through it.
   // Recovery replays the entries after `start`.
   void begin_checkpoint(ShardId shard, LogPosition start);
@@ -125,6 +127,7 @@ class LogStore {
   const Clock& clock_;
   Disk& disk_;
   std::string damage_report_;
+  bool is_space_low_ = false;
   std::unique_ptr<State> state_;  // Created by recover_replicas.
 };
 

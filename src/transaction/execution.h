@@ -66,6 +66,11 @@ class Execution {
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
+  // Whether `key` is local and this shard has CapacityLevel::kFull.
+  bool is_full_at(std::string_view key) const {
+    return transport_.context.capacity_level == CapacityLevel::kFull &&
+           transport_.ownership.owns_key(key);
+  }
 
   // Adds the reads up to end_stamp, which must be shared reads, to `stamp`.
   void begin_stamp(ReadStamp& stamp) { stamp_ = &stamp; }

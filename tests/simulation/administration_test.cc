@@ -27,12 +27,6 @@ class AdministrationTest : public testing::Test {
     EXPECT_TRUE(cluster.run_until([&] { return created_count == kFileCount; }));
   }
 
-  void run_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns) {
-    host.post_task(0, [] {});  // Flushes the requests that were submitted outside a turn.
-    std::ignore =
-        cluster.run_until(is_done, std::min(deadline_ns - host.get_monotonic_ns(), 3600 * kSecond));
-  }
-
   // For corrupting a replica, bypassing its log.
   StateStore& get_replica_state(ServerId server, ShardId shard) {
     return const_cast<StateStore&>(*cluster.find_server(server)->find_replica_state(shard));
@@ -55,9 +49,7 @@ class AdministrationTest : public testing::Test {
 
   SimulatedCluster cluster{
       {.records_history = false, .server = {.balancer = {.is_enabled = false}}}};
-  SimulatedHost& host = cluster.add_client().get_host();
-  BlockingClient client{static_cast<ClientCore&>(*host.get_process()), host,
-                        std::bind_front(&AdministrationTest::run_until, this)};
+  BlockingClient client = cluster.add_client().make_blocking_client();
 };
 
 TEST_F(AdministrationTest, FsckFindsOrphans) {

@@ -10,6 +10,16 @@ constexpr uint32_t kMaxServerCount = 8;
 
 ServerId get_server_id(NodeId node) { return static_cast<ServerId>(node.index); }
 
+// Repeats for the rest of the run, because an earlier request can take effect late.
+void keep_server_active(SimulatedCluster& cluster, ServerId server) {
+  const std::vector<ServerEntry> servers = cluster.get_cluster_map().servers;
+  if (server < servers.size() && servers[server].mode != ServerMode::kActive) {
+    cluster.get_client().send_controller_request(SetServerMode{server, ServerMode::kActive});
+  }
+  cluster.get_scheduler().schedule_after(
+      200 * kMillisecond, [&cluster, server] { keep_server_active(cluster, server); });
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
@@ -32,6 +42,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
       {"fault.old_disk", &FaultInjector::roll_back_disk, 3},
       {"fault.lost_server", &FaultInjector::lose_server, 1},
       {"fault.added_server", &FaultInjector::add_server, 1},
+      {"fault.server_mode", &FaultInjector::change_server_mode, 3},
+      {"fault.low_memory", &FaultInjector::limit_memory, 2},
       {"fault.total_power_loss", &FaultInjector::cut_all_power, 2},
       {"fault.clock_jump", &FaultInjector::shift_wall_clock, 2},
       {"fault.controller_outage", &FaultInjector::crash_all_controllers, 1},
@@ -268,6 +280,22 @@ bool FaultInjector::add_server(NodeId) {
   if (cluster_.get_server_count() == kMaxServerCount) return false;
   cluster_.add_server();
   has_new_replicas_ = true;
+  return true;
+}
+
+bool FaultInjector::change_server_mode(NodeId node) {
+  if (node.kind != NodeKind::kServer) return false;
+  const ServerMode mode = random_.draw_percent(70) ? ServerMode::kDrained : ServerMode::kRestarting;
+  cluster_.get_client().send_controller_request(SetServerMode{get_server_id(node), mode});
+  schedule_repair([this, node] { keep_server_active(cluster_, get_server_id(node)); });
+  return true;
+}
+
+// Stays below the limit, because the checker's model has no ENOSPC for a create.
+bool FaultInjector::limit_memory(NodeId node) {
+  if (node.kind != NodeKind::kServer) return false;
+  cluster_.set_memory_percent(get_server_id(node), 95);
+  schedule_repair([this, node] { cluster_.set_memory_percent(get_server_id(node), 0); });
   return true;
 }
 

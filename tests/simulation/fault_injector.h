@@ -53,6 +53,8 @@ class FaultInjector {
   bool roll_back_disk(NodeId node);
   bool lose_server(NodeId node);
   bool add_server(NodeId node);
+  bool change_server_mode(NodeId node);
+  bool limit_memory(NodeId node);
   bool cut_all_power(NodeId node);
   bool shift_wall_clock(NodeId node);
   bool crash_all_controllers(NodeId node);

@@ -79,4 +79,20 @@ SimulatedClient::Callback SimulatedClient::record_call(const Request& request,
   };
 }
 
+BlockingClient SimulatedClient::make_blocking_client() {
+  const auto run_until = [this](const std::function<bool()>& is_done, Nanoseconds deadline_ns) {
+    host_.post_task(0, [] {});  // Flushes the requests that were submitted outside a turn.
+    const Nanoseconds limit_ns =
+        scheduler_.get_now_ns() + std::min(deadline_ns - host_.get_monotonic_ns(), 3600 * kSecond);
+    while (!is_done() && scheduler_.run_next_event(limit_ns)) {
+    }
+  };
+  return {get_core(), host_, run_until};
+}
+
+void SimulatedClient::send_controller_request(const ControllerRequest& request) {
+  host_.post_task(0,
+                  [this, request] { get_core().get_controller_caller().start_attempt(request); });
+}
+
 }  // namespace canopy::simulation

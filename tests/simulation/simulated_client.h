@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/checker/checker.h"
-#include "client/client_core.h"
+#include "client/blocking_client.h"
 #include "simulation/simulated_host.h"
 
 namespace canopy::simulation {
@@ -40,6 +40,10 @@ class SimulatedClient {
   void submit_admin_request(ShardId shard, const AdminRequest& request,
                             const std::function<void(AdminReply)>& callback);
   AdminReply execute_admin_request(ShardId shard, const AdminRequest& request);
+  // Its calls run the simulation, and are not recorded in the history.
+  BlockingClient make_blocking_client();
+  // Makes one attempt, and ignores its outcome.
+  void send_controller_request(const ControllerRequest& request);
 
  private:
   ClientCore& get_core() const { return static_cast<ClientCore&>(*host_.get_process()); }

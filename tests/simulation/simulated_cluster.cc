@@ -38,6 +38,7 @@ struct SimulatedCluster::ServerMachine {
 
   SimulatedHost host;
   SimulatedDisk disk;
+  Capacity capacity;
   bool is_disk_stalled = false;
   std::vector<std::function<void()>> stalled_operations;
 };
@@ -177,6 +178,7 @@ void SimulatedCluster::restart_server(ServerId server) {
   ServerMachine& machine = *servers_[server];
   ServerSettings settings = options_.server;
   settings.server = server;
+  settings.measure_capacity = [this, server] { return servers_[server]->capacity; };
   settings.address = fmt::format("server{}:7000", server);
   settings.random_seed = random_.draw_seed();
   machine.host.start_process([&] {
@@ -224,6 +226,10 @@ void SimulatedCluster::set_disk_stalled(ServerId server, bool is_stalled) {
   for (auto& operation : std::exchange(machine.stalled_operations, {})) {
     machine.schedule_disk_operation(0, std::move(operation));
   }
+}
+
+void SimulatedCluster::set_memory_percent(ServerId server, uint64_t percent) {
+  servers_.at(server)->capacity.memory = {percent, 100};
 }
 
 void SimulatedCluster::isolate_node(NodeId node) {

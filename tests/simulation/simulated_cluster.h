@@ -92,6 +92,8 @@ class SimulatedCluster {
   void restart_controller(uint32_t index);
   // A stalled disk finishes no operation. A crash ends the stall.
   void set_disk_stalled(ServerId server, bool is_stalled);
+  // Sets the server's memory usage, relative to its limit.
+  void set_memory_percent(ServerId server, uint64_t percent);
   // Blocks all links from and to `node`, until NetworkFabric::heal_partitions.
   void isolate_node(NodeId node);
 

@@ -23,6 +23,10 @@ class SimulatedEtcd {
 
   EtcdSettings& get_settings() { return settings_; }
   const std::map<std::string, VersionedValue>& get_values() const { return values_; }
+  void lose_data() {
+    values_.clear();
+    revision_ = 0;
+  }
   // The callbacks run on `host`. Destroying the result drops them, but not the swaps in flight.
   std::unique_ptr<ConsensusStore> connect_host(SimulatedHost& host);
 

@@ -1,5 +1,6 @@
 #include "client/admin/cluster_health.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -45,6 +46,15 @@ void assess_server(ServerId server, const ServerEntry& entry,
                     server));
   }
   if (!status->problem.empty()) add_finding("cannot join: " + status->problem, "read its log");
+  for (const auto& [name, usage] :
+       {std::pair("memory", status->capacity.memory), std::pair("disk", status->capacity.disk)}) {
+    if (usage.get_level() < CapacityLevel::kShedding) continue;
+    add_finding(
+        fmt::format("uses {} MiB of its {} limit of {} MiB, so its shards {}",
+                    usage.used_bytes >> 20, name, usage.limit_bytes >> 20,
+                    usage.get_level() == CapacityLevel::kFull ? "refuse creates" : "shed ranges"),
+        "delete files, add servers, unpin subtrees or raise the limit");
+  }
   for (const ReplicaStatus& replica : status->replicas) {
     if (!replica.problem.empty() && replica.state != ReplicaState::kRecovering) {
       add_finding(fmt::format("reports for shard {}: {}", replica.shard, replica.problem),
@@ -64,6 +74,10 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     assess_shard(shard, map.shards[shard], statuses, findings);
   }
   for (ServerId server = 0; server < statuses.size(); ++server) {
+    const auto is_member = [&](const ShardEntry& entry) {
+      return absl::c_linear_search(entry.members, server);
+    };
+    if (map.servers[server].is_drained() && absl::c_none_of(map.shards, is_member)) continue;
     assess_server(server, map.servers[server], statuses[server], findings);
   }
   return findings;

@@ -139,6 +139,10 @@ Status execute_rename(OperationContext& context) {
   if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
     return {};
   RETURN_IF_ERROR(check_permissions(context, source, destination));
+  if (!destination.node && execution.is_full_at(destination.entry.key) &&
+      !execution.is_full_at(source.entry.key)) {
+    return {ENOSPC};
+  }
 
   RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
   return is_exchange ? exchange_nodes(execution, source, destination)

@@ -83,7 +83,7 @@ Status execute_set_xattr(OperationContext& context) {
   xattrs.insert(successor, {request.name, request.value});
   size_t total_size = 0;
   for (const Xattr& xattr : xattrs) total_size += xattr.name.size() + xattr.value.size();
-  if (total_size > kMaxXattrSize) return {ENOSPC};
+  if (total_size > kMaxXattrSize || context.execution.is_full_at(node.key)) return {ENOSPC};
   update_node(context.execution, node);
   return {};
 }

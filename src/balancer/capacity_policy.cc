@@ -1,0 +1,58 @@
+#include "balancer/capacity_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include "balancer/size_policy.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+
+std::vector<Proposal> CapacityPolicy::make_proposals(Nanoseconds now_ns) {
+  if (context_.capacity_level < CapacityLevel::kShedding || now_ns < next_survey_ns_ ||
+      !context_.host.get_exports().empty()) {
+    return {};
+  }
+  next_survey_ns_ = now_ns + context_.settings.idle_interval_ns;  // Unless a peer admits the offer.
+  const std::optional<KeyRange> piece = find_piece(now_ns);
+  if (!piece) return {};
+  const Offer offer = SizeOffer{context_.count_records(*piece)};
+  std::vector<Proposal> proposals;
+  for (const ShardId peer : context_.loads.list_available_peers(now_ns)) {
+    proposals.emplace_back() = {peer, offer};
+  }
+  return proposals;
+}
+
+void CapacityPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
+  const std::optional<KeyRange> piece = find_piece(now_ns);
+  if (!piece) return;
+  mark_trace_point("balancer.shed_for_capacity");
+  next_survey_ns_ = now_ns + context_.settings.survey_interval_ns;
+  const ShardId importer = *absl::c_min_element(importers, [&](ShardId left, ShardId right) {
+    return context_.loads.get_report(left).record_count <
+           context_.loads.get_report(right).record_count;
+  });
+  context_.host.start_export(*piece, importer, MoveReason::kCapacity);
+}
+
+std::optional<KeyRange> CapacityPolicy::find_piece(Nanoseconds now_ns) const {
+  const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kOverload, now_ns);
+  KeyRange largest;
+  uint64_t largest_record_count = 0;
+  for (std::string cursor; cursor != kKeySpaceEnd;) {
+    const std::string key = context_.state.skip_entries(cursor, kKeySpaceEnd, 0).next_key;
+    if (key == kKeySpaceEnd) break;
+    const KeyRange row = context_.host.get_range_map().find_row(key).copy_row().range;
+    cursor = row.end;
+    for (const KeyRange& part : blocked.subtract_from(row)) {
+      const uint64_t record_count = context_.count_records(part);
+      if (record_count <= largest_record_count) continue;
+      largest = part;
+      largest_record_count = record_count;
+    }
+  }
+  if (largest_record_count == 0) return std::nullopt;
+  return cut_first_piece(context_, largest);
+}
+
+}  // namespace canopy

@@ -1,0 +1,12 @@
+// The administrator's subcommands of `canopy server` and `canopy controller`.
+#pragma once
+
+#include "cli/command.h"
+
+namespace canopy {
+
+// Adds drain, undrain and restart.
+void add_server_lifecycle_commands(CLI::App& server_group, const GlobalOptions& global_options);
+void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& global_options);
+
+}  // namespace canopy

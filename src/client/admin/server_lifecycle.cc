@@ -1,0 +1,155 @@
+#include "client/admin/server_lifecycle.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include "client/admin/replica_checker.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kControllerTimeout = 5 * kSecond;
+constexpr Nanoseconds kStatusTimeout = kSecond;
+
+using Statuses = std::vector<std::optional<ServerStatus>>;
+// Describes what is still awaited for `shard`, or returns the empty string.
+using ShardCheck = std::function<std::string(ShardId, const ShardEntry&, const Statuses&)>;
+
+// Grows with a snapshot that is being received, which may take longer than the timeout.
+uint64_t sum_catch_up_bytes(const Statuses& statuses) {
+  const auto is_catching_up = [](const ReplicaStatus& replica) {
+    return replica.state == ReplicaState::kCatchingUp;
+  };
+  uint64_t byte_count = 0;
+  for (const std::optional<ServerStatus>& status : statuses) {
+    if (status && absl::c_any_of(status->replicas, is_catching_up)) {
+      byte_count += status->capacity.memory.used_bytes + status->capacity.disk.used_bytes;
+    }
+  }
+  return byte_count;
+}
+
+void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard) {
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  Nanoseconds progress_ns = start_ns;
+  size_t least_pending_count = SIZE_MAX;
+  uint64_t most_catch_up_mib = 0;
+  while (true) {
+    const Statuses statuses = client.fetch_server_statuses(kStatusTimeout);
+    const ClusterMap& map = client.wait_for_cluster_map();
+    std::vector<std::string> pending;
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+      const std::string cause = check_shard(shard, map.shards[shard], statuses);
+      if (!cause.empty()) pending.push_back(fmt::format("shard {}: {}", shard, cause));
+    }
+    if (pending.empty()) return;
+
+    const uint64_t catch_up_mib = sum_catch_up_bytes(statuses) >> 20;
+    if (pending.size() < least_pending_count || catch_up_mib > most_catch_up_mib) {
+      least_pending_count = std::min(least_pending_count, pending.size());
+      most_catch_up_mib = catch_up_mib;
+      progress_ns = client.get_monotonic_ns();
+    } else if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError(fmt::format("timed out; {}; see `canopy status`", pending.front()));
+    }
+    client.report_progress("waiting for " + pending.front());
+    client.wait_poll_interval(start_ns);
+  }
+}
+
+std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+  if (entry.change) return fmt::format("server {} is joining", entry.change->joining);
+  if (entry.members.empty()) return "it has not served yet";
+  for (const ServerId member : entry.members) {
+    const ReplicaStatus* replica = find_replica_status(statuses, member, shard);
+    if (replica == nullptr) return fmt::format("server {} does not answer", member);
+    const auto expected = member == entry.primary ? ReplicaState::kServing : ReplicaState::kBackup;
+    if (replica->state != expected || replica->epoch != entry.epoch) {
+      return fmt::format("server {} is catching up", member);
+    }
+  }
+  return {};
+}
+
+ShardCheck make_return_check(ServerId server) {
+  return [server](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+    if (!absl::c_linear_search(entry.members, server)) {
+      return absl::c_linear_search(entry.preferred_members, server)
+                 ? fmt::format("server {} is not a member yet", server)
+                 : "";
+    }
+    if (entry.preferred_members.front() == server && entry.primary != server) {
+      return fmt::format("server {} is not the primary yet", server);
+    }
+    return check_redundancy(shard, entry, statuses);
+  };
+}
+
+void hand_over_shards(BlockingClient& client, ServerId server) {
+  call_controller(client, SetServerMode{server, ServerMode::kRestarting});
+  wait_for_shards(client, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+    return entry.primary == server ? fmt::format("server {} is still the primary", server)
+                                   : check_redundancy(shard, entry, statuses);
+  });
+}
+
+}  // namespace
+
+void call_controller(BlockingClient& client, const ControllerRequest& request) {
+  ControllerCaller& caller = client.get_core().get_controller_caller();
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  while (true) {
+    caller.start_attempt(request);
+    client.wait_until([&] { return !caller.is_pending(); },
+                      client.get_monotonic_ns() + kControllerTimeout);
+    const std::optional<AdminError>& error = caller.get_error();
+    if (!error) return;
+    if (!error->is_retryable) throw std::runtime_error(error->message);
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError("no controller completed the request: " + error->message);
+    }
+    client.report_progress("waiting for a controller: " + error->message);
+    client.wait_poll_interval(start_ns);
+  }
+}
+
+void drain_server(BlockingClient& client, ServerId server) {
+  call_controller(client, SetServerMode{server, ServerMode::kDrained});
+  wait_for_shards(client, [&](ShardId, const ShardEntry& entry, const Statuses&) {
+    // An earlier map than the one with the new mode proves nothing.
+    const std::vector<ServerEntry>& servers = client.wait_for_cluster_map().servers;
+    const bool is_needed =
+        server >= servers.size() || !servers[server].is_drained() ||
+        absl::c_linear_search(entry.members.empty() ? entry.preferred_members : entry.members,
+                              server) ||
+        (entry.change && entry.change->joining == server);
+    return is_needed ? fmt::format("server {} is still a member", server) : "";
+  });
+}
+
+void undrain_server(BlockingClient& client, ServerId server) {
+  call_controller(client, SetServerMode{server, ServerMode::kActive});
+  wait_for_shards(client, make_return_check(server));
+}
+
+void restart_server(BlockingClient& client, ServerId server,
+                    const std::function<void()>& restart_process) {
+  wait_for_shards(client, check_redundancy);
+  const ClusterMap& map = client.wait_for_cluster_map();
+  const uint64_t old_incarnation = map.servers.at(server).incarnation;
+  try {
+    hand_over_shards(client, server);
+    restart_process();
+    wait_for_shards(client, [&](ShardId shard, const ShardEntry&, const Statuses&) {
+      return shard == server && map.servers[server].incarnation == old_incarnation
+                 ? fmt::format("no new process of server {} has registered", server)
+                 : "";
+    });
+  } catch (const std::exception&) {
+    call_controller(client, SetServerMode{server, ServerMode::kActive});
+    throw;
+  }
+  wait_for_shards(client, make_return_check(server));
+}
+
+}  // namespace canopy

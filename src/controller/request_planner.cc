@@ -1,0 +1,132 @@
+#include "controller/request_planner.h"
+
+#include <fmt/format.h>
+
+#include "replication/membership.h"
+
+namespace canopy {
+namespace {
+
+// An epoch that no remaining log shows never served, but an absent disk may hold its marker. Such
+// epochs follow the last visible one at the rate of failovers, so they stay far below this count.
+constexpr Epoch kSkippedEpochCount = 1 << 20;
+
+template <typename... Arguments>
+[[noreturn]] void refuse_request(fmt::format_string<Arguments...> format,
+                                 Arguments&&... arguments) {
+  throw RequestRefusal(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// A process that has never had a map has promised no epoch, and its logs cannot change.
+ServerEntry rebuild_server(ServerId server, const RebuildMap& request,
+                           const ServerMonitor& monitor) {
+  const ServerReport* report = monitor.find_report(server);
+  if (contains_server(request.absent_servers, server)) {
+    if (report != nullptr) refuse_request("server {} is listed as absent, but is running", server);
+    return {.mode = ServerMode::kDrained};
+  }
+  if (report == nullptr) {
+    refuse_request("server {} has not reported; start it, or list it as absent", server);
+  }
+  if (report->map_version != 0) {
+    refuse_request("server {} still uses the lost map; stop all servers, then start them", server);
+  }
+  for (const ReplicaReport& replica : report->replicas) {
+    if (replica.shard < request.server_count) continue;
+    refuse_request("server {} holds shard {}, so the cluster has more than {} servers", server,
+                   replica.shard, request.server_count);
+  }
+  return {report->address, report->failure_domain, true, report->incarnation};
+}
+
+// The most recent of all logs has every committed entry, whichever servers were the members.
+ShardEntry rebuild_shard(ShardId shard, const ServerMonitor& monitor) {
+  const auto find_replica = [&](ServerId server) { return monitor.find_replica(server, shard); };
+  std::vector<ServerId> members;
+  size_t intact_count = 0;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    if (find_replica(server) == nullptr) continue;
+    members.push_back(server);
+    intact_count += find_replica(server)->is_intact;
+  }
+  if (intact_count < get_seal_quorum(kMaxMemberCount)) {
+    refuse_request(
+        "shard {} needs {} intact replicas but has {}, so acknowledged writes may be missing; "
+        "start the other servers with their original data directories",
+        shard, get_seal_quorum(kMaxMemberCount), intact_count);
+  }
+  absl::c_stable_sort(members, [&](ServerId left, ServerId right) {
+    return find_replica(left)->last > find_replica(right)->last;
+  });
+  std::stable_partition(members.begin() + 1, members.end(),
+                        [&](ServerId server) { return find_replica(server)->is_intact; });
+  members.resize(std::min(members.size(), kMaxMemberCount));
+
+  std::vector<ServerId> preferred_members = {shard};
+  absl::c_remove_copy(members, std::back_inserter(preferred_members), shard);
+  preferred_members.resize(std::min(preferred_members.size(), kMaxMemberCount));
+  return {.epoch = find_replica(members.front())->last.epoch + kSkippedEpochCount,
+          .primary = members.front(),
+          .members = members,
+          .primary_incarnation = monitor.find_report(members.front())->incarnation,
+          .preferred_members = std::move(preferred_members)};
+}
+
+void check_server_count(const RebuildMap& request, const ServerMonitor& monitor) {
+  if (monitor.get_reports().empty()) refuse_request("no server has reported; start the servers");
+  ServerId last_server = monitor.get_reports().rbegin()->first;
+  for (const ServerId server : request.absent_servers) last_server = std::max(last_server, server);
+  if (last_server >= request.server_count) {
+    refuse_request("server {} is not among {} servers", last_server, request.server_count);
+  }
+}
+
+}  // namespace
+
+Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map) {
+  if (map.version == 0) refuse_request("etcd has no cluster map; see `canopy status`");
+  if (request.mode > ServerMode::kDrained) refuse_request("unknown server mode");
+  if (request.server >= map.servers.size()) {
+    refuse_request("server {} does not exist: the ids are 0 to {}", request.server,
+                   map.servers.size() - 1);
+  }
+  Plan plan{map,
+            {fmt::format("server {}: {} by request", request.server, get_mode_name(request.mode))}};
+  ServerEntry& entry = plan.map.servers[request.server];
+  const bool starts_drain = request.mode == ServerMode::kDrained && !entry.is_drained();
+  entry.mode = request.mode;
+  entry.changed_version = ++plan.map.version;
+  const size_t remaining_count = absl::c_count_if(plan.map.servers, [](const ServerEntry& other) {
+    return other.is_up && !other.is_drained();
+  });
+  if (starts_drain && remaining_count < kMaxMemberCount) {
+    refuse_request(
+        "draining server {} would leave {} running servers for {} replicas; add a server first",
+        request.server, remaining_count, kMaxMemberCount);
+  }
+  return plan;
+}
+
+Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
+                      const ServerMonitor& monitor, Nanoseconds wall_ns) {
+  if (map.version != 0) refuse_request("etcd already has a cluster map (version {})", map.version);
+  check_server_count(request, monitor);
+  Plan plan;
+  for (ServerId server = 0; server < request.server_count; ++server) {
+    plan.map.servers.push_back(rebuild_server(server, request, monitor));
+  }
+  // The wall time exceeds the version that any running client has, and the epochs of an earlier
+  // rebuild that was lost before it reached a log.
+  plan.map.version = std::max<Nanoseconds>(wall_ns, 0) / kMillisecond;
+  for (ShardId shard = 0; shard < request.server_count; ++shard) {
+    plan.map.shards.push_back(rebuild_shard(shard, monitor));
+    plan.map.version = std::max(plan.map.version, plan.map.shards.back().epoch);
+  }
+  for (ServerEntry& entry : plan.map.servers) entry.changed_version = plan.map.version;
+  for (ShardEntry& entry : plan.map.shards) entry.epoch = entry.changed_version = plan.map.version;
+  plan.events.push_back(fmt::format("rebuilt the cluster map of {} servers, from epoch {}",
+                                    request.server_count, plan.map.version));
+  return plan;
+}
+
+}  // namespace canopy

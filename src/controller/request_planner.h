@@ -1,0 +1,22 @@
+// The changes of the cluster map that an administrator requests.
+#pragma once
+
+#include <stdexcept>
+
+#include "controller/planner.h"
+#include "model/controller_messages.h"
+
+namespace canopy {
+
+// The message tells the administrator the cause and what to do.
+class RequestRefusal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Both throw RequestRefusal. `map` was just read from etcd.
+Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
+Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
+                      const ServerMonitor& monitor, Nanoseconds wall_ns);
+
+}  // namespace canopy

@@ -1,0 +1,65 @@
+#include "io/resource_limits.h"
+
+#include <unistd.h>
+
+#include <fstream>
+
+namespace canopy {
+namespace {
+
+constexpr std::chrono::milliseconds kMeasurementInterval(250);
+// Twice the log that may be written before a small state gets a checkpoint.
+constexpr uint64_t kReservedDiskBytes = 512 << 20;
+
+}  // namespace
+
+uint64_t read_available_memory(const std::filesystem::path& root) {
+  uint64_t available_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::/")) continue;
+    std::filesystem::path directory = root / "sys/fs/cgroup";
+    for (const std::filesystem::path& name : std::filesystem::path(line.substr(3))) {
+      directory /= name.relative_path();
+      for (const char* file : {"memory.high", "memory.max"}) {
+        // The value "max" is not a number.
+        if (uint64_t limit_bytes = 0; std::ifstream(directory / file) >> limit_bytes) {
+          available_bytes = std::min(available_bytes, limit_bytes);
+        }
+      }
+    }
+  }
+  return available_bytes;
+}
+
+DiskUsageMonitor::DiskUsageMonitor(std::filesystem::path directory, uint64_t max_limit_bytes)
+    : directory_(std::move(directory)), max_limit_bytes_(max_limit_bytes) {
+  measure_usage();
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(kMeasurementInterval);
+      measure_usage();
+    }
+  });
+}
+
+ResourceUsage DiskUsageMonitor::get_usage() const {
+  const std::scoped_lock lock(mutex_);
+  return usage_;
+}
+
+void DiskUsageMonitor::measure_usage() {
+  std::error_code error;
+  uint64_t used_bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+    const uint64_t file_size = entry.file_size(error);
+    if (!error) used_bytes += file_size;  // The server renames and removes files meanwhile.
+  }
+  const uint64_t total_bytes = used_bytes + std::filesystem::space(directory_, error).available;
+  if (error) return;
+  const uint64_t limit_bytes = (total_bytes - std::min(total_bytes, kReservedDiskBytes)) / 3 * 2;
+  const std::scoped_lock lock(mutex_);
+  usage_ = {used_bytes, std::min(limit_bytes, max_limit_bytes_)};
+}
+
+}  // namespace canopy

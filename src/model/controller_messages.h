@@ -1,0 +1,26 @@
+// An administrator's requests to a controller.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "model/cluster_map.h"
+
+namespace canopy {
+
+struct SetServerMode {
+  ServerId server = 0;
+  ServerMode mode = ServerMode::kActive;
+};
+CANOPY_FIELDS(SetServerMode, server, mode)
+
+// Rebuilds the cluster map from the servers' disks after etcd has lost it.
+struct RebuildMap {
+  uint32_t server_count = 0;
+  std::vector<ServerId> absent_servers;  // Permanently stopped. They become drained.
+};
+CANOPY_FIELDS(RebuildMap, server_count, absent_servers)
+
+using ControllerRequest = std::variant<SetServerMode, RebuildMap>;
+
+}  // namespace canopy

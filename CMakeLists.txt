@@ -49,6 +49,8 @@ foreach(layer base runtime model storage replication channel transaction namespa
   add_subdirectory(src/${layer})
 endforeach()
 
+add_subdirectory(packaging)
+
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(spec)

@@ -13,11 +13,14 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 	nlohmann-json3-dev pkgconf spin
 # For `canopy mount`, and the programs that its tests run.
 PACKAGES += attr fuse3 git libfuse3-dev rsync sqlite3
+# For the Debian package, and the tests of deployment.
+PACKAGES += dpkg-dev file iproute2 jq systemd
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
-SHELL_FILES = .ci/run $(wildcard scripts/*.sh spec/*.sh)
+SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
+	$(wildcard tests/deployment/*.sh scripts/*.sh spec/*.sh)
 
-.PHONY: build test demo bench lint format configure clean
+.PHONY: build test demo bench package lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -28,11 +31,14 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
 
 demo: build
-	scripts/demo.sh
+	scripts/demo.sh $(BUILD_DIRECTORY)/bin/canopy $(BUILD_DIRECTORY)
 
 bench: build
-	@scripts/install-packages.sh jq
 	scripts/bench.sh
+
+package: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) canopy canopy_shared
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 lint: configure
 	@scripts/install-packages.sh clang-format clang-tidy shellcheck

@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
 # Starts a local cluster, sends it bursts that it spreads by itself, kills a server in the middle of
-# a move, and checks the namespace. Usage: scripts/demo.sh [CANOPY_PROGRAM]
+# a move, and checks the namespace. Usage: canopy-demo [CANOPY_PROGRAM [OUTPUT_DIRECTORY]]
 set -euo pipefail
 
-repository=$(dirname "$(dirname "$(realpath "$0")")")
-canopy=$(realpath "${1:-$repository/build/release/bin/canopy}")
-html_report=$(dirname "$(dirname "$canopy")")/demo-report.html
+canopy=$(realpath "${1:-$(command -v canopy)}")
+html_report=$(realpath "${2:-.}")/demo-report.html
 
 readonly server_count=8
 readonly moved_file_count=300000
@@ -16,7 +15,7 @@ readonly client_count=$((20000 * scale / 32))
 readonly background_rate=$((20000 * scale / 32))
 readonly burst_rate=$((50000 * scale / 32))
 
-# Beside the program, because /tmp is often a memory file system, whose syncs cost nothing.
+# Beside the report, because /tmp is often a memory file system, whose syncs cost nothing.
 work_directory=$(mktemp -d "$(dirname "$html_report")/demo-XXXXXX")
 cluster=$work_directory/cluster
 export CANOPY_CONFIG=$cluster/client.toml

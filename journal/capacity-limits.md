@@ -1,0 +1,22 @@
+# Memory and disk limits
+
+A server must shed ranges and then refuse creates, and never be killed for memory. The options below
+were compared on paper; only the chosen ones were built.
+
+**What to measure.** The resident size is what the kernel kills for, but the heap returns only whole
+huge pages, after a minute, so ENOSPC would outlast the unlinks. A record count ignores xattrs,
+symlink targets and the retained log. The allocator's live bytes cover those and fall with each free.
+They omit fragmentation, which is one reason for a limit of two thirds.
+
+**How a primary learns of a full backup.** Through the cluster map, the limit would depend on etcd.
+The level is one byte in each `AppendReply` instead.
+
+**Two thresholds before the limit.** With one, an importer would fill up to it and export the same
+records again. A shard imports below 80% and sheds from 90%, so no timer or history is needed.
+
+**Declining imports.** A handoff has left its exporter when it arrives, so it cannot be refused. The
+importer takes it and tells the exporter to cancel the rest, which bounds the excess by one window.
+
+**Abandoning a snapshot.** Wrong guess: a backup that resets its session waits for the next heartbeat.
+The simulator counted 65 attempts in one second for three replicas, where heartbeats allow about 30.
+A server above the margin now starts sessions only at its own heartbeats.

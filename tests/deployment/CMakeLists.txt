@@ -1,0 +1,10 @@
+# Tests of the package and of docs/operations.md.
+add_test(NAME Deployment.OperationsGuide
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/operations_guide_test.sh $<TARGET_FILE:canopy>)
+set_tests_properties(Deployment.OperationsGuide PROPERTIES LABELS cluster PROCESSORS 2
+                     SKIP_RETURN_CODE 77)
+if(NOT CANOPY_SANITIZERS)
+  add_test(NAME Deployment.Package
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_test.sh ${PROJECT_BINARY_DIR})
+  set_tests_properties(Deployment.Package PROPERTIES RUN_SERIAL ON)
+endif()

@@ -12,23 +12,35 @@ namespace {
 
 using Statuses = std::vector<std::optional<ServerStatus>>;
 
+std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+  std::vector<ServerId> silent_members;
+  bool is_any_catching_up = false;
+  for (const ServerId server : entry.members.empty() ? entry.preferred_members : entry.members) {
+    if (server >= statuses.size() || !statuses[server]) silent_members.push_back(server);
+    const ReplicaStatus* replica = find_replica_status(statuses, server, shard);
+    is_any_catching_up |= replica != nullptr && replica->state == ReplicaState::kCatchingUp;
+  }
+  // A failover needs two members that have caught up.
+  if (silent_members.size() >= (is_any_catching_up ? 1 : 2)) {
+    return fmt::format("restart servers {}", fmt::join(silent_members, ", "));
+  }
+  const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
+  return primary != nullptr && !primary->problem.empty()
+             ? "follow that instruction, and delete no data directory (see docs/guarantees.md)"
+             : "a failover takes under a second; if this persists, check the controllers and etcd";
+}
+
 void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& statuses,
                   std::vector<HealthFinding>& findings) {
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
   if (primary != nullptr && primary->state == ReplicaState::kServing) return;
-  std::vector<ServerId> silent_members;
-  for (const ServerId server : entry.members.empty() ? entry.preferred_members : entry.members) {
-    if (server >= statuses.size() || !statuses[server]) silent_members.push_back(server);
-  }
   const std::string cause = primary != nullptr && !primary->problem.empty()
                                 ? primary->problem
                                 : fmt::format("its primary, server {}, is {}", entry.primary,
                                               primary == nullptr ? "not reachable" : "recovering");
-  findings.push_back(
-      {Health::kUnavailable, fmt::format("shard {} does not serve: {}", shard, cause),
-       silent_members.size() > 1
-           ? fmt::format("restart servers {}", fmt::join(silent_members, ", "))
-           : "a failover takes under a second; if this persists, check the controllers and etcd"});
+  findings.push_back({Health::kUnavailable,
+                      fmt::format("shard {} does not serve: {}", shard, cause),
+                      choose_next_step(shard, entry, statuses)});
 }
 
 void assess_server(ServerId server, const ServerEntry& entry,

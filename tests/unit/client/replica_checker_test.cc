@@ -94,5 +94,15 @@ TEST_F(ReplicaStatusTest, HealthNamesServersToRestart) {
   EXPECT_EQ(finding.next_step, "restart servers 0, 2");
 }
 
+TEST_F(ReplicaStatusTest, HealthPredictsNoFailoverThatCannotHappen) {
+  statuses[0]->replicas[0].state = ReplicaState::kRecovering;
+  statuses[0]->replicas[0].problem = "restore a data directory";
+  EXPECT_THAT(assess_health(map, statuses).front().next_step,
+              testing::StartsWith("follow that instruction"));
+  statuses[0].reset();
+  statuses[1]->replicas[0].state = ReplicaState::kCatchingUp;
+  EXPECT_EQ(assess_health(map, statuses).front().next_step, "restart servers 0");
+}
+
 }  // namespace
 }  // namespace canopy

@@ -10,12 +10,13 @@
 
 namespace canopy {
 
-// A body struct names its type in `kType`. The numbers of the first three are in the disk format.
+// A body struct names its type in `kType`. The exactly-once numbers are in the disk format.
 enum class KeyedType : uint8_t {
   // Exactly once, through redo channels.
   kTransaction,
   kUnlock,
   kCompletion,
+  kDirectoryRemoval,
   // At most once.
   kClientRequest,    // The body is a ClientRoute and a ClientRequest.
   kReadTransaction,  // The body is a Transaction that is not durable.
@@ -32,7 +33,7 @@ struct KeyedMessage {
   std::string_view key;
   std::string_view body;
 
-  bool is_durable() const { return type <= KeyedType::kCompletion; }
+  bool is_durable() const { return type < KeyedType::kClientRequest; }
 };
 CANOPY_FIELDS(KeyedMessage, type, generation, forward_count, key, body)
 

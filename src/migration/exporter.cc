@@ -36,6 +36,7 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
   });
   if (is_running) return;
   cancel_exports(range);
+  if (exports_.empty()) update_retry_index();
   if (importer == context_.shard || !owned_part) return;
   mark_trace_point("migration.started");
   add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns()});

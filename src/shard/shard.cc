@@ -5,6 +5,7 @@
 #include "namespace/permissions.h"
 #include "shard/admin_service.h"
 #include "shard/task_batch.h"
+#include "transaction/directory_removal.h"
 
 namespace canopy {
 namespace {
@@ -76,7 +77,10 @@ class Shard::Components : public BalancerHost {
     participant_.gatherer.handle_epoch_change();
   }
 
-  void handle_cluster_map(const ClusterMap& map) { balancer_.handle_cluster_map(map); }
+  void handle_cluster_map(const ClusterMap& map) {
+    balancer_.handle_cluster_map(map);
+    participant_.grant_issuer.handle_cluster_map(map);
+  }
 
   void set_capacity_level(CapacityLevel level) { transport_.context.capacity_level = level; }
 
@@ -95,6 +99,8 @@ class Shard::Components : public BalancerHost {
     lower_deadline(participant_.scheduler.get_next_deadline());
     lower_deadline(participant_.retries.expire_records(now_ns));
     lower_deadline(namespace_.expire_forwarding_records(now_ns));
+    lower_deadline(participant_.grant_issuer.revoke_abandoned_grants(now_ns));
+    driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
 
     // These emit what the steps above have queued.
@@ -200,6 +206,8 @@ class Shard::Components : public BalancerHost {
         return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
       case KeyedType::kCompletion:
         return gate_.handle_completion(key, decode<Completion>(message.body));
+      case KeyedType::kDirectoryRemoval:
+        return handle_directory_removal(transport_, key, decode<DirectoryRemoval>(message.body));
       case KeyedType::kGrantRequest:
         return participant_.grant_issuer.handle_request(key, decode<GrantRequest>(message.body));
       case KeyedType::kGrantRelease:

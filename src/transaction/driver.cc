@@ -2,12 +2,15 @@
 
 #include "base/check.h"
 #include "runtime/trace_point.h"
+#include "transaction/directory_removal.h"
 
 namespace canopy {
 namespace {
 
 constexpr std::string_view kParkedPrefix = "t";
 constexpr size_t kMaxSpareTaskCount = 64;
+constexpr Nanoseconds kWaitTimeoutNs = 5 * kSecond;  // Above the client's longest reply timeout.
+constexpr Nanoseconds kExpiryScanIntervalNs = kSecond;
 
 bool has_unrevoked_grants(const Transaction& transaction) {
   return std::any_of(transaction.locks.begin(), transaction.locks.end(),
@@ -68,6 +71,16 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
   } else {
     release_task(std::move(task));
   }
+}
+
+void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
+  if (now_ns < next_expiry_scan_ns_) return;
+  next_expiry_scan_ns_ = now_ns + kExpiryScanIntervalNs;
+  absl::erase_if(waiting_tasks_, [&](const auto& entry) {
+    Task& task = *entry.second;
+    if (task.expiry_ns == 0) task.expiry_ns = now_ns + kWaitTimeoutNs;
+    return task.expiry_ns <= now_ns && !task.transaction.is_durable();
+  });
 }
 
 TransactionDriver::Step TransactionDriver::run_step(Task& task) {
@@ -236,7 +249,8 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
     transport_.router.send_to_key(lock.key, unlock);
   }
   if (has_writes && execution.get_removed_placement()) {
-    context_.store.erase_record(Table::kDirectoryTime, *execution.get_removed_placement());
+    const std::string& placement = *execution.get_removed_placement();
+    transport_.router.send_to_key(placement, DirectoryRemoval{placement, execution.get_time_ns()});
   }
   gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
 

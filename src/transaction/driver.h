@@ -27,6 +27,9 @@ class TransactionDriver {
   void release_task(std::unique_ptr<Task> task);
   // Runs a new, arriving or resumed task until it finishes, waits or leaves the shard.
   void run_task(std::unique_ptr<Task> task);
+  // Drops the tasks that are not durable and have waited for so long that their clients have sent
+  // another attempt or given up. They would accumulate while another shard is unavailable.
+  void expire_waiting_tasks(Nanoseconds now_ns);
   size_t get_waiting_count() const { return waiting_tasks_.size(); }
 
  private:
@@ -53,6 +56,7 @@ class TransactionDriver {
   OperationFunction execute_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Task>> waiting_tasks_;
   uint64_t next_wait_id_ = 0;
+  Nanoseconds next_expiry_scan_ns_ = 0;
   std::vector<std::unique_ptr<Task>> spare_tasks_;  // Reused for the capacity of their strings.
 };
 

@@ -3,6 +3,11 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+constexpr Nanoseconds kSweepIntervalNs = 60 * kSecond;
+
+}  // namespace
 
 void GrantIssuer::handle_request(std::string_view key, const GrantRequest& request) {
   GrantReply reply{request.ticket, key, std::nullopt, records_.find_lock_holder(key)};
@@ -58,6 +63,25 @@ bool GrantIssuer::revoke_unresponsive_grants(std::string_view key) {
     transport_.messenger.send_message(sharer.shard, Revocation{key});
   }
   return has_unresponsive_sharer;
+}
+
+void GrantIssuer::handle_cluster_map(const ClusterMap& map) {
+  shard_epochs_.clear();
+  for (const ShardEntry& shard : map.shards) shard_epochs_.push_back(shard.epoch);
+}
+
+Nanoseconds GrantIssuer::revoke_abandoned_grants(Nanoseconds now_ns) {
+  return sweeper_.sweep_table(
+      now_ns, kSweepIntervalNs, [&](std::string_view key, std::string_view value) {
+        for (const Sharer& sharer : decode<std::vector<Sharer>>(value)) {
+          if (sharer.shard < shard_epochs_.size() &&
+              sharer.ticket.epoch < shard_epochs_[sharer.shard]) {
+            mark_trace_point("grant.abandoned");
+            transport_.messenger.send_message(sharer.shard, Revocation{key});
+          }
+        }
+        return false;  // The release erases the record.
+      });
 }
 
 std::vector<Sharer> GrantIssuer::load_sharers(std::string_view key) const {

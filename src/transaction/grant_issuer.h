@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "channel/shard_transport.h"
+#include "model/cluster_map.h"
 #include "transaction/grant_messages.h"
 #include "transaction/owned_records.h"
+#include "transaction/table_sweeper.h"
 
 namespace canopy {
 
@@ -35,6 +37,11 @@ class GrantIssuer {
   // Revokes only the grants of unresponsive sharers. Returns whether there are any.
   bool revoke_unresponsive_grants(std::string_view key);
 
+  void handle_cluster_map(const ClusterMap& map);
+  // Revokes a bounded number of the grants that replaced primaries took and so never release.
+  // Returns the time of the next call.
+  Nanoseconds revoke_abandoned_grants(Nanoseconds now_ns);
+
  private:
   std::vector<Sharer> load_sharers(std::string_view key) const;
   void add_sharer(std::string_view key, const Sharer& sharer);
@@ -43,6 +50,8 @@ class GrantIssuer {
   Scheduler& scheduler_;
   const OwnedRecords& records_;
   absl::flat_hash_set<ShardId> unresponsive_shards_;
+  std::vector<Epoch> shard_epochs_;
+  TableSweeper sweeper_{transport_.context.store, Table::kSharers};
 };
 
 }  // namespace canopy

@@ -23,7 +23,8 @@ struct OptimisticRead {
 struct Task {
   Transaction transaction;
   // The rest is volatile, and is reset when the transaction moves on.
-  bool is_parked = false;  // The transaction is in Table::kParked.
+  bool is_parked = false;     // The transaction is in Table::kParked.
+  Nanoseconds expiry_ns = 0;  // See TransactionDriver::expire_waiting_tasks.
   Nanoseconds revocation_deadline_ns = 0;
   Nanoseconds next_revocation_ns = 0;
   OptimisticRead optimistic_read;
@@ -37,7 +38,7 @@ struct Task {
     transaction.locks.clear();
     transaction.keys_to_lock.clear();
     is_parked = false;
-    revocation_deadline_ns = next_revocation_ns = 0;
+    expiry_ns = revocation_deadline_ns = next_revocation_ns = 0;
     optimistic_read = {};
     fetched_key_hashes.clear();
   }

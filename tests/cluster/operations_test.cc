@@ -1,7 +1,10 @@
 // Initialization, controller commands and resource limits, against real processes.
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include "canopy/client.h"
+#include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/ports.h"
 #include "client/admin/server_lifecycle.h"
 #include "client/client_runtime.h"
 #include "cluster/cluster_fixture.h"
@@ -90,6 +93,27 @@ TEST_F(OperationsTest, FailedCommandsLeaveServersActive) {
   EXPECT_THAT(run_canopy({"controller", "rebuild-map", "--servers", "3"}),
               fails_with(1, "already has a cluster map"));
   EXPECT_THAT(check_canopy({"status"}), Not(AnyOf(HasSubstr("restarting"), HasSubstr("drained"))));
+}
+
+TEST_F(OperationsTest, ReplacedServerExitsWithConfigurationError) {
+  start_cluster(3);
+  const std::filesystem::path file = get_cluster_directory() / "server-2/server.toml";
+  const std::filesystem::path other_file = file.parent_path() / "other.toml";
+  const PortReservation reservation = reserve_ports(1);
+  write_private_file(
+      other_file,
+      absl::StrReplaceAll(read_small_file(file), {{load_server_configuration(file).address,
+                                                   format_loopback_address(reservation.first_port)},
+                                                  {R"("data")", R"("other-data")"}}));
+  Subprocess other = start_canopy({"server", "run", "--config", other_file});
+  ASSERT_TRUE(other.wait_for_error_text("caught up"));
+  const Daemon original = ClusterLayout::load_from(get_cluster_directory()).get_servers()[2];
+  ASSERT_TRUE(wait_until([&] { return !original.is_running(); }));
+  wait_until_healthy();
+
+  start_server(2);
+  EXPECT_THAT(other.wait_for_exit(), fails_with(3, "the cluster map assigns id 2"));
+  wait_until_healthy();
 }
 
 TEST_F(OperationsTest, MemoryLimitOfBackupRefusesCreatesUntilUnlinks) {

@@ -161,6 +161,17 @@ TEST_F(ControllerTest, LearnsOfSwapThatTookEffectAfterItsTimeout) {
   EXPECT_EQ(get_map().version, map.version);
 }
 
+TEST_F(ControllerTest, NeverRegistersReplacedProcessAgain) {
+  run_for(5 * kSecond);
+  ServerReport replaced = make_report(4);
+  replaced.is_registered = true;
+  send_report(4, {.incarnation = 2, .address = "replacement:4"});
+  run_turns();
+  send_report(4, replaced);
+  run_turns();
+  EXPECT_EQ(get_map().servers[4].incarnation, 2);
+}
+
 TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
   environment.stored = {"\xff", 3};
   run_for(5 * kSecond);

@@ -1,8 +1,5 @@
 #include "fuse/inode_table.h"
 
-#include "model/key.h"
-#include "model/record.h"
-
 namespace canopy::fuse {
 namespace {
 
@@ -15,11 +12,6 @@ void merge_inode(KnownInode& known, const KnownInode& observed) {
 }
 
 }  // namespace
-
-InodeTable::InodeTable() {
-  add_reference({encode_handle({kRootInodeNumber, get_root_inode_key()}),
-                 {.inode_number = kRootInodeNumber, .mode = S_IFDIR}});
-}
 
 Result<KnownInode> InodeTable::find_inode(uint64_t inode_number) const {
   const std::lock_guard lock(mutex_);
@@ -44,9 +36,9 @@ void InodeTable::remove_references(uint64_t inode_number, uint64_t count) {
     entries_.erase(entry);
 }
 
-void InodeTable::update_inode(const KnownInode& inode) {
+void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(inode.attributes.inode_number);
+  const auto entry = entries_.find(inode_number);
   if (entry != entries_.end()) merge_inode(entry->second.inode, inode);
 }
 

@@ -1,4 +1,5 @@
-// The inodes that the kernel refers to. A FUSE node id is the inode number.
+// The inodes that the kernel refers to. A FUSE node id is the inode number, except that the
+// mount's root directory always has kRootInodeNumber.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,7 +23,7 @@ struct KnownInode {
 // Thread-safe. Responses can arrive out of order, so the table keeps the one with the latest ctime.
 class InodeTable {
  public:
-  InodeTable();
+  explicit InodeTable(const KnownInode& root) : entries_{{kRootInodeNumber, {root, 1}}} {}
 
   // Fails with ESTALE.
   Result<KnownInode> find_inode(uint64_t inode_number) const;
@@ -30,7 +31,7 @@ class InodeTable {
   void add_reference(const KnownInode& inode);
   void remove_references(uint64_t inode_number, uint64_t count);
   // Ignores an inode without references.
-  void update_inode(const KnownInode& inode);
+  void update_inode(uint64_t inode_number, const KnownInode& inode);
 
  private:
   struct Entry {

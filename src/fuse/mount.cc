@@ -75,6 +75,20 @@ class PeriodicTask : private Caller {
   std::thread thread_;
 };
 
+void check_start_status(Status status, const std::string& step) {
+  if (status.error == EINTR)
+    throw UnavailableError("cannot " + step + ": no answer from its owner");
+  if (!status.is_ok())
+    throw std::system_error(status.error, std::generic_category(), "cannot " + step);
+}
+
+KnownInode fetch_root(MetadataService& metadata) {
+  DeadlineCaller caller(kStartTimeout);
+  Result<Response> root = metadata.execute_request(caller, {Operation::kStat, {{}, "/"}});
+  check_start_status(root.get_status(), "read the root directory");
+  return {root.get_value().handle, root.get_value().attributes};
+}
+
 void open_session(Session& session, const DataDirectory& data, const MountOptions& options) {
   DeadlineCaller caller(kStartTimeout);
   const int error = session.renew_session(caller).error;
@@ -83,7 +97,7 @@ void open_session(Session& session, const DataDirectory& data, const MountOption
         "{} is not this cluster's data directory: its id is {}, expected {}",
         options.data_directory.native(), data.get_id(), session.get_status().data_directory_id));
   }
-  if (error != 0) throw UnavailableError("the owner of the session table did not answer");
+  check_start_status({error}, "open a session");
 }
 
 Status renew_session(Session& session, Caller& caller) {
@@ -111,10 +125,10 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
   const SystemClock clock;
   ClusterService metadata(configuration);
+  InodeTable inodes(fetch_root(metadata));
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());
   open_session(session, data, options);
 
-  InodeTable inodes;
   const MountServices services{metadata, data, session, inodes};
   FileSystem file_system{services, OpenFileTable(services),
                          tls_context.get_role() == Role::kClient};

@@ -49,7 +49,7 @@ Result<Response> OpenFile::execute_call(Caller& caller, const MountCall& call) {
   if (result.get_status().error == ESTALE) return mark_lost();
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;
-  services_.inodes.update_inode({handle_, result.get_value().attributes});
+  services_.inodes.update_inode(inode_number_, {handle_, result.get_value().attributes});
   return result;
 }
 

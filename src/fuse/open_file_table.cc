@@ -19,7 +19,7 @@ Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint6
     ASSIGN_OR_RETURN(response,
                      services_.metadata.execute_request(caller, {.location = {inode.handle, {}}}));
     if (response.attributes.link_count == 0) return Status{ESTALE};
-    services_.inodes.update_inode({response.handle, response.attributes, sequence});
+    services_.inodes.update_inode(inode_number, {response.handle, response.attributes, sequence});
   }
 }
 

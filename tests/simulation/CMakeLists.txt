@@ -5,7 +5,7 @@ list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
 list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
 add_library(canopy_simulation STATIC ${sources})
-target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench)
+target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench canopy_fuse)
 
 add_executable(simulation_test ${test_sources})
 target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtest_main)

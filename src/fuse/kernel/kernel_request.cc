@@ -69,7 +69,8 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
 Status KernelRequest::refresh_inode(uint64_t inode_number, Request request) {
   const uint64_t sequence = file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, execute_at(inode_number, std::move(request)));
-  file_system.inodes.update_inode({std::move(response.handle), response.attributes, sequence});
+  file_system.inodes.update_inode(inode_number,
+                                  {std::move(response.handle), response.attributes, sequence});
   return {};
 }
 

@@ -1,0 +1,151 @@
+// What one mount has done, the next call on another mount sees.
+#include <sys/mman.h>
+
+#include <future>
+
+#include "client/client_runtime.h"
+#include "cluster/mount_fixture.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+Nanoseconds read_mtime_ns(const fs::path& path) {
+  const timespec time = read_attributes(path).st_mtim;
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+TEST_F(MountTest, PolledNameAppearsWithItsFinalSize) {
+  for (int index = 1; index <= 50; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_FALSE(fs::exists(first / name));
+    write_text(second / name, std::string(index, 'x'));
+    ASSERT_EQ(read_attributes(first / name).st_size, index);
+    ASSERT_EQ(read_small_file(first / name), std::string(index, 'x'));
+    write_text(second / name, std::string(index, 'y'));
+    ASSERT_EQ(read_small_file(first / name), std::string(index, 'y'));
+  }
+}
+
+// The simulation repeats this with skewed clocks.
+TEST_F(MountTest, OutputIsNewerThanItsInputOnAnotherOwner) {
+  fs::create_directory(first / "outputs");
+  check_canopy({"subtree", "move", "/outputs", "--to", "1"});
+  for (int round = 0; round < 20; ++round) {
+    write_text(first / "input", "reads");
+    write_text(second / "outputs/file", read_small_file(second / "input"));
+    ASSERT_GT(read_mtime_ns(first / "outputs/file"), read_mtime_ns(first / "input"));
+  }
+}
+
+TEST_F(MountTest, RenamedAncestorChangesPathsButNotDescriptors) {
+  fs::create_directories(first / "old/inner");
+  write_text(first / "old/inner/file", "data");
+  const FileDescriptor inner = open_file(first / "old/inner", O_RDONLY);
+  fs::rename(second / "old", second / "new");
+
+  EXPECT_EQ(get_errno(open((first / "old/inner").c_str(), O_PATH)), ENOENT);
+  struct stat attributes {};
+  EXPECT_EQ(get_errno(fstat(inner.get(), &attributes)), 0);
+  EXPECT_EQ(get_errno(mkdirat(inner.get(), "made", 0755)), 0);
+  EXPECT_FALSE(fs::exists(first / "old/inner/file"));
+  EXPECT_TRUE(fs::exists(second / "new/inner/made"));
+  EXPECT_EQ(run_script(first / "new/inner",
+                       fmt::format("mv {0}/new {0}/newer; cat file; ls ..", second.native())),
+            "datainner\n");
+}
+
+TEST_F(MountTest, SeesDirectoryThatWasReplacedByAnotherType) {
+  fs::create_directory(first / "name");
+  fs::remove(second / "name");
+  fs::create_symlink("target", second / "name");
+  EXPECT_EQ(fs::read_symlink(first / "name"), "target");
+  fs::create_directory(first / "target");
+  fs::remove(second / "target");
+  write_text(first / "name", "data");
+  EXPECT_EQ(read_small_file(second / "target"), "data");
+}
+
+TEST_F(MountTest, DescriptorsSeeRemoteChanges) {
+  write_text(second / "log", "one");
+  for (const int flags : {O_RDONLY, O_PATH}) {
+    const FileDescriptor file = open_file(first / "log", flags);
+    const mode_t mode = flags == O_PATH ? 0640 : 0604;
+    ASSERT_EQ(chmod((second / "log").c_str(), mode), 0);
+    struct stat attributes {};
+    ASSERT_EQ(fstat(file.get(), &attributes), 0);
+    EXPECT_EQ(attributes.st_mode, S_IFREG | mode);
+  }
+  const FileDescriptor reader = open_file(first / "log", O_RDONLY);
+  EXPECT_EQ(read_text(reader), "one");
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "two");
+  EXPECT_EQ(read_text(reader), "onetwo");
+}
+
+TEST_F(MountTest, ConcurrentAppendsLoseNothing) {
+  const auto append_records = [](const fs::path& path, char letter) {
+    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_APPEND);
+    for (int count = 0; count < 200; ++count) write_text(file, std::string(1000, letter));
+  };
+  auto other = std::async(std::launch::async, append_records, second / "log", 'b');
+  append_records(first / "log", 'a');
+  other.get();
+  const std::string log = read_small_file(first / "log");
+  ASSERT_EQ(log.size(), 400'000);
+  for (size_t offset = 0; offset < log.size(); offset += 1000)
+    ASSERT_EQ(log.substr(offset, 1000), std::string(1000, log[offset]));
+}
+
+TEST_F(MountTest, TruncatesAndWritesThroughSharedMapping) {
+  write_text(first / "file", "abcdef");
+  fs::resize_file(second / "file", 2);
+  fs::resize_file(first / "file", 4);
+  {
+    const FileDescriptor file = open_file(second / "file", O_RDWR);
+    void* mapping = mmap(nullptr, 4, PROT_WRITE, MAP_SHARED, file.get(), 0);
+    ASSERT_NE(mapping, MAP_FAILED);
+    static_cast<char*>(mapping)[3] = 'z';
+    ASSERT_EQ(munmap(mapping, 4), 0);
+  }
+  EXPECT_EQ(read_small_file(first / "file"), std::string("ab\0z", 4));
+}
+
+TEST_F(MountTest, ListsEachEntryOnceWhileEntriesAreRemoved) {
+  constexpr size_t kFileCount = 1500;
+  run_script(first, fmt::format("mkdir wide; cd wide; seq {} | xargs touch", kFileCount));
+  std::set<std::string> names;
+  for (const auto& entry : fs::directory_iterator(first / "wide")) {
+    ASSERT_TRUE(names.insert(entry.path().filename()).second);
+    ASSERT_TRUE(fs::remove(second / "wide" / entry.path().filename()));
+    if (names.size() == 100) check_canopy({"subtree", "move", "/wide", "--to", "2"});
+  }
+  EXPECT_EQ(names.size(), kFileCount);
+  EXPECT_TRUE(fs::remove(first / "wide"));
+}
+
+TEST_F(MountTest, DeepPathCostsAboutOneRequest) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's path";
+  const auto configuration = load_client_configuration(get_client_configuration());
+  ClientRuntime runtime(configuration, TlsContext(configuration.tls));
+  BlockingClient client(runtime.get_core(), runtime.get_clock(),
+                        std::bind_front(&ClientRuntime::run_until, &runtime));
+  const auto count_requests = [&] {
+    return client.call_all_shards(GetShardStatus{}).front().counters.operation_count;
+  };
+  const fs::path directory = first / "1/2/3/4/5/6/7/8/9";
+  fs::create_directories(directory);
+  write_text(directory / "file", "data");
+
+  constexpr int kRoundCount = 100;
+  const uint64_t initial_count = count_requests();
+  for (int round = 0; round < kRoundCount; ++round) {
+    ASSERT_EQ(read_attributes(directory / "file").st_size, 4);
+    ASSERT_FALSE(fs::exists(directory / std::to_string(round)));
+    ASSERT_TRUE(open_file(directory / "file", O_RDONLY).is_open());
+  }
+  EXPECT_LT(count_requests() - initial_count, 2 * 3 * kRoundCount);
+}
+
+}  // namespace
+}  // namespace canopy

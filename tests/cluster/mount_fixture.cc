@@ -1,0 +1,82 @@
+#include "cluster/mount_fixture.h"
+
+#include <cstring>
+
+namespace canopy {
+
+struct stat read_attributes(const std::filesystem::path& path) {
+  struct stat attributes {};
+  check_system_call(lstat(path.c_str(), &attributes), path.native());
+  return attributes;
+}
+
+void write_text(const FileDescriptor& file, std::string_view text) {
+  check_system_call(write(file.get(), text.data(), text.size()), "write");
+}
+
+void write_text(const std::filesystem::path& path, std::string_view text) {
+  write_text(open_file(path, O_WRONLY | O_CREAT | O_TRUNC), text);
+}
+
+std::string read_text(const FileDescriptor& file) {
+  std::string text(4096, '\0');
+  text.resize(check_system_call(pread(file.get(), text.data(), text.size(), 0), "pread"));
+  return text;
+}
+
+void MountTest::SetUp() {
+  if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open())
+    GTEST_SKIP() << "cannot open /dev/fuse: " << std::strerror(errno);
+  start_cluster(3, {"--balancer", "off"});
+  std::filesystem::create_directory(get_data_directory());
+  first = add_mount("first");
+  second = add_mount("second");
+}
+
+void MountTest::TearDown() {
+  while (!mounts_.empty()) remove_mount(mounts_.begin()->first);
+  ClusterTest::TearDown();
+}
+
+std::filesystem::path MountTest::add_mount(const std::string& name, const Arguments& options) {
+  std::filesystem::path mount_point = get_scratch().get_path() / name;
+  std::filesystem::create_directory(mount_point);
+  Arguments command{"env", "CANOPY_CONFIG=" + get_client_configuration().string()};
+  command.insert(command.end(), {CANOPY_PROGRAM, "mount", mount_point, "--foreground",
+                                 "--data-directory", get_data_directory()});
+  command.insert(command.end(), options.begin(), options.end());
+  Subprocess& process = mounts_.try_emplace(mount_point, command).first->second;
+  if (process.wait_for_error_text("mounted on")) return mount_point;
+  throw std::runtime_error(
+      testing::PrintToString(mounts_.extract(mount_point).mapped().wait_for_exit()));
+}
+
+void MountTest::signal_mount(const std::filesystem::path& mount_point, int signal) const {
+  check_system_call(kill(mounts_.at(mount_point).get_pid(), signal), "kill");
+}
+
+void MountTest::remove_mount(const std::filesystem::path& mount_point) {
+  signal_mount(mount_point, SIGCONT);
+  auto mount = mounts_.extract(mount_point);
+  ASSERT_EQ(Subprocess({"fusermount3", "-uz", mount.key()}).wait_for_exit().exit_code, 0);
+  const CommandResult result = mount.mapped().wait_for_exit();
+  EXPECT_THAT(result.exit_code, testing::AnyOf(0, 128 + SIGKILL)) << result;
+}
+
+size_t MountTest::count_objects() const {
+  size_t count = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(get_data_directory()))
+    count += entry.is_regular_file();
+  return count;
+}
+
+std::string MountTest::run_script(const std::filesystem::path& directory,
+                                  const std::string& script) {
+  const CommandResult result =
+      Subprocess({"env", "-C", directory, "LC_ALL=C", "bash", "-eo", "pipefail", "-c", script})
+          .wait_for_exit();
+  if (result.exit_code != 0) throw std::runtime_error(testing::PrintToString(result));
+  return result.output;
+}
+
+}  // namespace canopy

@@ -1,0 +1,44 @@
+// Tests of two FUSE mounts of one local cluster.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
+
+#include "cluster/cluster_fixture.h"
+#include "io/files.h"
+
+namespace canopy {
+
+// 0, or the errno of the system call that returned `result`.
+inline int get_errno(ssize_t result) { return result < 0 ? errno : 0; }
+// These throw std::system_error.
+struct stat read_attributes(const std::filesystem::path& path);
+void write_text(const FileDescriptor& file, std::string_view text);
+void write_text(const std::filesystem::path& path, std::string_view text);
+std::string read_text(const FileDescriptor& file);
+
+// Skips the test if /dev/fuse is unusable.
+class MountTest : public ClusterTest {
+ protected:
+  void SetUp() override;
+  void TearDown() override;
+
+  // Mounts on a new directory of the scratch directory.
+  std::filesystem::path add_mount(const std::string& name, const Arguments& options = {});
+  void signal_mount(const std::filesystem::path& mount_point, int signal) const;
+  void remove_mount(const std::filesystem::path& mount_point);
+  std::filesystem::path get_data_directory() const { return get_scratch().get_path() / "data"; }
+  size_t count_objects() const;
+  // Runs `script` with `bash -e` in `directory`. Returns stdout; throws unless it succeeds.
+  static std::string run_script(const std::filesystem::path& directory, const std::string& script);
+
+  std::filesystem::path first;
+  std::filesystem::path second;
+
+ private:
+  std::map<std::filesystem::path, Subprocess> mounts_;
+};
+
+}  // namespace canopy

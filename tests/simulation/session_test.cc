@@ -1,0 +1,179 @@
+// Scripted tests of sessions, locks and the reclamation of file contents.
+#include "simulation/scripted_fixture.h"
+#include "simulation/simulated_mount.h"
+#include "support/temporary_directory.h"
+
+namespace canopy::simulation {
+namespace {
+
+template <typename T>
+T require_value(Result<T> result) {
+  if (result.get_status().is_ok()) return std::move(result.get_value());
+  throw SimulationFailure(fmt::format("error={}", result.get_status().error));
+}
+
+// Returns EAGAIN for a conflict.
+int set_lock(SimulatedMount& mount, const OpenFilePointer& file,
+             LockType type = LockType::kExclusive) {
+  Result<fuse::LockOutcome> outcome = file->set_lock(mount, {.type = type}, nullptr);
+  if (!outcome.get_status().is_ok()) return outcome.get_status().error;
+  return outcome.get_value().conflict ? EAGAIN : 0;
+}
+
+ClusterOptions make_options() {
+  ClusterOptions options = make_scripted_options();
+  options.records_history = false;  // The checker does not model mount calls.
+  return options;
+}
+
+class SessionTest : public ScriptedTest {
+ protected:
+  SessionTest() : ScriptedTest(make_options()) {}
+
+  void run_mounts(std::initializer_list<SimulatedMount*> mounts,
+                  Nanoseconds duration_ns = 2 * kSessionTimeout) {
+    for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
+      run_for(kSessionTimeout / 16);
+      for (SimulatedMount* mount : mounts) mount->run_periodic_tasks();
+    }
+  }
+  bool has_object(const OpenFilePointer& file) const {
+    return data.open_object(file->get_inode_number()).get_status().is_ok();
+  }
+
+  TemporaryDirectory directory;
+  fuse::DataDirectory data{directory.get_path(), 0};
+  SimulatedMount first{*this, add_client(), data};
+  SimulatedMount second{*this, add_client(), data};
+};
+
+TEST_F(SessionTest, ShortOpenWritesNothing) {
+  ASSERT_EQ(first.files.close_file(first, require_value(first.create_file("/a/f"))).error, 0);
+  second.run_periodic_tasks();
+  const uint64_t mutation_count = fetch_shard_status(kShardA).counters.mutation_count;
+  const auto file = require_value(second.open_file(make_stat("/a/f")));
+  EXPECT_TRUE(require_value(second.verify_contents(*file)));
+  EXPECT_EQ(second.files.close_file(second, file).error, 0);
+  EXPECT_EQ(fetch_shard_status(kShardA).counters.mutation_count, mutation_count);
+}
+
+TEST_F(SessionTest, KeepsUnlinkedFileWhileItIsOpenButNotYetRegistered) {
+  const auto file = require_value(second.create_file("/a/f"));
+  require_success(make_rename("/a/f", "/b/g"));
+  require_success(make_unlink("/b/g"));
+  for (int round = 0; round < 20; ++round) {
+    run_mounts({&first}, kSessionTimeout / 8);
+    ASSERT_EQ(second.session.renew_session(second).error, 0);
+  }
+  EXPECT_TRUE(has_object(file));
+
+  move_subtree("/b", kSpareShard);
+  require_success(make_rmdir("/b"));
+  run_mounts({&first, &second});
+  EXPECT_TRUE(has_object(file));
+  ASSERT_EQ(second.files.close_file(second, file).error, 0);
+  run_mounts({&first, &second});
+  EXPECT_FALSE(has_object(file));
+  EXPECT_EQ(count_records(kSpareShard, Table::kInode), 0);
+}
+
+TEST_F(SessionTest, RefusesToOpenFileThatWasUnlinkedLongAfterItsLookup) {
+  const auto file = require_value(second.create_file("/a/f"));
+  ASSERT_EQ(second.files.close_file(second, file).error, 0);
+  require_success(make_unlink("/a/f"));
+  second.run_periodic_tasks();
+  EXPECT_EQ(second.files.open_file(second, file->get_inode_number()).get_status().error, ESTALE);
+}
+
+TEST_F(SessionTest, ReclaimsReplacedFileOnlyAfterItsLastLink) {
+  const auto file = require_value(first.create_file("/a/f"));
+  ASSERT_EQ(first.files.close_file(first, file).error, 0);
+  const Handle handle = require_success(make_link("/a/f", "/b/link")).handle;
+  require_success(make_unlink("/a/f"));
+  run_mounts({&first, &second});
+  EXPECT_TRUE(has_object(file));
+  EXPECT_EQ(get_error(make_mount_request(handle, EraseOrphan{})), EBUSY);
+
+  require_success(make_create("/c/new"));
+  require_success(make_rename("/c/new", "/b/link"));
+  EXPECT_EQ(get_error({Operation::kLink, {handle, ""}, {{}, "/c/revived"}}), ENOENT);
+  run_mounts({&first, &second});
+  EXPECT_FALSE(has_object(file));
+}
+
+TEST_F(SessionTest, LockSurvivesRenameMoveAndOutageLongerThanTheTimeout) {
+  const auto held = require_value(second.create_file("/a/f"));
+  ASSERT_EQ(set_lock(second, held), 0);
+  require_success(make_rename("/a/f", "/b/g"));
+  move_range(get_prefix_range({}), kSpareShard);
+  cycle_all_power();
+  run_for(5 * kSessionTimeout);
+  run_mounts({&first, &second});
+
+  const auto contender = require_value(first.open_file(make_stat("/b/g")));
+  EXPECT_EQ(set_lock(first, contender), EAGAIN);
+  EXPECT_EQ(set_lock(second, held, LockType::kUnlocked), 0);
+  EXPECT_EQ(set_lock(first, contender), 0);
+}
+
+TEST_F(SessionTest, ExpiredSessionLosesLockedAndUnlinkedFilesOnly) {
+  const auto locked = require_value(first.create_file("/a/locked"));
+  const auto unlinked = require_value(first.create_file("/a/unlinked"));
+  const auto plain = require_value(first.create_file("/a/plain"));
+  ASSERT_EQ(set_lock(first, locked), 0);
+  require_success(make_unlink("/a/unlinked"));
+  run_mounts({&first, &second});
+  run_mounts({&second});
+  EXPECT_EQ(set_lock(second, require_value(second.open_file(make_stat("/a/locked")))), 0);
+  EXPECT_FALSE(has_object(unlinked));
+  EXPECT_EQ(locked->write_bytes(first, {}, "x", 0).get_status().error, EINTR);  // It would block.
+
+  first.run_periodic_tasks();
+  EXPECT_EQ(locked->write_bytes(first, {}, "x", 0).get_status().error, EIO);
+  EXPECT_EQ(set_lock(first, locked, LockType::kUnlocked), EIO);
+  EXPECT_EQ(first.verify_contents(*unlinked).get_status().error, EIO);
+  require_success(make_unlink("/a/plain"));
+  run_mounts({&first, &second});
+  EXPECT_TRUE(has_object(plain));
+  const auto reopened = require_value(first.open_file(make_stat("/a/locked")));
+  EXPECT_TRUE(require_value(first.verify_contents(*reopened)));
+}
+
+TEST_F(SessionTest, SyncDetectsLostLockWhileTheLeaseSeemsValid) {
+  const auto held = require_value(first.create_file("/a/f"));
+  ASSERT_EQ(set_lock(first, held), 0);
+  const EvictSession eviction{first.session.get_status().session};
+  EXPECT_EQ(get_error(make_mount_request(require_success(make_stat("/a/f")).handle, eviction)),
+            EBUSY);
+  EXPECT_EQ(held->sync_contents(first).error, 0);
+
+  ASSERT_EQ(first.session.close_session(first).error, 0);  // Like an expiry by a fast clock.
+  EXPECT_EQ(set_lock(second, require_value(second.open_file(make_stat("/a/f")))), 0);
+  EXPECT_EQ(held->sync_contents(first).error, EIO);
+}
+
+TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {
+  get_host(make_server_node(kShardA)).shift_wall_clock(5 * kSecond);
+  get_host(make_server_node(kShardB)).shift_wall_clock(-5 * kSecond);
+  const auto output = require_value(second.create_file("/b/output"));
+  require_value(first.create_file("/a/input"));
+  require_value(second.open_file(make_stat("/a/input")));
+  require_value(output->write_bytes(second, {}, "x", 0));
+  ASSERT_EQ(second.files.close_file(second, output).error, 0);
+  EXPECT_GT(fetch_attributes("/b/output").mtime_ns, fetch_attributes("/a/input").mtime_ns);
+}
+
+TEST_F(SessionTest, RefusesInvalidCalls) {
+  require_value(first.create_file("/a/f"));
+  const Handle file = require_success(make_stat("/a/f")).handle;
+  EXPECT_EQ(get_error({.operation = Operation::kMountCall, .value = "\x7f"}), EINVAL);
+  EXPECT_EQ(get_error(make_mount_request(get_session_table_handle(), RenewSession{})), EINVAL);
+  EXPECT_EQ(get_error(make_mount_request(file, SetFileLock{{.first_offset = 2, .last_offset = 1}})),
+            EINVAL);
+  EXPECT_EQ(get_error(make_mount_request(require_success(make_stat("/a")).handle, RegisterFile{})),
+            EINVAL);
+  EXPECT_EQ(get_error(make_request(Operation::kSetattr, "/a/f", kSetSize)), EOPNOTSUPP);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

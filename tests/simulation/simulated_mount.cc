@@ -1,0 +1,68 @@
+#include "simulation/simulated_mount.h"
+
+namespace canopy::simulation {
+namespace {
+
+void require_ok(Status status) {
+  if (!status.is_ok()) throw SimulationFailure(fmt::format("mount task: error={}", status.error));
+}
+
+}  // namespace
+
+SimulatedMount::SimulatedMount(SimulatedCluster& cluster, SimulatedClient& client,
+                               const fuse::DataDirectory& data)
+    : session(*this, client.get_host(), kSessionTimeout, /*data_directory_id=*/1),
+      files({*this, data, session, inodes}),
+      reclaimer({*this, data, session, inodes}),
+      cluster_(cluster),
+      client_(client) {
+  require_ok(session.renew_session(*this));
+}
+
+fuse::PendingResponse SimulatedMount::start_request(Request request) {
+  const Future<Response> future = client_.start_request(std::move(request));
+  on_request();
+  std::promise<Response> promise;
+  promise.set_value(cluster_.wait_for_response(future));
+  return promise.get_future();
+}
+
+Result<OpenFilePointer> SimulatedMount::open_file(Request request) {
+  const uint64_t sequence = session.get_status().sequence;
+  ASSIGN_OR_RETURN(response, execute_request(*this, std::move(request)));
+  inodes.add_reference({response.handle, response.attributes, sequence});
+  return files.open_file(*this, response.attributes.inode_number);
+}
+
+Result<OpenFilePointer> SimulatedMount::create_file(const std::string& path) {
+  Request request = make_create(path);
+  request.flags |= kWithContents;
+  ASSIGN_OR_RETURN(file, open_file(std::move(request)));
+  Status status =
+      file->write_bytes(*this, {}, std::to_string(file->get_inode_number()), 0).get_status();
+  if (status.is_ok()) status = file->publish_writes(*this);
+  if (status.is_ok()) return file;
+  std::ignore = files.close_file(*this, file);
+  return status;
+}
+
+Result<bool> SimulatedMount::verify_contents(fuse::OpenFile& file) {
+  std::array<char, 32> buffer{};
+  ASSIGN_OR_RETURN(size, file.read_bytes(*this, buffer, 0));
+  return std::string_view(buffer.data(), size) == std::to_string(file.get_inode_number());
+}
+
+Status SimulatedMount::scan_orphans() {
+  while (true) {
+    ASSIGN_OR_RETURN(has_next_page, reclaimer.scan_page(*this));
+    if (!has_next_page) return {};
+  }
+}
+
+void SimulatedMount::run_periodic_tasks() {
+  require_ok(session.renew_session(*this));
+  require_ok(files.register_files(*this, session.get_status().sequence));
+  require_ok(scan_orphans());
+}
+
+}  // namespace canopy::simulation

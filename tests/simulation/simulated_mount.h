@@ -1,0 +1,46 @@
+// The production code of a mount, without the kernel, as a client in the simulation.
+#pragma once
+
+#include "fuse/open_file_table.h"
+#include "fuse/reclaimer.h"
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+inline constexpr Nanoseconds kSessionTimeout = 2 * kSecond;
+
+using OpenFilePointer = std::shared_ptr<fuse::OpenFile>;
+
+// A test calls the steps that a real mount runs periodically. Every request runs the simulation
+// until it is answered, and a wait for the lease fails with EINTR. Destruction is a crash.
+class SimulatedMount : public fuse::MetadataService, public fuse::Caller {
+ public:
+  SimulatedMount(SimulatedCluster& cluster, SimulatedClient& client,
+                 const fuse::DataDirectory& data);
+
+  fuse::PendingResponse start_request(Request request) override;
+  bool is_interrupted(bool is_repeatable) override { return is_repeatable; }
+
+  // Opens the file that a kStat or kCreate returns.
+  Result<OpenFilePointer> open_file(Request request);
+  // Creates a file that contains its inode number, and leaves it open.
+  Result<OpenFilePointer> create_file(const std::string& path);
+  // Whether `file` reads as create_file wrote it.
+  Result<bool> verify_contents(fuse::OpenFile& file);
+  Status scan_orphans();
+  // One renewal, registration pass and scan. Throws SimulationFailure.
+  void run_periodic_tasks();
+
+  // Runs while each request is in flight, so that other mounts can act concurrently.
+  std::function<void()> on_request = [] {};
+  fuse::Session session;
+  fuse::InodeTable inodes{{}};
+  fuse::OpenFileTable files;
+  fuse::Reclaimer reclaimer;
+
+ private:
+  SimulatedCluster& cluster_;
+  SimulatedClient& client_;
+};
+
+}  // namespace canopy::simulation

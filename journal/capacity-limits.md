@@ -20,3 +20,7 @@ importer takes it and tells the exporter to cancel the rest, which bounds the ex
 **Abandoning a snapshot.** Wrong guess: a backup that resets its session waits for the next heartbeat.
 The simulator counted 65 attempts in one second for three replicas, where heartbeats allow about 30.
 A server above the margin now starts sessions only at its own heartbeats.
+
+**Result.** Three servers with `memory_limit_mib = 400` refused `bench load` after 4.1 million
+entries. Their peak resident sizes were 490 to 493 MiB, which includes up to 64 MiB of prefaulted
+heap. That limit is the default for 600 MiB of memory. One run, without an enforcing cgroup.

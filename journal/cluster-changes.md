@@ -40,3 +40,13 @@ One more than the highest epoch on the disks is not enough: promises are never w
 absent disk can hold the marker of an epoch that never served. The new epoch is the highest visible
 one plus 2^20, or the wall time in milliseconds if that is more. The first term needs no clock. The
 second exceeds the map version of running clients, and the epochs of a rebuild that was itself lost.
+
+## Write latency
+
+In the simulator, the longest write during a drain, an undrain or a rolling restart is below 30 ms.
+
+Two runs of `operations_guide_test.sh` (2,000 operations/s, three etcd members) had longest writes of
+235 and 387 ms. They ran at the lowest priority under an unrelated load average of 64 on 32 cores,
+with median writes of 8 and 15 ms, so they neither confirm nor refute the bound. The slowest
+operations of the second run were in a member change, where the shard waits for a second etcd write:
+new members were recorded 60 to 164 ms after their epoch.

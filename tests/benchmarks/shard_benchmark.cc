@@ -1,4 +1,5 @@
-// The CPU time of a primary's state machine, without network, disk or replication.
+// The CPU time of a primary's state machine, without network, disk or replication. The counter
+// `backup_ns_per_item` is the time that one backup takes to apply the resulting log.
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr size_t kLaneCount = 4096;
 constexpr size_t kTurnRequestCount = 128;
+constexpr int kTurnCount = 750;  // Fewer requests than 10,000 directories have children.
+constexpr uint64_t kChildCount = 10;
 
 std::string predict_placement(std::string_view path) {
   std::string placement;
@@ -42,15 +45,21 @@ class ShardPair : public ShardOutput {
   }
 
   void add_request(ShardId shard, Operation operation, const std::string& path,
-                   const std::string& destination = {}) {
-    std::string anchor = predict_placement(path);
+                   const std::string& destination = {}, uint64_t cookie = 0) {
+    std::string anchor = predict_placement(operation == Operation::kLink ? destination : path);
+    if (operation == Operation::kReaddir) anchor = make_slot(anchor, get_hash32(cookie));
     anchor.back() = 0;
     ++request_count_;
-    const ClientRequest request{
+    ClientRequest request{
         .id = {{0x123456789abcdef, static_cast<uint32_t>(request_count_ % kLaneCount),
                 request_count_}},
         .anchor = anchor,
         .request = {operation, {{}, path}, {{}, destination}, kExclusive, 0755}};
+    request.request.cookie = cookie;
+    if (operation == Operation::kSetXattr) {
+      request.request.name = "user.checksum";
+      request.request.value.assign(32, 'c');
+    }
     requests_.emplace_back(shard, encode(1, request));
   }
 
@@ -59,20 +68,15 @@ class ShardPair : public ShardOutput {
     shards_[1 - importer].handle_admin_request({}, encode(0, request));
   }
 
-  // Runs until no work is left. Returns the seconds that this took.
+  // Runs until no work is left. Returns the seconds that the primaries took.
   double run_turns() {
     const Nanoseconds start_ns = clock_.get_monotonic_ns();
-    for (const auto& [shard, payload] : requests_)
-      shards_[shard].handle_client_request({}, Role::kAdministrator, payload);
-    do {
-      for (const auto& [shard, payload] : std::exchange(messages_, {}))
-        shards_[shard].handle_shard_messages(payload);
-      for (Shard& shard : shards_) shard.finish_turn();
-      for (LoggedStore& store : stores_) log_bytes += store.take_changes().redo.size();
-    } while (!messages_.empty());
-    const Nanoseconds elapsed_ns = clock_.get_monotonic_ns() - start_ns;
+    run_primaries();
+    const Nanoseconds end_ns = clock_.get_monotonic_ns();
+    run_backups();
+    backup_ns += clock_.get_monotonic_ns() - end_ns;
     check_replies();
-    return static_cast<double>(elapsed_ns) / kSecond;
+    return static_cast<double>(end_ns - start_ns) / kSecond;
   }
 
   void send_to_shard(ShardId shard, std::string_view payload) override {
@@ -83,8 +87,30 @@ class ShardPair : public ShardOutput {
   }
 
   size_t log_bytes = 0;
+  Nanoseconds backup_ns = 0;
 
  private:
+  // Not inlined, so that a profiler can select them.
+  [[gnu::noinline]] void run_primaries() {
+    for (const auto& [shard, payload] : requests_)
+      shards_[shard].handle_client_request({}, Role::kAdministrator, payload);
+    do {
+      for (const auto& [shard, payload] : std::exchange(messages_, {}))
+        shards_[shard].handle_shard_messages(payload);
+      for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+        shards_[shard].finish_turn();
+        log_entries_.emplace_back(shard, stores_[shard].take_changes().redo);
+      }
+    } while (!messages_.empty());
+  }
+
+  [[gnu::noinline]] void run_backups() {
+    for (const auto& [shard, redo] : std::exchange(log_entries_, {})) {
+      backup_states_[shard].apply_batch(redo);
+      log_bytes += redo.size();
+    }
+  }
+
   void check_replies() {
     size_t reply_count = 0;
     for (Decoder replies(replies_); !replies.is_at_end();) {
@@ -102,36 +128,49 @@ class ShardPair : public ShardOutput {
 
   SystemClock clock_;
   std::array<StateStore, 2> states_;
+  std::array<StateStore, 2> backup_states_;
   std::deque<LoggedStore> stores_;
   std::deque<Shard> shards_;
   std::vector<std::pair<ShardId, std::string>> requests_;
   std::vector<std::pair<ShardId, std::string>> messages_;
+  std::vector<std::pair<ShardId, std::string>> log_entries_;
   std::string replies_;
   uint64_t request_count_ = 0;
 };
-
-std::string make_directory_path(uint64_t index) { return fmt::format("/projects/p/a/d{}", index); }
 
 std::string make_file_path(const std::string& directory, uint64_t index) {
   return fmt::format("{}/output-{:013}.bam", directory, index);
 }
 
-// Creates directories of ten files.
-void populate_tree(ShardPair& shards, uint64_t directory_count) {
-  for (uint64_t index = 0; index < directory_count; ++index) {
-    const std::string directory = make_directory_path(index);
-    shards.add_request(0, Operation::kMkdir, directory);
-    shards.run_turns();
-    for (int file = 0; file < 10; ++file)
-      shards.add_request(0, Operation::kCreate, make_file_path(directory, file));
-    shards.run_turns();
+// Sibling directories of kChildCount children each.
+struct Tree {
+  uint64_t directory_count = 0;
+  Operation child_creation = Operation::kCreate;
+  int64_t child_depth = 5;
+  std::string root = "/projects/p/a";
+
+  std::string get_directory(uint64_t index) const { return fmt::format("{}/d{}", root, index); }
+
+  void populate_shard(ShardPair& shards) {
+    while (std::count(root.begin(), root.end(), '/') + 2 < child_depth) {
+      shards.add_request(0, Operation::kMkdir, root += "/level");
+      shards.run_turns();
+    }
+    for (uint64_t index = 0; index < directory_count; ++index) {
+      const std::string directory = get_directory(index);
+      shards.add_request(0, Operation::kMkdir, directory);
+      for (uint64_t child = 0; child < kChildCount; ++child)
+        shards.add_request(0, child_creation, make_file_path(directory, child));
+      shards.run_turns();
+    }
   }
-}
+};
 
 // `add_work` queues `item_count` items for each iteration.
-void measure_items(benchmark::State& state, ShardPair& shards, size_t item_count,
-                   const std::function<void()>& add_work) {
+[[gnu::noinline]] void measure_items(benchmark::State& state, ShardPair& shards, size_t item_count,
+                                     const std::function<void()>& add_work) {
   shards.log_bytes = 0;
+  shards.backup_ns = 0;
   for ([[maybe_unused]] const auto iteration : state) {
     add_work();
     state.SetIterationTime(shards.run_turns());
@@ -140,19 +179,44 @@ void measure_items(benchmark::State& state, ShardPair& shards, size_t item_count
   state.SetItemsProcessed(total_count);
   state.counters["log_bytes_per_item"] =
       static_cast<double>(shards.log_bytes) / static_cast<double>(total_count);
+  state.counters["backup_ns_per_item"] =
+      static_cast<double>(shards.backup_ns) / static_cast<double>(total_count);
 }
 
-void measure_operation(benchmark::State& state, Operation operation) {
+// Applies `operation` to children in a scattered order, or to new names beside them.
+void measure_operation(benchmark::State& state, Operation operation, Tree tree = {}) {
+  constexpr uint64_t kPrimeStride = 2'654'435'761;
   ShardPair shards;
-  populate_tree(shards, state.range());
+  tree.directory_count = state.range();
+  tree.populate_shard(shards);
   std::minstd_rand random(1);
-  uint64_t file_count = 10;
+  const bool is_creation = operation == Operation::kCreate || operation == Operation::kMkdir;
+  const bool is_repeatable = is_creation || !is_mutation(operation);
+  const bool has_destination = operation == Operation::kRename || operation == Operation::kLink;
+  uint64_t request_count = 0;
   measure_items(state, shards, kTurnRequestCount, [&] {
-    for (size_t index = 0; index < kTurnRequestCount; ++index) {
-      const uint64_t file = operation == Operation::kCreate ? file_count++ : index % 10;
-      shards.add_request(0, operation,
-                         make_file_path(make_directory_path(random() % state.range()), file));
+    for (size_t index = 0; index < kTurnRequestCount; ++index, ++request_count) {
+      const uint64_t child = is_repeatable ? random() : request_count * kPrimeStride;
+      const std::string directory = tree.get_directory(child / kChildCount % tree.directory_count);
+      const std::string new_path = make_file_path(directory, kChildCount + request_count);
+      std::string path = is_creation ? new_path : make_file_path(directory, child % kChildCount);
+      if (operation == Operation::kReaddir) path = directory;
+      shards.add_request(0, operation, path, has_destination ? new_path : "");
     }
+  });
+}
+
+// An item is one entry of a full page at a random cookie.
+void measure_large_listing(benchmark::State& state) {
+  ShardPair shards;
+  for (int64_t index = 0; index < state.range(); ++index) {
+    shards.add_request(0, Operation::kCreate, make_file_path("/projects/p/a", index));
+    if (index % kTurnRequestCount == 0) shards.run_turns();
+  }
+  shards.run_turns();
+  std::mt19937_64 random(1);
+  measure_items(state, shards, kMaxPageEntryCount, [&] {
+    shards.add_request(0, Operation::kReaddir, "/projects/p/a", {}, random() / 2);
   });
 }
 
@@ -175,25 +239,37 @@ void measure_cross_shard_rename(benchmark::State& state, Operation creation) {
 
 void measure_migration(benchmark::State& state) {
   ShardPair shards;
-  populate_tree(shards, state.range());
+  Tree{static_cast<uint64_t>(state.range())}.populate_shard(shards);
   ShardId importer = 0;
-  measure_items(state, shards, 11 * state.range(),
+  measure_items(state, shards, (kChildCount + 1) * state.range(),
                 [&] { shards.start_move("/projects/p/a", importer ^= 1); });
 }
 
-BENCHMARK_CAPTURE(measure_operation, create, Operation::kCreate)
-    ->Arg(1)
-    ->Arg(10'000)
-    ->Arg(200'000)
-    ->Iterations(4000)
-    ->UseManualTime();
-BENCHMARK_CAPTURE(measure_operation, stat, Operation::kStat)
-    ->Arg(10'000)
-    ->Arg(200'000)
-    ->Iterations(4000)
-    ->UseManualTime();
-BENCHMARK_CAPTURE(measure_cross_shard_rename, file, Operation::kCreate)->UseManualTime();
-BENCHMARK_CAPTURE(measure_cross_shard_rename, directory, Operation::kMkdir)->UseManualTime();
+void set_turn_count(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Iterations(kTurnCount)->UseManualTime();
+}
+
+void set_tree_sizes(benchmark::internal::Benchmark* benchmark) {
+  set_turn_count(benchmark->Arg(10'000)->Arg(100'000));
+}
+
+BENCHMARK_CAPTURE(measure_operation, create, Operation::kCreate)->Arg(1)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_at_depth_30, Operation::kCreate,
+                  Tree{.child_depth = 30})
+    ->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, stat, Operation::kStat)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, readdir, Operation::kReaddir)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, rename, Operation::kRename)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, link, Operation::kLink)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, unlink, Operation::kUnlink)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, mkdir, Operation::kMkdir)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, rmdir, Operation::kRmdir,
+                  Tree{.child_creation = Operation::kMkdir})
+    ->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, set_xattr, Operation::kSetXattr)->Apply(set_tree_sizes);
+BENCHMARK(measure_large_listing)->Arg(200'000)->Arg(2'000'000)->Apply(set_turn_count);
+BENCHMARK_CAPTURE(measure_cross_shard_rename, file, Operation::kCreate)->Apply(set_turn_count);
+BENCHMARK_CAPTURE(measure_cross_shard_rename, directory, Operation::kMkdir)->Apply(set_turn_count);
 BENCHMARK(measure_migration)->Arg(50'000)->Iterations(4)->UseManualTime();
 
 }  // namespace

@@ -19,6 +19,21 @@ static_assert(std::endian::native == std::endian::little, "the disk format is li
 inline constexpr size_t kMaxStoreKeySize = 1024;
 using KeyBuffer = std::array<char, kMaxStoreKeySize>;
 
+// A copy of a key that needs no allocation.
+class KeyCopy {
+ public:
+  std::string_view get_view() const { return {bytes_.data(), size_}; }
+  // Keeps the first `offset` bytes. The result must not exceed kMaxStoreKeySize.
+  void replace_suffix(size_t offset, std::string_view suffix) {
+    size_ = write_bytes(bytes_.data() + offset, suffix) - bytes_.data();
+  }
+  void assign_key(std::string_view key) { replace_suffix(0, key); }
+
+ private:
+  size_t size_ = 0;
+  KeyBuffer bytes_;
+};
+
 template <typename T>
 T load_unaligned(const char* bytes) {
   T value{};
@@ -51,13 +66,18 @@ constexpr uint64_t round_up(uint64_t size, uint64_t unit) {
 inline size_t get_common_prefix_size(std::string_view left, std::string_view right) {
   const size_t limit = std::min(left.size(), right.size());
   size_t size = 0;
-  for (; size + sizeof(uint64_t) <= limit; size += sizeof(uint64_t)) {
+  if (limit < sizeof(uint64_t)) {
+    while (size < limit && left[size] == right[size]) ++size;
+    return size;
+  }
+  // The last word overlaps the previous one.
+  for (const size_t last = limit - sizeof(uint64_t);;
+       size = std::min(size + sizeof(uint64_t), last)) {
     const uint64_t difference =
         load_unaligned<uint64_t>(&left[size]) ^ load_unaligned<uint64_t>(&right[size]);
     if (difference != 0) return size + static_cast<size_t>(std::countr_zero(difference)) / 8;
+    if (size == last) return limit;
   }
-  while (size < limit && left[size] == right[size]) ++size;
-  return size;
 }
 
 inline std::string_view get_common_prefix(std::string_view left, std::string_view right) {

@@ -7,9 +7,8 @@ namespace {
 
 constexpr size_t kAllocationStep = 512;
 constexpr size_t kMaxPrefetchedRecordCount = 12;
-constexpr size_t kTypicalSearchSize = 512;  // Header, prefix and slots.
 
-size_t get_varint_size(size_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+size_t get_varint_size(size_t value) { return value < 0x80 ? 1 : (std::bit_width(value) + 6) / 7; }
 
 // Includes the slot.
 size_t get_record_size(size_t suffix_size, size_t value_size) {
@@ -18,15 +17,55 @@ size_t get_record_size(size_t suffix_size, size_t value_size) {
 }
 
 // A branch-free binary search. Requires count > 0.
-size_t count_slots_below(const uint64_t* slots, size_t count, uint64_t bound) {
+inline size_t count_slots_below(const uint64_t* slots, size_t count, uint64_t bound) {
   size_t index = 0;
-  for (; count > 1; count -= count / 2) {
-    index += count / 2 & -static_cast<size_t>(slots[index + count / 2] < bound);
+  while (const size_t half = count / 2) {
+    const size_t middle = index + half;
+    index = slots[middle] < bound ? middle : index;
+    count -= half;
   }
   return index + static_cast<size_t>(slots[index] < bound);
 }
 
 }  // namespace
+
+inline PackedBlock::Slot PackedBlock::make_slot_head(std::string_view key, size_t prefix_size) {
+  Slot bytes = 0;
+  if (key.size() >= sizeof(Slot) && key.size() > prefix_size) {
+    const size_t offset = std::min(prefix_size, key.size() - sizeof(Slot));
+    bytes = load_unaligned<Slot>(&key[offset]) >> (8 * (prefix_size - offset));
+  } else {
+    for (size_t index = key.size(); index-- > prefix_size;) {
+      bytes = bytes << 8 | static_cast<uint8_t>(key[index]);
+    }
+  }
+  return __builtin_bswap64(bytes) & ~kOffsetMask;
+}
+
+[[gnu::always_inline]] inline std::pair<size_t, size_t> PackedBlock::find_candidates(
+    std::string_view key, size_t index_hint) const {
+  const size_t count = header_->count;
+  const std::string_view prefix = get_prefix();
+  if (get_common_prefix_size(key, prefix) < prefix.size()) {
+    const size_t index = key < prefix ? 0 : count;
+    return {index, index};
+  }
+  const Slot head = make_slot_head(key, prefix.size());
+  const Slot* slots = get_slots();
+  const bool is_hint_exact = index_hint > 0 && index_hint < count && slots[index_hint - 1] < head &&
+                             head <= slots[index_hint];
+  const size_t begin = is_hint_exact ? index_hint : count_slots_below(slots, count, head);
+  const auto is_above = [&](size_t index) {
+    return index == count || slots[index] > (head | kOffsetMask);
+  };
+  if (is_above(begin)) return {begin, begin};
+  const size_t end =
+      is_above(begin + 1) ? begin + 1 : count_slots_below(slots, count, head | kOffsetMask);
+  if (end - begin <= kMaxPrefetchedRecordCount) {
+    for (size_t index = begin; index < end; ++index) prefetch_record(index);
+  }
+  return {begin, end};
+}
 
 size_t PackedBlock::predict_size(std::string_view key, std::string_view value) const {
   if (!header_) return get_record_size(0, value.size());
@@ -41,12 +80,17 @@ size_t PackedBlock::predict_size(const PackedBlock& other) const {
   return predict_size_with_prefix(prefix_size) + other.predict_size_with_prefix(prefix_size);
 }
 
-PackedBlock::Position PackedBlock::find_key(std::string_view key) const {
+PackedBlock::Position PackedBlock::find_key(std::string_view key, size_t index_hint) const {
   if (!header_) return {};
-  auto [low, high] = find_candidates(key);
+  auto [low, high] = find_candidates(key, index_hint);
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    const int order = get_record(middle).suffix.compare(key.substr(header_->prefix_size));
+    const std::string_view candidate = get_record(middle).suffix;
+    const std::string_view suffix = key.substr(header_->prefix_size);
+    // The heads are equal, so a suffix that fits in its head is a prefix of the other.
+    const std::strong_ordering order = std::min(candidate.size(), suffix.size()) <= kHeadSize
+                                           ? candidate.size() <=> suffix.size()
+                                           : candidate <=> suffix;
     if (order == 0) return {middle, true};
     if (order < 0) {
       low = middle + 1;
@@ -57,13 +101,11 @@ PackedBlock::Position PackedBlock::find_key(std::string_view key) const {
   return {low, false};
 }
 
-void PackedBlock::prefetch_slots() const { prefetch_bytes<kTypicalSearchSize>(get_bytes()); }
-
-void PackedBlock::prefetch_key(std::string_view key) const {
-  find_candidates(key);
+size_t PackedBlock::prefetch_key(std::string_view key) const {
   prefetch_bytes<kTypicalRecordSize>(get_bytes() +
                                      std::max<size_t>(header_->records_offset, kTypicalRecordSize) -
                                      kTypicalRecordSize);
+  return find_candidates(key, 0).first;
 }
 
 std::string_view PackedBlock::get_key(size_t index, KeyBuffer& buffer) const {
@@ -124,36 +166,6 @@ PackedBlock PackedBlock::allocate_block(std::string_view prefix, size_t size) {
   return block;
 }
 
-PackedBlock::Slot PackedBlock::make_slot_head(std::string_view suffix) {
-  Slot bytes = 0;
-  if (suffix.size() >= sizeof(Slot)) {
-    bytes = load_unaligned<Slot>(suffix.data());
-  } else {
-    for (size_t index = 0; index < suffix.size(); ++index) {
-      bytes |= Slot{static_cast<uint8_t>(suffix[index])} << (8 * index);
-    }
-  }
-  return __builtin_bswap64(bytes) & ~kOffsetMask;
-}
-
-std::pair<size_t, size_t> PackedBlock::find_candidates(std::string_view key) const {
-  const size_t count = header_->count;
-  const std::string_view prefix = get_prefix();
-  if (const int order = key.compare(0, prefix.size(), prefix); order != 0) {
-    const size_t index = order < 0 ? 0 : count;
-    return {index, index};
-  }
-  const Slot head = make_slot_head(key.substr(prefix.size()));
-  const Slot* slots = get_slots();
-  const size_t begin = count_slots_below(slots, count, head);
-  if (begin == count || slots[begin] > (head | kOffsetMask)) return {begin, begin};
-  const size_t end = count_slots_below(slots, count, head | kOffsetMask);
-  if (end - begin <= kMaxPrefetchedRecordCount) {
-    for (size_t index = begin; index < end; ++index) prefetch_record(index);
-  }
-  return {begin, end};
-}
-
 size_t PackedBlock::get_free_size() const {
   return header_->records_offset - get_slots_offset() - get_count() * sizeof(Slot);
 }
@@ -206,23 +218,39 @@ PackedBlock PackedBlock::copy_records(size_t begin, size_t end) const {
   return copy;
 }
 
-void PackedBlock::write_record(size_t index, std::string_view key, std::string_view value) {
-  key.remove_prefix(header_->prefix_size);
-  const size_t record_size = get_record_size(key.size(), value.size());
-  const size_t offset = header_->records_offset + sizeof(Slot) - record_size;
+inline char* PackedBlock::add_slot(size_t index, Slot head, size_t suffix_size, size_t value_size) {
+  Header& header = *header_;
+  const size_t record_size = get_record_size(suffix_size, value_size);
+  const size_t offset = header.records_offset + sizeof(Slot) - record_size;
   CHECK_INVARIANT(record_size <= get_free_size() && offset < kOffsetMask,
                   "record_size={} free_size={} offset={}", record_size, get_free_size(), offset);
   Slot* slots = get_slots();
-  std::copy_backward(slots + index, slots + header_->count, slots + header_->count + 1);
-  slots[index] = make_slot_head(key) | offset;
-  header_->records_offset = offset;
-  header_->size += record_size;
-  ++header_->count;
-  char* output = write_varint(write_varint(get_bytes() + offset, key.size()), value.size());
-  write_bytes(write_bytes(output, key), value);
+  std::copy_backward(slots + index, slots + header.count, slots + header.count + 1);
+  slots[index] = head | offset;
+  header.records_offset = offset;
+  header.size += record_size;
+  ++header.count;
+  return write_varint(write_varint(get_bytes() + offset, suffix_size), value_size);
+}
+
+void PackedBlock::write_record(size_t index, std::string_view key, std::string_view value) {
+  const Slot head = make_slot_head(key, header_->prefix_size);
+  key.remove_prefix(header_->prefix_size);
+  write_bytes(write_bytes(add_slot(index, head, key.size(), value.size()), key), value);
 }
 
 void PackedBlock::append_records(const PackedBlock& source, size_t begin, size_t end) {
+  if (begin < end && header_->prefix_size >= source.header_->prefix_size) {
+    // The new suffix and the value are contiguous in `source`.
+    const size_t dropped_size = header_->prefix_size - source.header_->prefix_size;
+    for (size_t index = begin; index < end; ++index) {
+      const auto [suffix, value] = source.get_record(index);
+      write_bytes(add_slot(header_->count, make_slot_head(suffix, dropped_size),
+                           suffix.size() - dropped_size, value.size()),
+                  {suffix.begin() + dropped_size, value.end()});
+    }
+    return;
+  }
   source.visit_records(begin, end, [this](std::string_view key, std::string_view value) {
     write_record(header_->count, key, value);
     return true;

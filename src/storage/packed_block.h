@@ -27,10 +27,12 @@ class PackedBlock {
   size_t predict_size(std::string_view key, std::string_view value) const;
   size_t predict_size(const PackedBlock& other) const;
 
-  Position find_key(std::string_view key) const;
-  // The two steps that load the memory for a lookup or an insertion. The second requires a record.
-  void prefetch_slots() const;
-  void prefetch_key(std::string_view key) const;
+  // The search is shorter if `index_hint` is the result's index.
+  Position find_key(std::string_view key, size_t index_hint = 0) const;
+  // The two steps that load the memory for a lookup or an insertion. The second requires a record,
+  // and returns an `index_hint`.
+  void prefetch_slots() const { prefetch_bytes<kTypicalSearchSize>(get_bytes()); }
+  size_t prefetch_key(std::string_view key) const;
   // Returns a view into `buffer`.
   std::string_view get_key(size_t index, KeyBuffer& buffer) const;
   std::string_view get_value(size_t index) const { return get_record(index).value; }
@@ -63,7 +65,9 @@ class PackedBlock {
  private:
   using Slot = uint64_t;
   static constexpr Slot kOffsetMask = 0xffff;
+  static constexpr size_t kHeadSize = 6;
   static constexpr size_t kTypicalRecordSize = 64;
+  static constexpr size_t kTypicalSearchSize = 512;  // Header, prefix and slots.
 
   struct Header {
     uint32_t capacity;
@@ -81,7 +85,8 @@ class PackedBlock {
   };
 
   static PackedBlock allocate_block(std::string_view prefix, size_t size);
-  static Slot make_slot_head(std::string_view suffix);
+  // The slot of `key` in a block whose prefix has `prefix_size` bytes, without the offset.
+  static Slot make_slot_head(std::string_view key, size_t prefix_size);
 
   static size_t read_size(const char*& bytes) {
     size_t size = 0;
@@ -114,7 +119,7 @@ class PackedBlock {
   }
 
   // The indexes [first, second) that the slots alone cannot order against `key`. Prefetches them.
-  std::pair<size_t, size_t> find_candidates(std::string_view key) const;
+  std::pair<size_t, size_t> find_candidates(std::string_view key, size_t index_hint) const;
   size_t get_free_size() const;
   // Upper bound of get_size() with a prefix of `prefix_size` bytes, not more than the current one.
   size_t predict_size_with_prefix(size_t prefix_size) const;
@@ -123,6 +128,8 @@ class PackedBlock {
   void grow_block(size_t added_size);
   PackedBlock copy_records(size_t begin, size_t end) const;
   // These require enough free space, and keys that start with the prefix.
+  // add_slot returns where the caller must write the suffix and the value.
+  char* add_slot(size_t index, Slot head, size_t suffix_size, size_t value_size);
   void write_record(size_t index, std::string_view key, std::string_view value);
   void append_records(const PackedBlock& source, size_t begin, size_t end);
 

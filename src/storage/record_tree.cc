@@ -13,6 +13,16 @@ auto get_iterator(Vector& vector, size_t index) {
   return vector.begin() + static_cast<ptrdiff_t>(index);
 }
 
+// All keys of a slot have one fingerprint, so that a prefetch of the slot serves them. The last
+// eight bytes of a slot or of a placement hold a hash or an inode number.
+uint32_t compute_fingerprint(std::string_view key) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  const size_t size = std::min(key.size(), get_placement(key).size() + kStepSize);
+  if (size < sizeof(uint64_t)) return compute_checksum(key.substr(0, size), 0);
+  const auto bytes = load_unaligned<uint64_t>(&key[size - sizeof(uint64_t)]);
+  return (bytes ^ bytes >> 32) * kGoldenRatio >> 32;
+}
+
 }  // namespace
 
 size_t RecordTree::Node::find_child(std::string_view key) const {
@@ -22,7 +32,7 @@ size_t RecordTree::Node::find_child(std::string_view key) const {
 
 RecordTree::Prefetcher::Prefetcher(const RecordTree& tree, std::string_view key)
     : node_(&tree.root_), key_(key) {
-  const uint64_t fingerprint = tree.compute_fingerprint(key);
+  const uint32_t fingerprint = compute_fingerprint(key);
   hint_ = &tree.route_hints_[fingerprint % tree.route_hints_.size()];
   // A key that has a hint was used recently, so its memory is still cached.
   if (std::exchange(hint_->fingerprint, fingerprint) == fingerprint) node_ = nullptr;
@@ -33,7 +43,7 @@ bool RecordTree::Prefetcher::run_step() {
   if (!has_slots_) {
     node_->block.prefetch_slots();
   } else if (node_->is_leaf()) {
-    std::exchange(node_, nullptr)->block.prefetch_key(key_);
+    hint_->record_index = std::exchange(node_, nullptr)->block.prefetch_key(key_);
   } else {
     const size_t index = node_->find_child(key_);
     hint_->get_child_index(level_++) = index;
@@ -45,7 +55,7 @@ bool RecordTree::Prefetcher::run_step() {
 }
 
 std::optional<std::string_view> RecordTree::find_value(std::string_view key) const {
-  if (root_.record_count == 0) return std::nullopt;
+  if (root_.record_count == 0 || key.size() > kMaxStoreKeySize) return std::nullopt;
   const PackedBlock::Position position = seek_key(key);
   if (!position.is_match) return std::nullopt;
   return path_.back()->block.get_value(position.index);
@@ -80,6 +90,7 @@ bool RecordTree::scan_records(const ScanBounds& bounds, RecordVisitor visit) con
 void RecordTree::put_record(std::string_view key, std::string_view value) {
   digest_ += hash_record(key, value);
   PackedBlock::Position position = seek_key(key);
+  last_position_.reset();
   if (position.is_match) {
     PackedBlock& block = path_.back()->block;
     const std::string_view old_value = block.get_value(position.index);
@@ -95,7 +106,7 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
     const bool is_split_at_key =
         position.index == count || count == 1 || value.size() > kMaxLeafSize / 2;
     split_leaf(is_split_at_key ? position.index : count / 2, key);
-    position = seek_key(key);
+    position = search_tree(key);
   }
   path_.back()->block.insert_record(position.index, key, value);
   const size_t placement_size = get_placement_size(key);
@@ -106,8 +117,10 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
 }
 
 void RecordTree::erase_record(std::string_view key) {
+  if (key.size() > kMaxStoreKeySize) return;
   const PackedBlock::Position position = seek_key(key);
   if (!position.is_match) return;
+  last_position_.reset();
   PackedBlock& block = path_.back()->block;
   digest_ -= hash_record(key, block.get_value(position.index));
   block.erase_records(position.index, position.index + 1);
@@ -130,6 +143,7 @@ void RecordTree::erase_record(std::string_view key) {
 
 void RecordTree::erase_range(std::string_view begin, std::string_view end) {
   if (begin >= end) return;
+  last_position_.reset();
   if (has_namespace_summaries_) {
     scan_records({begin, end}, [this](std::string_view key, std::string_view value) {
       digest_ -= hash_record(key, value);
@@ -201,12 +215,6 @@ uint64_t RecordTree::hash_record(std::string_view key, std::string_view value) c
   return has_namespace_summaries_ ? compute_checksum(value, compute_checksum(key, 0)) : 0;
 }
 
-uint64_t RecordTree::compute_fingerprint(std::string_view key) const {
-  // All keys of a slot have one fingerprint, so that a prefetch of the slot serves them.
-  if (has_namespace_summaries_) key = key.substr(0, get_placement(key).size() + kStepSize);
-  return compute_checksum(key, 0);
-}
-
 template <typename ChildSelector>
 void RecordTree::descend_to_leaf(const ChildSelector& select_child) const {
   path_.clear();
@@ -228,8 +236,16 @@ bool RecordTree::is_below_next_leaf(std::string_view key) const {
 }
 
 PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
+  if (!last_position_ || key != last_key_.get_view()) {
+    last_key_.assign_key(key);
+    last_position_ = search_tree(key);
+  }
+  return *last_position_;
+}
+
+PackedBlock::Position RecordTree::search_tree(std::string_view key) const {
   if (path_.size() == 1) return root_.block.find_key(key);
-  const uint64_t fingerprint = compute_fingerprint(key);
+  const uint32_t fingerprint = compute_fingerprint(key);
   RouteHint& hint = route_hints_[fingerprint % route_hints_.size()];
   if (hint.fingerprint == fingerprint) {
     descend_to_leaf([&](const Node& node, size_t level) {
@@ -238,7 +254,7 @@ PackedBlock::Position RecordTree::seek_key(std::string_view key) const {
   }
   if (!path_.empty()) {
     const PackedBlock& block = path_.back()->block;
-    const PackedBlock::Position position = block.find_key(key);
+    const PackedBlock::Position position = block.find_key(key, hint.record_index);
     if (position.is_match) return position;
     if (position.index > 0 && (position.index < block.get_count() || is_below_next_leaf(key))) {
       return position;

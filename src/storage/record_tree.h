@@ -79,7 +79,8 @@ class RecordTree {
   // The child indexes that recently led to a key. They are never invalidated: the leaf that they
   // reach is used only after a check that the key belongs to it.
   struct RouteHint {
-    uint64_t fingerprint = 0;
+    uint32_t fingerprint = 0;
+    uint32_t record_index = 0;  // In the leaf.
     std::array<uint8_t, 8> child_indexes = {};
 
     uint8_t& get_child_index(size_t level) { return child_indexes[level % child_indexes.size()]; }
@@ -92,7 +93,6 @@ class RecordTree {
 
   size_t get_placement_size(std::string_view key) const;
   uint64_t hash_record(std::string_view key, std::string_view value) const;
-  uint64_t compute_fingerprint(std::string_view key) const;
   // Sets `path_`. `select_child(node, level)` returns a child index.
   template <typename ChildSelector>
   void descend_to_leaf(const ChildSelector& select_child) const;
@@ -100,6 +100,8 @@ class RecordTree {
   bool is_below_next_leaf(std::string_view key) const;
   // Sets `path_` to the leaf for `key` and returns the key's position in it.
   PackedBlock::Position seek_key(std::string_view key) const;
+  // seek_key for a key other than that of the previous call.
+  PackedBlock::Position search_tree(std::string_view key) const;
   // Recomputes the node's summaries. None of its placements is shorter than `lower_bound`.
   void summarize_node(Node& node, size_t lower_bound) const;
   // Splits the leaf of `path_` before record `split_index`, for the insertion of `key`.
@@ -112,6 +114,9 @@ class RecordTree {
   mutable Node root_;
   // From the root to the leaf of the last lookup; empty after a structural change.
   mutable absl::InlinedVector<Node*, 8> path_;
+  // The result of the last seek_key, until the next mutation. A write usually follows a read.
+  mutable std::optional<PackedBlock::Position> last_position_;
+  mutable KeyCopy last_key_;
   mutable std::array<RouteHint, 256> route_hints_;
   uint64_t digest_ = 0;
   bool has_namespace_summaries_ = false;

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -17,6 +19,8 @@
 #include <utility>
 #include <variant>
 #include <vector>
+
+#include "base/byte_buffer.h"
 
 // Makes the aggregate `Type` encodable. List every field in declaration order, after the struct
 // and in its namespace; a missing field is a compile error.
@@ -45,39 +49,85 @@ template <typename T>
 inline constexpr bool kIsByteString =
     std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
 
+template <typename T>
+concept VarintEncoded = std::is_integral_v<T> || std::is_enum_v<T>;
+
 inline constexpr size_t kMaxVarintSize = 10;
 
-// The write functions return the end of their output.
-inline char* write_bytes(char* output, std::string_view bytes) {
-  return std::copy(bytes.begin(), bytes.end(), output);
+static_assert(std::endian::native == std::endian::little, "varints are processed as 64-bit words");
+
+inline constexpr uint64_t kContinuationBits = 0x8080808080808080;
+
+// Distributes the low 56 bits of `value` over eight bytes, seven to each.
+constexpr uint64_t spread_varint_bits(uint64_t value) {
+  value = (value & 0x000000000fffffff) | (value << 4 & 0x0fffffff00000000);
+  value = (value & 0x00003fff00003fff) | (value << 2 & 0x3fff00003fff0000);
+  return (value & 0x007f007f007f007f) | (value << 1 & 0x7f007f007f007f00);
 }
 
-inline char* write_varint(char* output, uint64_t value) {
+// The inverse of spread_varint_bits. Ignores kContinuationBits.
+constexpr uint64_t gather_varint_bits(uint64_t word) {
+  word = (word & 0x007f007f007f007f) | (word >> 1 & 0x3f803f803f803f80);
+  word = (word & 0x00003fff00003fff) | (word >> 2 & 0x0fffc0000fffc000);
+  return (word & 0x000000000fffffff) | (word >> 4 & 0x00fffffff0000000);
+}
+
+// Requires value >= 0x80.
+[[gnu::noinline]] inline char* write_long_varint(char* output, uint64_t value) {
+  if (value >> 56 != 0) {  // A timestamp, a hash or a random id.
+    const uint64_t word = spread_varint_bits(value) | kContinuationBits;
+    std::memcpy(output, &word, sizeof(word));
+    output += sizeof(word);
+    value >>= 56;
+  }
   for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
-  *output++ = static_cast<char>(value);
-  return output;
+  *output = static_cast<char>(value);
+  return output + 1;
 }
 
-// Passes the encoding of `value` to `sink`, as varints and byte strings.
+// Returns the end of the output.
+[[gnu::always_inline]] inline char* write_varint(char* output, uint64_t value) {
+  if (value >= 0x80) return write_long_varint(output, value);
+  *output = static_cast<char>(value);
+  return output + 1;
+}
+
+// Passes the encodings of `values` to `sink`, as varints and byte strings. A sink is passed and
+// returned by value, so that it stays in a register.
+template <typename Sink, typename... Ts>
+[[gnu::always_inline]] inline Sink emit_values(Sink sink, const Ts&... values) {
+  ((sink = emit_value(sink, values)), ...);
+  return sink;
+}
+
+template <typename Sink, typename T, size_t... kIndexes>
+inline Sink emit_fields(Sink sink, const T& object, std::index_sequence<kIndexes...> /*indexes*/) {
+  const auto fields = tie_fields(object);
+  return emit_values(sink, std::get<kIndexes>(fields)...);
+}
+
 template <typename Sink, typename T>
-[[gnu::always_inline]] inline void emit_value(Sink& sink, const T& value) {
-  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+[[gnu::always_inline]] inline Sink emit_value(Sink sink, const T& value) {
+  if constexpr (VarintEncoded<T>) {
     sink.add_varint(static_cast<uint64_t>(value));
   } else if constexpr (kIsByteString<T>) {
     sink.add_varint(value.size());
     sink.add_bytes(value);
   } else if constexpr (kIsInstanceOf<T, std::vector>) {
     sink.add_varint(value.size());
-    for (const auto& element : value) emit_value(sink, element);
+    for (const auto& element : value) sink = emit_value(sink, element);
   } else if constexpr (kIsInstanceOf<T, std::optional>) {
-    emit_value(sink, value.has_value());
-    if (value) emit_value(sink, *value);
+    sink.add_varint(value.has_value());
+    if (value) sink = emit_value(sink, *value);
   } else if constexpr (kIsInstanceOf<T, std::variant>) {
     sink.add_varint(value.index());
-    std::visit([&](const auto& alternative) { emit_value(sink, alternative); }, value);
+    return std::visit([sink](const auto& alternative) { return emit_value(sink, alternative); },
+                      value);
   } else if constexpr (!std::is_empty_v<T>) {
-    std::apply([&](const auto&... fields) { (emit_value(sink, fields), ...); }, tie_fields(value));
+    return emit_fields(sink, value,
+                       std::make_index_sequence<std::tuple_size_v<decltype(tie_fields(value))>>());
   }
+  return sink;
 }
 
 struct SizeBoundSink {
@@ -94,36 +144,33 @@ struct MemorySink {
   void add_bytes(std::string_view bytes) { end = write_bytes(end, bytes); }
 };
 
-struct StringSink {
-  std::string& output;
+// Appends the encodings of `values`, which must not point into `output`.
+template <typename... Ts>
+void append_encoded(ByteBuffer& output, const Ts&... values) {
+  char* const start = output.reserve_bytes(emit_values(SizeBoundSink{}, values...).size);
+  output.commit_bytes(emit_values(MemorySink{start}, values...).end);
+}
 
-  void add_varint(uint64_t value) {
-    std::array<char, kMaxVarintSize> buffer;
-    output.append(buffer.data(), write_varint(buffer.data(), value) - buffer.data());
-  }
-  void add_bytes(std::string_view bytes) { output.append(bytes); }
-};
+// Returns `consume(bytes)`, where `bytes` is a temporary view of the encodings of `values`.
+template <typename Consumer, typename... Ts>
+auto call_with_encoding(const Consumer& consume, const Ts&... values) {
+  const size_t size_bound = emit_values(SizeBoundSink{}, values...).size;
+  std::array<char, 2048> stack_buffer;
+  std::unique_ptr<char[]> heap_buffer;
+  if (size_bound > stack_buffer.size())
+    heap_buffer = std::make_unique_for_overwrite<char[]>(size_bound);
+  char* const start = heap_buffer ? heap_buffer.get() : stack_buffer.data();
+  return consume(std::string_view(start, emit_values(MemorySink{start}, values...).end));
+}
 
-// Appends the encodings of `values` to `output`. Small values take one append in all.
 template <typename... Ts>
 void append_encoded(std::string& output, const Ts&... values) {
-  SizeBoundSink bound;
-  (emit_value(bound, values), ...);
-  if (std::array<char, 4096> buffer; bound.size <= buffer.size()) {
-    MemorySink sink{buffer.data()};
-    (emit_value(sink, values), ...);
-    output.append(buffer.data(), sink.end - buffer.data());
-  } else {
-    StringSink sink{output};
-    (emit_value(sink, values), ...);
-  }
+  call_with_encoding([&](std::string_view bytes) { output.append(bytes); }, values...);
 }
 
 template <typename... Ts>
 std::string encode(const Ts&... values) {
-  std::string output;
-  append_encoded(output, values...);
-  return output;
+  return call_with_encoding([](std::string_view bytes) { return std::string(bytes); }, values...);
 }
 
 // Reads values from a buffer that it does not own; a decoded std::string_view points into that
@@ -143,7 +190,7 @@ class Decoder {
   }
 
   std::string_view read_bytes(uint64_t size) {
-    if (size > input_.size()) throw DecodeError("string length exceeds the remaining input");
+    if (size > input_.size()) reject_input("string length exceeds the remaining input");
     const std::string_view bytes(input_.data(), size);
     input_.remove_prefix(size);
     return bytes;
@@ -156,21 +203,24 @@ class Decoder {
     return value;
   }
 
+  template <VarintEncoded T>
+  [[gnu::always_inline]] void read_into(T& value) {
+    const uint64_t raw = read_varint();
+    value = static_cast<T>(raw);
+    if (static_cast<uint64_t>(value) != raw) reject_input("integer out of range");
+  }
+
   // Overwrites `value`, reusing the capacity of its strings.
   template <typename T>
   void read_into(T& value) {
-    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-      const uint64_t raw = read_varint();
-      value = static_cast<T>(raw);
-      if (static_cast<uint64_t>(value) != raw) throw DecodeError("integer out of range");
-    } else if constexpr (std::is_same_v<T, std::string_view>) {
+    if constexpr (std::is_same_v<T, std::string_view>) {
       value = read_bytes(read_varint());
     } else if constexpr (std::is_same_v<T, std::string>) {
       value.clear();
       if (const uint64_t size = read_varint()) value.append(read_bytes(size));
     } else if constexpr (kIsInstanceOf<T, std::vector>) {
       uint64_t count = read_varint();
-      if (count > input_.size()) throw DecodeError("element count exceeds the remaining input");
+      if (count > input_.size()) reject_input("element count exceeds the remaining input");
       for (value.clear(); count > 0; --count) read_into(value.emplace_back());
     } else if constexpr (kIsInstanceOf<T, std::optional>) {
       value.reset();
@@ -183,11 +233,23 @@ class Decoder {
   }
 
  private:
-  uint64_t read_long_varint() {
+  [[noreturn, gnu::cold, gnu::noinline]] static void reject_input(const char* cause) {
+    throw DecodeError(cause);
+  }
+
+  [[gnu::noinline]] uint64_t read_long_varint() {
     uint64_t value = 0;
-#pragma GCC unroll 10
-    for (size_t index = 0; index < kMaxVarintSize; ++index) {
-      if (index == input_.size()) break;
+    size_t index = 0;
+    if (uint64_t word = 0; input_.size() >= sizeof(word)) {
+      std::memcpy(&word, input_.data(), sizeof(word));
+      if (const uint64_t last_bits = ~word & kContinuationBits) {
+        input_.remove_prefix(std::countr_zero(last_bits) / 8 + 1);
+        return gather_varint_bits(word & (last_bits ^ (last_bits - 1)));
+      }
+      value = gather_varint_bits(word);
+      index = sizeof(word);
+    }
+    for (; index < std::min(kMaxVarintSize, input_.size()); ++index) {
       const auto byte = static_cast<uint8_t>(input_[index]);
       value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
       if (byte < 0x80) {
@@ -195,7 +257,7 @@ class Decoder {
         return value;
       }
     }
-    throw DecodeError("truncated or overlong integer");
+    reject_input("truncated or overlong integer");
   }
 
   template <size_t kIndex, typename Variant>

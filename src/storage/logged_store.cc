@@ -24,13 +24,13 @@ void LoggedStore::apply_batch(std::string_view batch) {
 }
 
 Changes LoggedStore::take_changes() {
-  Changes changes = {redo_.take_bytes(), undo_};
-  undo_.clear();
+  Changes changes = {redo_.take_bytes(), std::string(undo_.get_bytes())};
+  undo_.clear_bytes();
   return changes;
 }
 
 bool LoggedStore::apply_with_undo(const StoreMutation& mutation) {
-  const size_t undo_offset = undo_.size();
+  const size_t undo_offset = undo_.get_size();
   if (mutation.kind == StoreMutationKind::kEraseRange) {
     MutationBatch records;
     state_.scan_range(mutation.table, mutation.key, mutation.operand,
@@ -38,14 +38,14 @@ bool LoggedStore::apply_with_undo(const StoreMutation& mutation) {
                         records.add_put(mutation.table, key, value);
                         return true;
                       });
-    undo_.append(records.take_bytes());
+    undo_.append_bytes(records.take_bytes());
   } else if (const auto value = state_.find_value(mutation.table, mutation.key)) {
     append_mutation(undo_, {StoreMutationKind::kPut, mutation.table, mutation.key, *value}, 0);
   } else if (mutation.kind == StoreMutationKind::kPut) {
     append_mutation(undo_, {StoreMutationKind::kErase, mutation.table, mutation.key}, 0);
   }
-  if (undo_.size() == undo_offset) return false;
-  undo_.append(view_object_bytes(static_cast<uint32_t>(undo_.size() - undo_offset)));
+  if (undo_.get_size() == undo_offset) return false;
+  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(undo_.get_size() - undo_offset)));
   state_.apply_mutation(mutation);
   return true;
 }

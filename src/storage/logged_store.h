@@ -38,7 +38,7 @@ class LoggedStore {
 
   StateStore& state_;
   MutationBatch redo_;
-  std::string undo_;  // One batch per mutation, each followed by its 32-bit size.
+  ByteBuffer undo_;  // One batch per mutation, each followed by its 32-bit size.
 };
 
 // Reverts one Changes. Later Changes must have been reverted first.

@@ -10,18 +10,16 @@ constexpr size_t kMaxVarintsSize = 16;  // Of the tag and the three sizes.
 
 }  // namespace
 
-void append_mutation(std::string& batch, const StoreMutation& mutation, size_t shared_size) {
+void append_mutation(ByteBuffer& batch, const StoreMutation& mutation, size_t shared_size) {
   const int tag =
       static_cast<int>(mutation.kind) << kTableBitCount | static_cast<int>(mutation.table);
   const std::string_view suffix = mutation.key.substr(shared_size);
   CHECK_INVARIANT(mutation.key.size() <= kMaxStoreKeySize, "key_size={}", mutation.key.size());
-  // One append of a local buffer is cheaper than one for each field.
-  std::array<char, kMaxStoreKeySize + kMaxVarintsSize> head;
-  char* end =
-      write_varint(write_varint(write_varint(head.data(), tag), shared_size), suffix.size());
+  char* end = batch.reserve_bytes(kMaxVarintsSize + suffix.size() + mutation.operand.size());
+  end = write_varint(write_varint(write_varint(end, tag), shared_size), suffix.size());
   end = write_bytes(end, suffix);
   if (mutation.kind != StoreMutationKind::kErase) end = write_varint(end, mutation.operand.size());
-  batch.append(head.data(), end - head.data()).append(mutation.operand);
+  batch.commit_bytes(write_bytes(end, mutation.operand));
 }
 
 void MutationBatch::add_put(Table table, std::string_view key, std::string_view value) {
@@ -37,21 +35,21 @@ void MutationBatch::add_erase_range(Table table, std::string_view begin, std::st
 }
 
 void MutationBatch::add_batch(std::string_view batch) {
-  bytes_.append(batch);
-  previous_key_.clear();
+  bytes_.append_bytes(batch);
+  previous_key_.assign_key({});
 }
 
 std::string MutationBatch::take_bytes() {
   // The copy has no spare capacity, and the next batch reuses the buffer.
-  std::string bytes = bytes_;
-  bytes_.clear();
-  previous_key_.clear();
+  std::string bytes(bytes_.get_bytes());
+  bytes_.clear_bytes();
+  previous_key_.assign_key({});
   return bytes;
 }
 
 void MutationBatch::add_mutation(const StoreMutation& mutation) {
-  append_mutation(bytes_, mutation, get_common_prefix_size(previous_key_, mutation.key));
-  previous_key_ = mutation.key;
+  append_mutation(bytes_, mutation, get_common_prefix_size(previous_key_.get_view(), mutation.key));
+  previous_key_.assign_key(mutation.key);
 }
 
 std::optional<StoreMutation> MutationReader::read_mutation() {
@@ -65,11 +63,11 @@ std::optional<StoreMutation> MutationReader::read_mutation() {
   }
   const uint64_t shared_size = decoder_.read_varint();
   const auto suffix = decoder_.read<std::string_view>();
-  if (shared_size > key_size_ || shared_size + suffix.size() > key_.size()) {
+  if (shared_size > key_.get_view().size() || shared_size + suffix.size() > kMaxStoreKeySize) {
     throw DecodeError("mutation key size out of range");
   }
-  key_size_ = shared_size + suffix.copy(key_.data() + shared_size, suffix.size());
-  StoreMutation mutation = {kind, static_cast<Table>(table), {key_.data(), key_size_}};
+  key_.replace_suffix(shared_size, suffix);
+  StoreMutation mutation = {kind, static_cast<Table>(table), key_.get_view()};
   if (kind != StoreMutationKind::kErase) decoder_.read_into(mutation.operand);
   return mutation;
 }

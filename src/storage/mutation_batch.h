@@ -20,7 +20,7 @@ struct StoreMutation {
 
 // Appends `mutation` to an encoded batch, omitting the first `shared_size` bytes of its key, which
 // must equal those of the previous key.
-void append_mutation(std::string& batch, const StoreMutation& mutation, size_t shared_size);
+void append_mutation(ByteBuffer& batch, const StoreMutation& mutation, size_t shared_size);
 
 // Encodes a sequence of mutations for StateStore::apply_batch. Each key is stored as its difference
 // from the previous one. The concatenation of encoded batches is an encoded batch.
@@ -32,15 +32,15 @@ class MutationBatch {
   // Appends the mutations of another encoded batch.
   void add_batch(std::string_view batch);
 
-  size_t get_size() const { return bytes_.size(); }
+  size_t get_size() const { return bytes_.get_size(); }
   // Returns the encoding and empties the batch.
   std::string take_bytes();
 
  private:
   void add_mutation(const StoreMutation& mutation);
 
-  std::string bytes_;
-  std::string previous_key_;
+  ByteBuffer bytes_;
+  KeyCopy previous_key_;
 };
 
 // Decodes a batch that it does not own.
@@ -53,8 +53,7 @@ class MutationReader {
 
  private:
   Decoder decoder_;
-  KeyBuffer key_;
-  size_t key_size_ = 0;
+  KeyCopy key_;
 };
 
 }  // namespace canopy

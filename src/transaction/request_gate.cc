@@ -47,15 +47,16 @@ void RequestGate::finish_transaction(const Transaction& transaction, const Respo
                                      bool has_writes,
                                      const std::optional<PlacementHint>& placement_hint) {
   const ClientRequest& request = transaction.client_request;
-  response_buffer_.clear();
+  response_buffer_.clear_bytes();
   append_encoded(response_buffer_, response);
+  const std::string_view encoded = response_buffer_.get_bytes();
   if (transaction.is_registered) {
-    transport_.router.send_to_key(request.anchor, Completion{request.id.request, response_buffer_});
+    transport_.router.send_to_key(request.anchor, Completion{request.id.request, encoded});
   } else if (has_writes || (transaction.is_mutation() && request.id.attempt > 0)) {
     // The failure of a retransmission is logged because an earlier attempt may still arrive.
-    log_response(request, response_buffer_);
+    log_response(request, encoded);
   }
-  send_reply(transaction, ReplyStatus::kExecuted, response_buffer_, placement_hint);
+  send_reply(transaction, ReplyStatus::kExecuted, encoded, placement_hint);
 }
 
 void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
@@ -90,10 +91,10 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
     header.range_hints =
         transport_.ownership.get_map().list_rows_around(request.anchor, kHintRadius);
   }
-  reply_buffer_.clear();
+  reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
-  reply_buffer_.append(response);
-  transport_.context.output.send_to_client(transaction.route, reply_buffer_);
+  reply_buffer_.append_bytes(response);
+  transport_.context.output.send_to_client(transaction.route, reply_buffer_.get_bytes());
 }
 
 }  // namespace canopy

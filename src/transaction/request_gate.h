@@ -41,8 +41,8 @@ class RequestGate {
 
   Participant& participant_;
   ShardTransport& transport_;
-  std::string response_buffer_;
-  std::string reply_buffer_;
+  ByteBuffer response_buffer_;
+  ByteBuffer reply_buffer_;
 };
 
 }  // namespace canopy

@@ -25,9 +25,9 @@ std::optional<RetryRecord> RetryTable::find_record(const RequestId& request) con
 
 void RetryTable::put_record(const RequestId& request, const RetryRecord& record) {
   const std::string lane_key = make_lane_key(request);
-  value_buffer_.clear();
+  value_buffer_.clear_bytes();
   append_encoded(value_buffer_, record);
-  context_.store.put_record(Table::kRetry, lane_key, value_buffer_);
+  context_.store.put_record(Table::kRetry, lane_key, value_buffer_.get_bytes());
   index_record(lane_key, record.anchor);
 }
 

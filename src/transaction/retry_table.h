@@ -52,7 +52,7 @@ class RetryTable {
   std::vector<KeyRange> indexed_ranges_;
   // (anchor, lane key). Includes pairs whose lane has since been overwritten.
   absl::btree_set<std::pair<std::string, std::string>> lanes_by_anchor_;
-  std::string value_buffer_;
+  ByteBuffer value_buffer_;
   TableSweeper sweeper_{context_.store, Table::kRetry};
 };
 

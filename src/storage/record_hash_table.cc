@@ -12,7 +12,11 @@ namespace {
 
 constexpr size_t kBucketsPerRecord = 3;
 
-uint32_t hash_key(std::string_view key) {
+inline uint32_t hash_key(std::string_view key) {
+  if (key.size() == sizeof(uint64_t) + sizeof(uint32_t)) {  // A lane's key; hashed without a call.
+    return static_cast<uint32_t>(absl::HashOf(load_unaligned<uint64_t>(key.data()),
+                                              load_unaligned<uint32_t>(&key[sizeof(uint64_t)])));
+  }
   return static_cast<uint32_t>(absl::HashOf(absl::string_view(key.data(), key.size())));
 }
 
@@ -25,11 +29,11 @@ std::optional<std::string_view> RecordHashTable::find_value(std::string_view key
 }
 
 void RecordHashTable::prefetch_bucket(std::string_view key) const {
-  prefetch_bytes<1>(&get_bucket(hash_key(key)));
+  prefetch_bytes<1>(&find_bucket(hash_key(key)));
 }
 
 void RecordHashTable::prefetch_record(std::string_view key) const {
-  const uint32_t index = get_bucket(hash_key(key));
+  const uint32_t index = find_bucket(hash_key(key));
   if (index != kNoIndex) prefetch_bytes<sizeof(Record)>(&get_record(index));
 }
 
@@ -58,7 +62,7 @@ void RecordHashTable::put_record(std::string_view key, std::string_view value) {
   Record& record = get_record(link);
   record.bytes.resize(key.size() + value.size());
   value.copy(record.bytes.data() + key.size(), value.size());
-  while (buckets_.size() < record_count_ * kBucketsPerRecord) split_bucket();
+  while (bucket_count_ < record_count_ * kBucketsPerRecord) split_bucket();
 }
 
 void RecordHashTable::erase_record(std::string_view key) {
@@ -78,16 +82,9 @@ void RecordHashTable::erase_record(std::string_view key) {
 
 void RecordHashTable::erase_last_record() { erase_record(get_record(record_count_ - 1).get_key()); }
 
-uint32_t& RecordHashTable::get_bucket(uint32_t hash) const {
-  const size_t bucket_count = buckets_.size();
-  const size_t half = std::bit_floor(bucket_count);
-  const size_t index = hash & (2 * half - 1);
-  return buckets_[index < bucket_count ? index : index - half];
-}
-
 uint32_t& RecordHashTable::find_link(std::string_view key) const {
   const uint32_t hash = hash_key(key);
-  uint32_t* link = &get_bucket(hash);
+  uint32_t* link = &find_bucket(hash);
   while (*link != kNoIndex) {
     Record& record = get_record(*link);
     prefetch_bytes<sizeof(Record)>(&record);
@@ -97,13 +94,21 @@ uint32_t& RecordHashTable::find_link(std::string_view key) const {
   return *link;
 }
 
+void RecordHashTable::add_bucket() {
+  if (bucket_count_ % kChunkBucketCount == 0) {
+    bucket_chunks_.push_back(std::make_unique<std::array<uint32_t, kChunkBucketCount>>());
+  }
+  get_bucket(bucket_count_++) = kNoIndex;
+  hash_mask_ = std::bit_ceil(bucket_count_) - 1;
+}
+
 void RecordHashTable::split_bucket() {
-  const size_t bucket_index = buckets_.size() - std::bit_floor(buckets_.size());
-  uint32_t index = std::exchange(buckets_[bucket_index], kNoIndex);
-  buckets_.push_back(kNoIndex);
+  uint32_t index =
+      std::exchange(get_bucket(bucket_count_ - std::bit_floor(bucket_count_)), kNoIndex);
+  add_bucket();
   while (index != kNoIndex) {
     Record& record = get_record(index);
-    index = std::exchange(record.next_index, std::exchange(get_bucket(record.hash), index));
+    index = std::exchange(record.next_index, std::exchange(find_bucket(record.hash), index));
   }
 }
 

@@ -4,7 +4,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,6 +17,8 @@ namespace canopy {
 // function. Not thread-safe. Every mutation invalidates all views.
 class RecordHashTable {
  public:
+  RecordHashTable() { add_bucket(); }
+
   uint64_t get_record_count() const { return record_count_; }
   std::optional<std::string_view> find_value(std::string_view key) const;
   // The two steps that load the memory for an operation on `key`.
@@ -35,6 +36,7 @@ class RecordHashTable {
  private:
   static constexpr uint32_t kNoIndex = UINT32_MAX;
   static constexpr size_t kChunkRecordCount = 64;
+  static constexpr size_t kChunkBucketCount = 1024;
 
   struct Record {
     uint32_t next_index = kNoIndex;  // In the same bucket.
@@ -51,12 +53,21 @@ class RecordHashTable {
   Record& get_record(uint64_t index) const {
     return (*chunks_[index / kChunkRecordCount])[index % kChunkRecordCount];
   }
-  uint32_t& get_bucket(uint32_t hash) const;
+  uint32_t& get_bucket(size_t index) const {
+    return (*bucket_chunks_[index / kChunkBucketCount])[index % kChunkBucketCount];
+  }
+  uint32_t& find_bucket(uint32_t hash) const {
+    const size_t index = hash & hash_mask_;
+    return get_bucket(index < bucket_count_ ? index : index & hash_mask_ / 2);
+  }
   // The link that holds the index of `key`, or the link that ends its bucket's chain.
   uint32_t& find_link(std::string_view key) const;
+  void add_bucket();
   void split_bucket();
 
-  mutable std::deque<uint32_t> buckets_ = {kNoIndex};
+  std::vector<std::unique_ptr<std::array<uint32_t, kChunkBucketCount>>> bucket_chunks_;
+  size_t bucket_count_ = 0;
+  size_t hash_mask_ = 0;  // Covers every bucket index.
   std::vector<std::unique_ptr<std::array<Record, kChunkRecordCount>>> chunks_;
   uint32_t record_count_ = 0;
 };

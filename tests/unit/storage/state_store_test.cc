@@ -28,13 +28,13 @@ class StateStoreModelTest : public testing::TestWithParam<uint64_t> {
   }
 
   void mutate_by_batch(uint64_t erase_percent) {
-    std::string batch;
+    ByteBuffer batch;
     for (int count = 0; count < 3; ++count) {
       const StoreMutation mutation = generator_.draw_mutation(reference_, erase_percent);
       reference_.apply_mutation(mutation);
       append_mutation(batch, mutation, 0);
     }
-    logged_.apply_batch(batch);
+    logged_.apply_batch(batch.get_bytes());
   }
 
   Changes run_turn(uint64_t erase_percent) {

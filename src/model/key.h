@@ -50,6 +50,12 @@ struct KeyParts {
   std::string_view suffix;  // The name, or the big-endian inode number.
 };
 
+// The part of `path` after its last slash.
+inline std::string_view get_final_name(std::string_view path) {
+  const auto* slash = static_cast<const char*>(memrchr(path.data(), '/', path.size()));
+  return slash == nullptr ? path : path.substr(slash + 1 - path.data());
+}
+
 uint64_t hash_name(std::string_view name);
 constexpr uint32_t get_hash32(uint64_t hash) { return static_cast<uint32_t>(hash >> 32); }
 
@@ -73,6 +79,9 @@ const std::string& get_root_inode_key();
 
 // Extends `placement` to the placement that a client predicts for its child directory `name`.
 void append_predicted_step(std::string& placement, std::string_view name);
+// Changes a placement that is not empty into the slot of the entry that it was predicted from. The
+// result is arbitrary if the placement is unique.
+inline void convert_to_entry_slot(std::string& placement) { placement.back() = 0; }
 // Whether a child of `placement` can have a predictable placement within kMaxPlacementSize.
 bool has_predictable_children(std::string_view placement);
 // A placement that no other directory has, for the directory whose entry is `entry_key`.
@@ -89,6 +98,7 @@ inline size_t get_step_size(std::string_view key, size_t offset) {
 // The longest placement that is a prefix of `key`, which may be any byte string.
 inline std::string_view get_placement(std::string_view key) {
   size_t size = 0;
+  while (size + kStepSize <= key.size() && key[size + kStepSize - 1] == 1) size += kStepSize;
   while (const size_t step_size = get_step_size(key, size)) size += step_size;
   return key.substr(0, size);
 }

@@ -21,7 +21,7 @@ struct PathKey {
   }
 };
 
-// Direct-mapped and volatile. Execution::reuse_reads validates an entry before each use.
+// Set-associative and volatile. Execution::reuse_reads validates an entry before each use.
 class PathCache {
  public:
   struct Resolution {
@@ -38,29 +38,65 @@ class PathCache {
     }
   };
 
-  // The entry that holds the resolution of the key with this hash, if any does.
-  std::shared_ptr<const Resolution>& find_entry(uint64_t hash) {
-    return entries_[hash % kEntryCount];
+  // The entry that holds the resolution of the key with this hash, or else the one to replace.
+  const std::shared_ptr<const Resolution>& find_entry(uint64_t hash) const {
+    const Set& set = sets_[hash % kSetCount];
+    return set.entries[set.find_way(hash)];
+  }
+  void store_entry(uint64_t hash, std::shared_ptr<const Resolution> resolution) {
+    Set& set = sets_[hash % kSetCount];
+    const size_t way = set.find_way(hash);
+    if (way == set.oldest_way) set.oldest_way = (way + 1) % kWayCount;
+    set.tags[way] = get_hash32(hash);
+    set.entries[way] = std::move(resolution);
+  }
+  // The directory that the key with this hash probably resolves to, or null. Not validated.
+  const Node* predict_directory(uint64_t hash) const {
+    const Set& set = sets_[hash % kSetCount];
+    const size_t way = set.find_way(hash);
+    return set.tags[way] == get_hash32(hash) && set.entries[way] ? &set.entries[way]->directory
+                                                                 : nullptr;
   }
 
   // The three dependent steps that load an entry into the CPU cache.
-  void prefetch_entry(uint64_t hash) const { prefetch_bytes<1>(&entries_[hash % kEntryCount]); }
+  void prefetch_set(uint64_t hash) const { prefetch_bytes<1>(&sets_[hash % kSetCount]); }
   void prefetch_resolution(uint64_t hash) const {
-    if (const auto& entry = entries_[hash % kEntryCount])
-      prefetch_bytes<sizeof(Resolution)>(entry.get());
+    // The reference count precedes the object.
+    if (const auto& entry = find_entry(hash)) {
+      prefetch_bytes<kControlBlockSize + sizeof(Resolution)>(
+          reinterpret_cast<const char*>(entry.get()) - kControlBlockSize);
+    }
   }
-  void prefetch_strings(uint64_t hash) const {
-    if (const auto& entry = entries_[hash % kEntryCount]) {
+  void prefetch_members(uint64_t hash, const ChangeTracker& changes) const {
+    if (const auto& entry = find_entry(hash)) {
       prefetch_bytes<kTypicalStringSize>(entry->path.data());
       prefetch_bytes<kTypicalStringSize>(entry->directory.inode.placement.data());
+      changes.prefetch_last_bucket(entry->stamp);
     }
   }
 
  private:
-  static constexpr size_t kEntryCount = 32768;
+  static constexpr size_t kSetCount = 16384;
+  static constexpr size_t kWayCount = 3;
+  static constexpr size_t kControlBlockSize = 16;
   static constexpr size_t kTypicalStringSize = 48;
 
-  std::vector<std::shared_ptr<const Resolution>> entries_{kEntryCount};
+  // One cache line.
+  struct alignas(64) Set {
+    std::array<std::shared_ptr<const Resolution>, kWayCount> entries;
+    std::array<uint32_t, kWayCount> tags = {};
+    uint32_t oldest_way = 0;
+
+    size_t find_way(uint64_t hash) const {
+      size_t found_way = oldest_way;
+      for (size_t way = 0; way < kWayCount; ++way) {
+        if (tags[way] == get_hash32(hash)) found_way = way;
+      }
+      return found_way;
+    }
+  };
+
+  std::vector<Set> sets_ = std::vector<Set>(kSetCount);
 };
 
 }  // namespace canopy

@@ -13,7 +13,8 @@ constexpr int kCachedPrefixCount = 4;
 // The length of the part of `path` before its last component; all of it if it has none.
 size_t find_last_component(std::string_view path) {
   const size_t last = path.find_last_not_of('/');
-  return last == std::string_view::npos ? path.size() : path.rfind('/', last) + 1;
+  if (last == std::string_view::npos) return path.size();
+  return last + 1 - get_final_name(path.substr(0, last + 1)).size();
 }
 
 // Removes and returns the first component of `path`; empty if there is none.
@@ -110,7 +111,8 @@ Result<bool> PathResolver::is_within(const Node& directory, uint64_t inode_numbe
 
 Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& key,
                                                                  int prefix_count) {
-  Resolution& cached = cache_.find_entry(key.compute_hash());
+  const uint64_t hash = key.compute_hash();
+  const Resolution& cached = cache_.find_entry(hash);
   if (cached && cached->matches(key) && execution_.reuse_reads(cached->stamp)) {
     symlink_count_ = cached->symlink_count;
     return cached;
@@ -138,7 +140,7 @@ Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& 
   resolution->user = key.user;
   resolution->symlink_count = symlink_count_;
   resolution->directory = std::move(directory.get_value());
-  if (is_reusable) cached = resolution;
+  if (is_reusable) cache_.store_entry(hash, resolution);
   return Resolution(std::move(resolution));
 }
 

@@ -5,17 +5,20 @@
 namespace canopy {
 
 void TaskBatch::add_task(std::unique_ptr<Task> task, std::string_view key) {
-  if (keys_.size() == tasks_.size()) {
-    keys_.emplace_back();
-    lane_keys_.emplace_back();
-  }
-  keys_[tasks_.size()] = key;
+  if (footprints_.size() == tasks_.size()) footprints_.emplace_back();
+  footprints_[tasks_.size()].key = key;
   tasks_.push_back(std::move(task));
 }
 
 void TaskBatch::run_tasks() {
   if (tasks_.empty()) return;
-  prefetch_records();
+  prefetch_paths();
+  table_keys_.clear();
+  for (size_t index = 0; index < tasks_.size(); ++index) {
+    add_table_keys(tasks_[index]->transaction, footprints_[index]);
+  }
+  participant_.transport.context.get_state().prefetch_records(table_keys_);
+
   for (std::unique_ptr<Task>& task : tasks_) {
     driver_.run_task(std::move(task));
     participant_.scheduler.run_ready_waiters();
@@ -23,24 +26,61 @@ void TaskBatch::run_tasks() {
   tasks_.clear();
 }
 
-void TaskBatch::prefetch_records() {
+void TaskBatch::prefetch_paths() {
   const PathCache& paths = namespace_.get_path_cache();
-  table_keys_.clear();
   path_hashes_.clear();
   for (size_t index = 0; index < tasks_.size(); ++index) {
     const Transaction& transaction = tasks_[index]->transaction;
     const Request& request = transaction.client_request.request;
-    paths.prefetch_entry(path_hashes_.emplace_back(
-        make_parent_key(request.location, request.credentials).compute_hash()));
-    table_keys_.push_back({Table::kEntry, keys_[index]});
-    if (!transaction.is_mutation()) continue;
-    lane_keys_[index] = make_lane_key(transaction.client_request.id.request);
-    table_keys_.push_back({Table::kRetry, lane_keys_[index]});
-    table_keys_.push_back({Table::kDirectoryTime, get_placement(keys_[index])});
+    const auto add_path = [&](const Location& location) {
+      path_hashes_.push_back(make_parent_key(location, request.credentials).compute_hash());
+      paths.prefetch_set(path_hashes_.back());
+      return path_hashes_.back();
+    };
+    Footprint& footprint = footprints_[index];
+    const bool is_link = request.operation == Operation::kLink;
+    footprint.path_hash = add_path(is_link ? request.destination : request.location);
+    footprint.other_path_hash.reset();
+    if (is_link || request.operation == Operation::kRename) {
+      footprint.other_path_hash = add_path(is_link ? request.location : request.destination);
+      if (transaction.has_travelled)
+        footprint.path_hash = *std::exchange(footprint.other_path_hash, {});
+    }
   }
   for (const uint64_t hash : path_hashes_) paths.prefetch_resolution(hash);
-  participant_.transport.context.get_state().prefetch_records(table_keys_);
-  for (const uint64_t hash : path_hashes_) paths.prefetch_strings(hash);
+  for (const uint64_t hash : path_hashes_) paths.prefetch_members(hash, participant_.changes);
+}
+
+void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footprint) {
+  const PathCache& paths = namespace_.get_path_cache();
+  const Request& request = transaction.client_request.request;
+  const std::string_view placement = get_placement(footprint.key);
+  const bool is_listing = request.operation == Operation::kReaddir;
+  table_keys_.push_back({Table::kEntry, footprint.key});
+  if (!placement.empty() &&
+      (is_listing || paths.predict_directory(footprint.path_hash) == nullptr)) {
+    footprint.directory_slot = placement;
+    convert_to_entry_slot(footprint.directory_slot);
+    table_keys_.push_back({Table::kEntry, footprint.directory_slot});
+  }
+  if (!transaction.is_mutation()) return;
+
+  footprint.lane_key = make_lane_key(transaction.client_request.id.request);
+  table_keys_.push_back({Table::kRetry, footprint.lane_key});
+  table_keys_.push_back({Table::kDirectoryTime, placement});
+  if (!footprint.other_path_hash && !transaction.has_travelled) return;
+
+  table_keys_.push_back({Table::kInode, footprint.key});
+  const Node* directory =
+      footprint.other_path_hash ? paths.predict_directory(*footprint.other_path_hash) : nullptr;
+  if (directory == nullptr && footprint.other_path_hash != footprint.path_hash) return;
+  const std::string_view path =
+      (request.operation == Operation::kLink ? request.location : request.destination).path;
+  footprint.other_slot = make_slot(directory ? directory->inode.placement : placement,
+                                   get_hash32(hash_name(get_final_name(path))));
+  if (!participant_.transport.ownership.owns_key(footprint.other_slot)) return;
+  table_keys_.push_back({Table::kEntry, footprint.other_slot});
+  table_keys_.push_back({Table::kInode, footprint.other_slot});
 }
 
 }  // namespace canopy

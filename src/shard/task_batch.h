@@ -20,15 +20,25 @@ class TaskBatch {
  private:
   static constexpr size_t kTaskCount = 32;
 
-  void prefetch_records();
+  // What one task will probably access.
+  struct Footprint {
+    std::string key;             // That the task was addressed to.
+    std::string other_slot;      // Of a rename's destination or a link's source.
+    std::string directory_slot;  // Of the entry of the directory that contains `key`.
+    std::string lane_key;
+    uint64_t path_hash = 0;  // Of the parent path of `key`.
+    std::optional<uint64_t> other_path_hash;
+  };
+
+  void prefetch_paths();
+  void add_table_keys(const Transaction& transaction, Footprint& footprint);
 
   Participant& participant_;
   TransactionDriver& driver_;
   const Namespace& namespace_;
   std::vector<std::unique_ptr<Task>> tasks_;
   // Indexed like `tasks_`, and longer so that the strings keep their capacity.
-  std::vector<std::string> keys_;
-  std::vector<std::string> lane_keys_;
+  std::vector<Footprint> footprints_;
   std::vector<TableKey> table_keys_;
   std::vector<uint64_t> path_hashes_;
 };

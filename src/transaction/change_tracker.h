@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/key.h"
+#include "storage/byte_strings.h"
 
 namespace canopy {
 
@@ -29,6 +30,10 @@ class ChangeTracker {
   void record_change(std::string_view key) { changed_at_[compute_bucket(key)] = ++version_; }
   void record_export() { exported_at_ = ++version_; }
 
+  // The earlier reads of a path are of ancestors, whose buckets stay in the CPU cache.
+  void prefetch_last_bucket(const ReadStamp& stamp) const {
+    if (!stamp.buckets.empty()) prefetch_bytes<1>(&changed_at_[stamp.buckets.back()]);
+  }
   bool is_current(const ReadStamp& stamp) const {
     return exported_at_ <= stamp.version &&
            std::all_of(stamp.buckets.begin(), stamp.buckets.end(),

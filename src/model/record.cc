@@ -96,9 +96,11 @@ Record decode_record(std::string_view value) {
   throw DecodeError("unknown record tag " + std::to_string(tag));
 }
 
-Handle encode_handle(const InodeAddress& address) { return encode_directory_handle(address, {}); }
+Handle encode_handle(const InodeAddress& address) {
+  return encode_directory_handle({address.inode_number, address.key}, {});
+}
 
-Handle encode_directory_handle(const InodeAddress& address, std::string_view placement) {
+Handle encode_directory_handle(const InodeAddressView& address, std::string_view placement) {
   return encode(HandleFields{address.inode_number, address.key, placement});
 }
 
@@ -106,6 +108,15 @@ std::optional<InodeAddress> decode_handle(std::string_view handle) {
   const auto fields = parse_handle(handle);
   if (!fields) return std::nullopt;
   return InodeAddress{fields->inode_number, std::string(fields->key)};
+}
+
+bool is_inline_file_handle(std::string_view handle, uint64_t inode_number,
+                           std::string_view placement, std::string_view name) {
+  if (handle.empty()) return false;
+  const auto fields = decode<HandleFields>(handle);
+  const KeyParts parts = split_record_key(fields.key);
+  return fields.inode_number == inode_number && fields.placement.empty() &&
+         parts.kind == KeyKind::kEntry && parts.placement == placement && parts.suffix == name;
 }
 
 std::string_view get_handle_placement(std::string_view handle) {

@@ -27,6 +27,11 @@ struct InodeAddress {
 };
 CANOPY_FIELDS(InodeAddress, inode_number, key)
 
+struct InodeAddressView {
+  uint64_t inode_number = 0;
+  std::string_view key;
+};
+
 struct Xattr {
   std::string name;
   std::string value;
@@ -81,7 +86,11 @@ Handle encode_handle(const InodeAddress& address);
 // Returns std::nullopt for bytes that are not a handle.
 std::optional<InodeAddress> decode_handle(std::string_view handle);
 // A directory's handle also holds its placement, from which clients predict the keys below it.
-Handle encode_directory_handle(const InodeAddress& address, std::string_view placement);
+Handle encode_directory_handle(const InodeAddressView& address, std::string_view placement);
+// Whether `handle`, which is empty or valid, is that of a non-directory that is inline in the entry
+// `name` of the directory `placement`.
+bool is_inline_file_handle(std::string_view handle, uint64_t inode_number,
+                           std::string_view placement, std::string_view name);
 // Returns the empty placement if `handle` is not the handle of a directory.
 std::string_view get_handle_placement(std::string_view handle);
 

@@ -24,7 +24,8 @@ using DirectoryNode = std::shared_ptr<const Node>;
 // Sets the attributes and the handle in `response`.
 inline void describe_node(const Node& node, Response& response) {
   response.attributes = node.inode.attributes;
-  response.handle = encode_directory_handle(node.get_address(), node.inode.placement);
+  response.handle =
+      encode_directory_handle({node.get_inode_number(), node.key}, node.inode.placement);
 }
 
 }  // namespace canopy

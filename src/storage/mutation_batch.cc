@@ -48,6 +48,7 @@ std::string MutationBatch::take_bytes() {
 }
 
 void MutationBatch::add_mutation(const StoreMutation& mutation) {
+  if (mutation.table == Table::kRetry) return append_mutation(bytes_, mutation, 0);
   append_mutation(bytes_, mutation, get_common_prefix_size(previous_key_.get_view(), mutation.key));
   previous_key_.assign_key(mutation.key);
 }
@@ -66,8 +67,11 @@ std::optional<StoreMutation> MutationReader::read_mutation() {
   if (shared_size > key_.get_view().size() || shared_size + suffix.size() > kMaxStoreKeySize) {
     throw DecodeError("mutation key size out of range");
   }
-  key_.replace_suffix(shared_size, suffix);
-  StoreMutation mutation = {kind, static_cast<Table>(table), key_.get_view()};
+  StoreMutation mutation = {kind, static_cast<Table>(table), suffix};
+  if (mutation.table != Table::kRetry) {
+    key_.replace_suffix(shared_size, suffix);
+    mutation.key = key_.get_view();
+  }
   if (kind != StoreMutationKind::kErase) decoder_.read_into(mutation.operand);
   return mutation;
 }

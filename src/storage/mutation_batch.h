@@ -23,7 +23,8 @@ struct StoreMutation {
 void append_mutation(ByteBuffer& batch, const StoreMutation& mutation, size_t shared_size);
 
 // Encodes a sequence of mutations for StateStore::apply_batch. Each key is stored as its difference
-// from the previous one. The concatenation of encoded batches is an encoded batch.
+// from the previous one, disregarding the unrelated keys of Table::kRetry, which are stored whole.
+// The concatenation of encoded batches is an encoded batch.
 class MutationBatch {
  public:
   void add_put(Table table, std::string_view key, std::string_view value);

@@ -221,7 +221,7 @@ TransactionDriver::Step TransactionDriver::move_transaction(Task& task, std::str
 }
 
 TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execution& execution,
-                                                              const Response& response) {
+                                                              Response& response) {
   const Transaction& transaction = task.transaction;
   auto& accesses = execution.get_accesses();
   bool has_writes = false;

@@ -44,7 +44,7 @@ class TransactionDriver {
   void release_locks(Task& task);
   Step lock_accesses(Task& task, Execution& execution);
   Step move_transaction(Task& task, std::string_view key);
-  Step decide_transaction(Task& task, Execution& execution, const Response& response);
+  Step decide_transaction(Task& task, Execution& execution, Response& response);
   // Resumes the running task once it waits, unless another waiter has resumed it first.
   Waiter make_waiter(const Task& task);
   void update_parked_record(Task& task, bool is_parked);

@@ -1,6 +1,7 @@
 #include "transaction/request_gate.h"
 
 #include "runtime/trace_point.h"
+#include "transaction/stored_response.h"
 
 namespace canopy {
 namespace {
@@ -26,7 +27,8 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
       return Admission::kWaitForCompletion;
     }
     mark_trace_point("retry.found_result");
-    send_reply(transaction, ReplyStatus::kExecuted, record->response);
+    send_reply(transaction, ReplyStatus::kExecuted,
+               decode_stored_response(record->response, request));
     return Admission::kHandled;
   }
   if (!participant_.retries.is_in_window(request.logical_time_ms)) {
@@ -43,20 +45,24 @@ void RequestGate::register_transaction(Transaction& transaction) {
   log_response(transaction.client_request, {});
 }
 
-void RequestGate::finish_transaction(const Transaction& transaction, const Response& response,
+void RequestGate::finish_transaction(const Transaction& transaction, Response& response,
                                      bool has_writes,
                                      const std::optional<PlacementHint>& placement_hint) {
   const ClientRequest& request = transaction.client_request;
-  response_buffer_.clear_bytes();
-  append_encoded(response_buffer_, response);
-  const std::string_view encoded = response_buffer_.get_bytes();
-  if (transaction.is_registered) {
-    transport_.router.send_to_key(request.anchor, Completion{request.id.request, encoded});
-  } else if (has_writes || (transaction.is_mutation() && request.id.attempt > 0)) {
-    // The failure of a retransmission is logged because an earlier attempt may still arrive.
-    log_response(request, encoded);
+  send_reply(transaction, ReplyStatus::kExecuted, response, placement_hint);
+  // The failure of a retransmission is logged because an earlier attempt may still arrive.
+  if (!transaction.is_registered && !has_writes &&
+      !(transaction.is_mutation() && request.id.attempt > 0)) {
+    return;
   }
-  send_reply(transaction, ReplyStatus::kExecuted, encoded, placement_hint);
+  response_buffer_.clear_bytes();
+  append_stored_response(response_buffer_, request, response);
+  const std::string_view stored = response_buffer_.get_bytes();
+  if (transaction.is_registered) {
+    transport_.router.send_to_key(request.anchor, Completion{request.id.request, stored});
+  } else {
+    log_response(request, stored);
+  }
 }
 
 void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
@@ -77,7 +83,7 @@ void RequestGate::log_response(const ClientRequest& request, std::string_view re
 }
 
 void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
-                             std::string_view response,
+                             const Response& response,
                              const std::optional<PlacementHint>& placement_hint) {
   const ClientRequest& request = transaction.client_request;
   ReplyHeader header{.id = request.id,
@@ -93,7 +99,7 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
   }
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
-  reply_buffer_.append_bytes(response);
+  if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);
   transport_.context.output.send_to_client(transaction.route, reply_buffer_.get_bytes());
 }
 

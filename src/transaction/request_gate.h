@@ -9,7 +9,7 @@ namespace canopy {
 struct Completion {
   static constexpr KeyedType kType = KeyedType::kCompletion;
   RequestId request;
-  std::string_view response;
+  std::string_view response;  // From append_stored_response.
 };
 CANOPY_FIELDS(Completion, request, response)
 
@@ -29,14 +29,14 @@ class RequestGate {
   Admission admit_transaction(const Transaction& transaction);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
-  // Logs the result where a retransmission needs it, and replies.
-  void finish_transaction(const Transaction& transaction, const Response& response, bool has_writes,
+  // Logs the result where a retransmission needs it, and replies. Consumes `response`.
+  void finish_transaction(const Transaction& transaction, Response& response, bool has_writes,
                           const std::optional<PlacementHint>& placement_hint);
   void handle_completion(std::string_view anchor, const Completion& completion);
 
  private:
   void log_response(const ClientRequest& request, std::string_view response);
-  void send_reply(const Transaction& transaction, ReplyStatus status, std::string_view response,
+  void send_reply(const Transaction& transaction, ReplyStatus status, const Response& response,
                   const std::optional<PlacementHint>& placement_hint = {});
 
   Participant& participant_;

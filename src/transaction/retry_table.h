@@ -13,7 +13,7 @@ struct RetryRecord {
   std::string_view anchor;
   uint64_t sequence = 0;
   uint64_t logical_time_ms = 0;
-  std::string_view response;  // An encoded Response; empty while the transaction is pending.
+  std::string_view response;  // From append_stored_response; empty while it is pending.
 };
 CANOPY_FIELDS(RetryRecord, anchor, sequence, logical_time_ms, response)
 

@@ -131,7 +131,7 @@ void PackedBlock::erase_records(size_t begin, size_t end) {
   }
   std::copy(get_slots() + end, get_slots() + get_count(), get_slots() + begin);
   header_->count -= end - begin;
-  if (get_slots_offset() + get_size() + 2 * kAllocationStep < header_->capacity) {
+  if (get_slots_offset() + get_size() + 3 * kAllocationStep < header_->capacity) {
     *this = copy_records(0, get_count());
   }
 }
@@ -178,13 +178,15 @@ size_t PackedBlock::predict_size_with_prefix(size_t prefix_size) const {
 
 void PackedBlock::reserve_record(std::string_view key, std::string_view value) {
   const std::string_view prefix = header_ ? get_common_prefix(key, get_prefix()) : key;
+  size_t spare_size = 0;
   if (header_ && prefix.size() == header_->prefix_size) {
     const size_t record_size = get_record_size(key.size() - prefix.size(), value.size());
     if (record_size <= get_free_size()) return;
     const bool is_compact = get_slots_offset() + get_size() + get_free_size() == header_->capacity;
     if (is_compact) return grow_block(record_size);
+    spare_size = kAllocationStep;  // Alternating erases and insertions then compact less often.
   }
-  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value));
+  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value) + spare_size);
   rebuilt.append_records(*this, 0, get_count());
   *this = std::move(rebuilt);
 }

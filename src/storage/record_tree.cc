@@ -5,8 +5,9 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kMaxLeafSize = 4000;  // With its header and a typical prefix: 4 KiB.
-constexpr size_t kMaxChildCount = 60;  // Keeps separators of kMaxStoreKeySize below 64 KiB.
+constexpr size_t kMaxLeafSize = 4000;       // With its header and a typical prefix: 4 KiB.
+constexpr size_t kMaxLeafRecordCount = 60;  // PackedBlock::prefetch_slots covers this many.
+constexpr size_t kMaxChildCount = 60;       // Keeps separators of kMaxStoreKeySize below 64 KiB.
 
 template <typename Vector>
 auto get_iterator(Vector& vector, size_t index) {
@@ -28,6 +29,11 @@ uint32_t compute_fingerprint(std::string_view key) {
 size_t RecordTree::Node::find_child(std::string_view key) const {
   const PackedBlock::Position position = block.find_key(key);
   return position.index + (position.is_match ? 1 : 0);
+}
+
+bool RecordTree::Node::has_space(std::string_view key, std::string_view value) const {
+  return record_count == 0 ||
+         (record_count < kMaxLeafRecordCount && block.predict_size(key, value) <= kMaxLeafSize);
 }
 
 RecordTree::Prefetcher::Prefetcher(const RecordTree& tree, std::string_view key)
@@ -99,8 +105,7 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
     block.erase_records(position.index, position.index + 1);
     for (Node* node : path_) --node->record_count;
   }
-  while (path_.back()->record_count > 0 &&
-         path_.back()->block.predict_size(key, value) > kMaxLeafSize) {
+  while (!path_.back()->has_space(key, value)) {
     // Ascending insertions leave full leaves behind, and a large record gets its own leaf.
     const size_t count = path_.back()->record_count;
     const bool is_split_at_key =
@@ -126,7 +131,7 @@ void RecordTree::erase_record(std::string_view key) {
   block.erase_records(position.index, position.index + 1);
 
   const size_t placement_size = get_placement_size(key);
-  bool is_minimum_stale = true;
+  bool is_minimum_stale = has_namespace_summaries_;
   for (size_t level = path_.size(); level-- > 0;) {
     Node& node = *path_[level];
     --node.record_count;
@@ -184,7 +189,10 @@ bool RecordTree::try_merge_children(Node& parent, size_t left_index) {
   Node& left = parent.children[left_index];
   Node& right = parent.children[left_index + 1];
   if (left.is_leaf()) {
-    if (left.block.predict_size(right.block) > kMaxLeafSize * 3 / 4) return false;
+    if (left.block.predict_size(right.block) > kMaxLeafSize * 3 / 4 ||
+        left.record_count + right.record_count > kMaxLeafRecordCount * 3 / 4) {
+      return false;
+    }
   } else {
     if (left.children.size() + right.children.size() > kMaxChildCount * 3 / 4) return false;
     KeyBuffer buffer;
@@ -201,7 +209,8 @@ bool RecordTree::try_merge_children(Node& parent, size_t left_index) {
 void RecordTree::rebalance_child(Node& parent, size_t index) {
   const Node& child = parent.children[index];
   if (child.record_count == 0) return erase_children(parent, index, index + 1);
-  const bool is_underfull = child.is_leaf() ? child.block.get_size() < kMaxLeafSize / 4
+  const bool is_underfull = child.is_leaf() ? child.block.get_size() < kMaxLeafSize / 4 &&
+                                                  child.record_count < kMaxLeafRecordCount / 4
                                             : child.children.size() < kMaxChildCount / 4;
   if (!is_underfull || (index > 0 && try_merge_children(parent, index - 1))) return;
   if (index + 1 < parent.children.size()) try_merge_children(parent, index);
@@ -229,8 +238,7 @@ bool RecordTree::is_below_next_leaf(std::string_view key) const {
   for (size_t level = path_.size() - 1; level > 0; --level) {
     const Node& parent = *path_[level - 1];
     const auto index = static_cast<size_t>(path_[level] - parent.children.data());
-    KeyBuffer buffer;
-    if (index + 1 < parent.children.size()) return key < parent.block.get_key(index, buffer);
+    if (index + 1 < parent.children.size()) return parent.find_child(key) <= index;
   }
   return true;
 }

@@ -74,6 +74,7 @@ class RecordTree {
 
     bool is_leaf() const { return children.empty(); }
     size_t find_child(std::string_view key) const;
+    bool has_space(std::string_view key, std::string_view value) const;  // For a leaf.
   };
 
   // The child indexes that recently led to a key. They are never invalidated: the leaf that they

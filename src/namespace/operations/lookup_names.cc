@@ -34,7 +34,8 @@ Status execute_lookup_names(OperationContext& context) {
     const Attributes& attributes = node.inode.attributes;
     context.response.entries.push_back(
         {std::string(name), attributes.inode_number, attributes.mode & S_IFMT,
-         encode_directory_handle(node.get_address(), node.inode.placement), attributes});
+         encode_directory_handle({node.get_inode_number(), node.key}, node.inode.placement),
+         attributes});
   }
   if (last_lookup.error == kBlocked || context.response.entries.empty()) return last_lookup;
   context.response.value = encode(LookupEnd{last_lookup.error, node.inode.symlink_target});

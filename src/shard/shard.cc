@@ -4,6 +4,7 @@
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
 #include "shard/admin_service.h"
+#include "shard/message_prefetch.h"
 #include "shard/task_batch.h"
 #include "transaction/directory_removal.h"
 
@@ -137,7 +138,12 @@ class Shard::Components : public BalancerHost {
   }
 
   void handle_peer_messages(ShardId sender, std::string_view messages) {
-    for (Decoder decoder(messages); !decoder.is_at_end();) {
+    size_t prefetched_count = 0;
+    for (Decoder decoder(messages); !decoder.is_at_end(); --prefetched_count) {
+      if (prefetched_count == 0) {
+        prefetched_count =
+            prefetch_keyed_messages(transport_.context.get_state(), decoder.get_remainder());
+      }
       handle_peer_message(sender, decoder);
       participant_.scheduler.run_ready_waiters();
       if (batch_.is_full()) batch_.run_tasks();

@@ -63,21 +63,34 @@ void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footpr
     convert_to_entry_slot(footprint.directory_slot);
     table_keys_.push_back({Table::kEntry, footprint.directory_slot});
   }
+  if (participant_.transport.context.get_state().get_record_count(Table::kLock) > 0) {
+    table_keys_.push_back({Table::kLock, footprint.key});
+  }
+  if (is_listing) table_keys_.push_back({Table::kDirectoryTime, placement});
   if (!transaction.is_mutation()) return;
 
   footprint.lane_key = make_lane_key(transaction.client_request.id.request);
   table_keys_.push_back({Table::kRetry, footprint.lane_key});
   table_keys_.push_back({Table::kDirectoryTime, placement});
-  if (!footprint.other_path_hash && !transaction.has_travelled) return;
+  if (request.operation == Operation::kRmdir) {
+    footprint.removed_placement = placement;
+    append_predicted_step(footprint.removed_placement, get_final_name(request.location.path));
+    table_keys_.push_back({Table::kDirectoryTime, footprint.removed_placement});
+  }
+  if (footprint.other_path_hash || transaction.has_travelled) {
+    table_keys_.push_back({Table::kInode, footprint.key});
+  }
+  if (footprint.other_path_hash) add_other_slot(request, footprint);
+}
 
-  table_keys_.push_back({Table::kInode, footprint.key});
-  const Node* directory =
-      footprint.other_path_hash ? paths.predict_directory(*footprint.other_path_hash) : nullptr;
+void TaskBatch::add_other_slot(const Request& request, Footprint& footprint) {
+  const Node* directory = namespace_.get_path_cache().predict_directory(*footprint.other_path_hash);
   if (directory == nullptr && footprint.other_path_hash != footprint.path_hash) return;
   const std::string_view path =
       (request.operation == Operation::kLink ? request.location : request.destination).path;
-  footprint.other_slot = make_slot(directory ? directory->inode.placement : placement,
-                                   get_hash32(hash_name(get_final_name(path))));
+  footprint.other_slot =
+      make_slot(directory ? directory->inode.placement : get_placement(footprint.key),
+                get_hash32(hash_name(get_final_name(path))));
   if (!participant_.transport.ownership.owns_key(footprint.other_slot)) return;
   table_keys_.push_back({Table::kEntry, footprint.other_slot});
   table_keys_.push_back({Table::kInode, footprint.other_slot});

@@ -22,9 +22,10 @@ class TaskBatch {
 
   // What one task will probably access.
   struct Footprint {
-    std::string key;             // That the task was addressed to.
-    std::string other_slot;      // Of a rename's destination or a link's source.
-    std::string directory_slot;  // Of the entry of the directory that contains `key`.
+    std::string key;                // That the task was addressed to.
+    std::string other_slot;         // Of a rename's destination or a link's source.
+    std::string directory_slot;     // Of the entry of the directory that contains `key`.
+    std::string removed_placement;  // Of the directory that rmdir names.
     std::string lane_key;
     uint64_t path_hash = 0;  // Of the parent path of `key`.
     std::optional<uint64_t> other_path_hash;
@@ -32,6 +33,7 @@ class TaskBatch {
 
   void prefetch_paths();
   void add_table_keys(const Transaction& transaction, Footprint& footprint);
+  void add_other_slot(const Request& request, Footprint& footprint);
 
   Participant& participant_;
   TransactionDriver& driver_;

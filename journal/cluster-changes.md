@@ -45,8 +45,15 @@ second exceeds the map version of running clients, and the epochs of a rebuild t
 
 In the simulator, the longest write during a drain, an undrain or a rolling restart is below 30 ms.
 
-Two runs of `operations_guide_test.sh` (2,000 operations/s, three etcd members) had longest writes of
-235 and 387 ms. They ran at the lowest priority under an unrelated load average of 64 on 32 cores,
-with median writes of 8 and 15 ms, so they neither confirm nor refute the bound. The slowest
-operations of the second run were in a member change, where the shard waits for a second etcd write:
-new members were recorded 60 to 164 ms after their epoch.
+`operations_guide_test.sh` adds, drains, undrains and restarts servers under 2,000 operations/s, with
+three etcd members. These runs had the lowest priority under an unrelated load average of about 60,
+so they are rough.
+
+| Run | Median write | Longest write |
+| --- | --- | --- |
+| 32 cores, without the changes | 1.5, 1.6 ms | 43, 28 ms |
+| 32 cores | 1.5, 1.9, 1.6 ms | 35, 96, 134 ms |
+| 12 cores shared with compilers | 8, 15, 8 ms | 235, 387, 336 ms |
+
+The slowest operations of the 387 ms run were in a member change, where the shard waits for a second
+etcd write: new members were recorded 60 to 164 ms after their epoch. The bound thus needs a fast etcd.

@@ -14,8 +14,11 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(CANOPY_SANITIZERS)
   add_compile_options(-fsanitize=${CANOPY_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CANOPY_SANITIZERS})
-  # ThreadSanitizer ignores the memory fences in Asio, whose mutexes already order its handlers.
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  add_compile_definitions(CANOPY_HAS_SANITIZERS)
+endif()
+if(CANOPY_SANITIZERS MATCHES fuzzer)
+  # Edge counters alone are cheap enough that libFuzzer and the tests can share one build.
+  add_compile_options(-fno-sanitize-coverage=trace-cmp,indirect-calls,stack-depth)
 endif()
 include_directories(include src)
 

@@ -1,6 +1,6 @@
 #include "cli/server_heap.h"
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#ifdef CANOPY_HAS_SANITIZERS
 
 void canopy::install_prefaulted_heap() {}  // Sanitizers supply their own allocator.
 

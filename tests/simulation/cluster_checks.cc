@@ -152,6 +152,28 @@ void check_linearizability(const SimulatedCluster& cluster) {
                                       result.explanation));
 }
 
+// The sequential model has no times. A directory's ctime is gathered from all of its shards.
+void check_change_times(const SimulatedCluster& cluster) {
+  std::map<uint64_t, std::vector<std::pair<const checker::Call*, int64_t>>> reads_by_inode;
+  const auto check_read = [&](const checker::Call& call, const Attributes& attributes) {
+    auto& reads = reads_by_inode[attributes.inode_number];
+    for (const auto& [earlier, ctime_ns] : reads) {
+      if (earlier->end_time > call.start_time || ctime_ns <= attributes.ctime_ns) continue;
+      throw SimulationFailure(fmt::format("the ctime of inode {} fell from {} to {}:\n{}\n{}",
+                                          attributes.inode_number, ctime_ns, attributes.ctime_ns,
+                                          format_call(*earlier), format_call(call)));
+    }
+    reads.emplace_back(&call, attributes.ctime_ns);
+  };
+  for (const checker::Call& call : cluster.get_history()) {
+    if (call.response.error != 0 || (call.request.flags & kSkipDirectoryTimes) != 0) continue;
+    if (call.request.operation == Operation::kStat) check_read(call, call.response.attributes);
+    for (const DirectoryEntry& entry : call.response.entries) {
+      if (entry.attributes) check_read(call, *entry.attributes);
+    }
+  }
+}
+
 }  // namespace
 
 std::string describe_activity(SimulatedCluster& cluster) {
@@ -194,6 +216,7 @@ void verify_cluster(SimulatedCluster& cluster) {
     throw SimulationFailure("the final read of the tree failed: " + read->failed_call);
   }
   check_linearizability(cluster);
+  check_change_times(cluster);
 }
 
 }  // namespace canopy::simulation

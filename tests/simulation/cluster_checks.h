@@ -23,7 +23,8 @@ std::string describe_activity(SimulatedCluster& cluster);
 void wait_until_quiescent(SimulatedCluster& cluster);
 
 // Waits until the cluster is quiescent. Then requires that fsck finds no problem, that no request
-// waits in a shard, and that the history, extended by a read of the whole tree, is linearizable.
+// waits in a shard, that the history, extended by a read of the whole tree, is linearizable, and
+// that no inode's ctime decreases.
 void verify_cluster(SimulatedCluster& cluster);
 
 }  // namespace canopy::simulation

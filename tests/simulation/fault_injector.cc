@@ -31,10 +31,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
       {"fault.crash", &FaultInjector::crash_node, 12},
       {"fault.pause", &FaultInjector::pause_node, 4},
       {"fault.isolation", &FaultInjector::isolate_node, 3},
+      {"fault.isolation_with_client", &FaultInjector::isolate_with_client, 4},
       {"fault.one_way_partition", &FaultInjector::block_random_links, 3},
       {"fault.partition", &FaultInjector::split_network, 2},
       {"fault.connection_reset", &FaultInjector::reset_connections, 4},
       {"fault.connection_delay", &FaultInjector::delay_connection, 6},
+      {"fault.lost_replies", &FaultInjector::drop_replies, 3},
       {"fault.stalled_disk", &FaultInjector::stall_disk, 2},
       {"fault.full_disk", &FaultInjector::fill_disk, 1},
       {"fault.corrupt_block", &FaultInjector::corrupt_disk, 2},
@@ -179,6 +181,21 @@ bool FaultInjector::isolate_node(NodeId node) {
   return true;
 }
 
+// The client cannot learn of a failover, so it keeps reading from the deposed primary.
+bool FaultInjector::isolate_with_client(NodeId node) {
+  if (node.kind != NodeKind::kServer) return false;
+  const NodeId client = cluster_.list_nodes().back();
+  for (const NodeId other : cluster_.list_nodes()) {
+    if (other == node || other == client) continue;
+    for (const NodeId isolated : {node, client}) {
+      cluster_.get_network().block_link(isolated, other);
+      cluster_.get_network().block_link(other, isolated);
+    }
+  }
+  schedule_repair([this] { cluster_.get_network().heal_partitions(); });
+  return true;
+}
+
 bool FaultInjector::block_random_links(NodeId node) {
   const uint32_t outbound_percent = random_.draw_element({0, 30, 100});
   const uint32_t inbound_percent = outbound_percent == 30 ? 30 : 100 - outbound_percent;
@@ -223,6 +240,17 @@ bool FaultInjector::delay_connection(NodeId node) {
         return (is_outbound ? message.sender : message.destination) == node &&
                (node.kind != NodeKind::kServer || message.traffic_class == traffic_class) &&
                (peer_mask >> peer.index & 1) != 0;
+      });
+  schedule_repair([this, filter] { cluster_.get_network().remove_filter(filter); });
+  return true;
+}
+
+// One client retransmits requests that have executed, while their retry records move or expire.
+bool FaultInjector::drop_replies(NodeId) {
+  const FilterId filter = cluster_.get_network().add_filter(
+      FilterAction::kDrop, [client = cluster_.list_nodes().back()](const MessageView& message) {
+        return message.destination == client &&
+               get_message_type(message) == MessageType::kClientReply;
       });
   schedule_repair([this, filter] { cluster_.get_network().remove_filter(filter); });
   return true;

@@ -42,10 +42,12 @@ class FaultInjector {
   bool crash_node(NodeId node);
   bool pause_node(NodeId node);
   bool isolate_node(NodeId node);
+  bool isolate_with_client(NodeId node);
   bool block_random_links(NodeId node);
   bool split_network(NodeId node);
   bool reset_connections(NodeId node);
   bool delay_connection(NodeId node);
+  bool drop_replies(NodeId node);
   bool stall_disk(NodeId node);
   bool fill_disk(NodeId node);
   bool corrupt_disk(NodeId node);

@@ -8,6 +8,7 @@ namespace canopy::simulation {
 namespace {
 
 constexpr size_t kMaxPlacementCount = 12;
+constexpr size_t kMaxScatteredCount = 24;
 
 }  // namespace
 
@@ -17,9 +18,12 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
       generator_(random_.draw_seed(), cluster.get_options().server.shard.forwarding_retention_ns <
                                           ShardSettings().forwarding_retention_ns),
       max_move_count_(random_.draw_element({1, 4, 4, 12})),
-      slot_move_percent_(random_.draw_element({0, 2, 10, 25})) {
+      slot_move_percent_(random_.draw_element({0, 2, 10, 25})),
+      scatters_directories_(random_.draw_percent(65)) {
   std::vector<SimulatedClient*> clients(random_.draw_between(1, 3));
-  for (SimulatedClient*& client : clients) client = &cluster.add_client();
+  for (SimulatedClient*& client : clients) {
+    client = &cluster.add_client(random_.draw_percent(20) ? Role::kClient : Role::kAdministrator);
+  }
   const auto add_workers = [&](int64_t count, const std::string& bulk_directory) {
     for (; count > 0; --count) {
       workers_.push_back(
@@ -27,6 +31,11 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
     }
   };
   add_workers(random_.draw_between(2, 7), "");
+  for (int64_t count = random_.draw_between(0, 3); count > 0; --count) {
+    add_workers(1, "");
+    workers_.back().is_poller = true;
+  }
+  scatter_directory({});
   std::vector<Request> setup_requests = generator_.draw_setup_requests();
   if (random_.draw_percent(30)) {
     add_workers(random_.draw_between(1, 6), "/bulk");
@@ -80,6 +89,7 @@ void RandomWorkload::schedule_request(Worker& worker) {
   cluster_.get_scheduler().schedule_after(think_time_ns, [this, &worker] {
     std::deque<Request>& planned = worker.planned_requests;
     if (planned.empty() && !worker.bulk_directory.empty()) plan_bulk_requests(worker);
+    if (planned.empty() && worker.is_poller) plan_polls(worker);
     if (planned.empty()) planned.push_back(generator_.draw_request());
     const auto finish_request = [this, &worker,
                                  request = planned.front()](const Response& response) {
@@ -101,6 +111,12 @@ void RandomWorkload::plan_bulk_requests(Worker& worker) {
   const std::string path = fmt::format("{}/file{}", worker.bulk_directory, ++bulk_file_count_);
   planned.push_back(make_create(path));
   if (random_.draw_percent(30)) planned.push_back(make_rename(path, path + ".done"));
+}
+
+void RandomWorkload::plan_polls(Worker& worker) {
+  Request request = generator_.draw_request();
+  if (is_mutation(request.operation)) request = {Operation::kStat, request.location};
+  worker.planned_requests.assign(random_.draw_between(2, 12), request);
 }
 
 void RandomWorkload::handle_response(Worker& worker, const Request& request,
@@ -126,12 +142,23 @@ void RandomWorkload::handle_response(Worker& worker, const Request& request,
       random_.draw_percent(4 * slot_move_percent_)) {
     start_move(draw_slice(placement));
   }
+  scatter_directory(placement);
   if (std::find(placements_.begin(), placements_.end(), placement) != placements_.end()) return;
   // The root stays at index 0.
   if (placements_.size() == kMaxPlacementCount) {
     placements_.erase(placements_.begin() + random_.draw_between(1, kMaxPlacementCount - 1));
   }
   placements_.push_back(placement);
+}
+
+void RandomWorkload::scatter_directory(const std::string& placement) {
+  if (!scatters_directories_ || scattered_placements_.size() == kMaxScatteredCount ||
+      !scattered_placements_.insert(placement).second) {
+    return;
+  }
+  for (const std::string& name : generator_.get_names()) {
+    start_move(get_prefix_range(make_slot(placement, get_hash32(hash_name(name)))));
+  }
 }
 
 KeyRange RandomWorkload::draw_range() {

@@ -29,6 +29,7 @@ class RandomWorkload {
     // Empty for a worker that uses the RequestGenerator. Otherwise it writes and renames new files
     // in this directory, and purges the files that it lists there.
     std::string bulk_directory;
+    bool is_poller = false;  // Repeats each read, and never waits for a write of its own.
     int64_t remaining_count = 0;
     Nanoseconds max_think_time_ns = 0;
     std::deque<Request> planned_requests;
@@ -36,7 +37,10 @@ class RandomWorkload {
 
   void schedule_request(Worker& worker);
   void plan_bulk_requests(Worker& worker);
+  void plan_polls(Worker& worker);
   void handle_response(Worker& worker, const Request& request, const Response& response);
+  // Moves the slot of each possible name to a random shard, once for each directory.
+  void scatter_directory(const std::string& placement);
   KeyRange draw_range();
   KeyRange draw_slice(std::string_view placement);
   void start_move(const KeyRange& range);  // To a random shard.
@@ -46,6 +50,8 @@ class RandomWorkload {
   RequestGenerator generator_;
   int64_t max_move_count_;      // Per round.
   uint32_t slot_move_percent_;  // Of mutations after which the inode's slot is moved.
+  bool scatters_directories_;
+  std::set<std::string> scattered_placements_;
   std::deque<Worker> workers_;
   std::vector<std::string> placements_{""};
   std::shared_ptr<const TreeRead> tree_read_ = std::make_shared<TreeRead>();

@@ -28,6 +28,15 @@ constexpr std::array<std::pair<Operation, uint32_t>, 18> kOperationWeights{{
     {Operation::kRetainHandle, 1},
 }};
 
+// Operations that conflict with each other. Half of the instances draw mostly from one such set.
+const std::vector<std::vector<Operation>> kConflictingOperations = {
+    {Operation::kRename, Operation::kReaddir},
+    {Operation::kRename, Operation::kStat},
+    {Operation::kMkdir, Operation::kRmdir, Operation::kRmdir},
+    {Operation::kCreate, Operation::kUnlink, Operation::kReaddir},
+    {Operation::kLink, Operation::kUnlink, Operation::kStat, Operation::kStat},
+    {Operation::kSetattr, Operation::kStat}};
+
 Location append_name(Location location, const std::string& name) {
   if (!location.path.empty() && !location.path.ends_with('/')) location.path += '/';
   location.path += name;
@@ -50,6 +59,11 @@ RequestGenerator::RequestGenerator(uint64_t seed, bool do_handles_expire)
   for (const auto& [operation, weight] : kOperationWeights) {
     weighted_operations_.insert(weighted_operations_.end(),
                                 weight * random_.draw_element({0, 1, 1, 1, 4}), operation);
+  }
+  if (random_.draw_percent(50)) return;
+  const size_t weight = weighted_operations_.size();
+  for (const Operation operation : random_.draw_element(kConflictingOperations)) {
+    weighted_operations_.insert(weighted_operations_.end(), weight, operation);
   }
 }
 

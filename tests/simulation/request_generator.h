@@ -20,6 +20,7 @@ class RequestGenerator {
   // With `do_handles_expire`, requests use only handles that stay valid across a rename.
   RequestGenerator(uint64_t seed, bool do_handles_expire);
 
+  const std::vector<std::string>& get_names() const { return names_; }
   // Requests that build the initial tree. Run them in order.
   std::vector<Request> draw_setup_requests();
   Request draw_request();

@@ -15,13 +15,23 @@ T wait_for_result(Scheduler& scheduler, std::optional<T>& result) {
   return std::move(*result);
 }
 
+// Independent of the server's implementation.
+Request apply_root_squash(Request request) {
+  const auto squash_id = [](uint32_t& id) { id = id == 0 ? 65534 : id; };
+  squash_id(request.credentials.uid);
+  squash_id(request.credentials.gid);
+  for (uint32_t& group : request.credentials.groups) squash_id(group);
+  return request;
+}
+
 }  // namespace
 
 SimulatedClient::SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history,
-                                 uint32_t index, const ClientSettings& settings)
+                                 uint32_t index, Role role, const ClientSettings& settings)
     : scheduler_(scheduler),
       history_(history),
-      host_(scheduler, fabric, {{NodeKind::kClient, index}, Role::kAdministrator}) {
+      role_(role),
+      host_(scheduler, fabric, {{NodeKind::kClient, index}, role}) {
   host_.start_process([&] {
     host_.get_network().set_addresses(NodeKind::kController, settings.controller_count);
     host_.get_network().set_addresses(NodeKind::kServer, settings.server_count);
@@ -63,7 +73,7 @@ AdminReply SimulatedClient::execute_admin_request(ShardId shard, const AdminRequ
 SimulatedClient::Callback SimulatedClient::record_call(const Request& request,
                                                        uint32_t logical_client, Callback callback) {
   history_.calls.push_back(
-      {.request = request,
+      {.request = role_ == Role::kClient ? apply_root_squash(request) : request,
        .response = {.error = kOutcomeUnknown},
        .start_time = ++history_.event_count,
        .client =

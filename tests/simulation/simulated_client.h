@@ -19,13 +19,13 @@ struct History {
   std::function<void(const std::string&)> log_event;  // Receives each call and return, if set.
 };
 
-// Has an administrator key, so requests keep their credentials.
+// With Role::kClient, the history holds the credentials that result from root squash.
 class SimulatedClient {
  public:
   using Callback = std::function<void(const Response&)>;
 
   SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history, uint32_t index,
-                  const ClientSettings& settings);
+                  Role role, const ClientSettings& settings);
 
   NodeId get_node() const { return host_.get_node(); }
   SimulatedHost& get_host() { return host_; }
@@ -52,6 +52,7 @@ class SimulatedClient {
 
   Scheduler& scheduler_;
   History& history_;
+  Role role_;
   std::map<uint32_t, std::shared_ptr<LocationCache>> caches_;
   SimulatedHost host_;
 };

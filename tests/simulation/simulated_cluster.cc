@@ -275,11 +275,11 @@ ShardStatus SimulatedCluster::fetch_shard_status(ShardId shard) {
   return std::get<ShardStatus>(std::move(reply));
 }
 
-SimulatedClient& SimulatedCluster::add_client() {
+SimulatedClient& SimulatedCluster::add_client(Role role) {
   ClientSettings settings = options_.client;
   settings.random_seed = random_.draw_seed();
   return *clients_.emplace_back(std::make_unique<SimulatedClient>(
-      scheduler_, fabric_, history_, static_cast<uint32_t>(clients_.size()), settings));
+      scheduler_, fabric_, history_, static_cast<uint32_t>(clients_.size()), role, settings));
 }
 
 Response SimulatedCluster::require_success(const Request& request) {

@@ -110,7 +110,7 @@ class SimulatedCluster {
   // Clients. The blocking calls use client 0, which always exists.
 
   SimulatedClient& get_client(size_t index = 0) { return *clients_.at(index); }
-  SimulatedClient& add_client();
+  SimulatedClient& add_client(Role role = Role::kAdministrator);
   Response execute_request(const Request& request) { return get_client().execute_request(request); }
   // Throws SimulationFailure unless the request succeeds, as do the remaining methods.
   Response require_success(const Request& request);

@@ -119,6 +119,11 @@ TEST_F(SnapshotCheckTest, FindsEntryUnderWrongHash) {
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("misplaced_record: /a/file2")));
 }
 
+TEST_F(SnapshotCheckTest, FindsInodeUnderWrongNumber) {
+  get_inode(linked).attributes.inode_number = 500;
+  EXPECT_THAT(list_problems(), Contains(testing::EndsWith("does not hold the inode number 500")));
+}
+
 TEST_F(SnapshotCheckTest, FindsInvalidRecords) {
   shards[0].entries = {{"\x01", ""}};
   shards[file < "\x80" ? 0 : 1].entries.push_back({file, "\x7f"});

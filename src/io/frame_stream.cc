@@ -1,6 +1,5 @@
 #include "io/frame_stream.h"
 
-#include <fmt/core.h>
 #include <sys/socket.h>
 
 namespace canopy {
@@ -28,17 +27,8 @@ void FrameStream::consume_frames(FrameHandler handler) {
   const size_t max_message_size =
       socket_.peer_role == Role::kServer ? kMaxServerMessageSize : kMaxClientMessageSize;
   std::string_view input = socket_.plaintext.get_bytes();
-  while (input.size() >= sizeof(FrameHeader)) {
-    FrameHeader header = 0;
-    std::memcpy(&header, input.data(), sizeof header);
-    const bool is_control = (header & kControlFlag) != 0;
-    const size_t size = header & ~kControlFlag;
-    if (const size_t limit = is_control ? kMaxControlFrameSize : max_message_size; size > limit) {
-      throw DecodeError(fmt::format("size of {} bytes exceeds the limit of {}", size, limit));
-    }
-    if (input.size() < sizeof header + size) break;
-    handler(is_control, input.substr(sizeof header, size));
-    input.remove_prefix(sizeof header + size);
+  while (const std::optional<Frame> frame = take_frame(input, max_message_size)) {
+    handler(frame->is_control, frame->body);
   }
   socket_.plaintext.consume(socket_.plaintext.get_size() - input.size());
 }

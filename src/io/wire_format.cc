@@ -6,6 +6,21 @@
 
 namespace canopy {
 
+std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size) {
+  FrameHeader header = 0;
+  if (input.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, input.data(), sizeof header);
+  const bool is_control = (header & kControlFlag) != 0;
+  const size_t size = header & ~kControlFlag;
+  if (const size_t limit = is_control ? kMaxControlFrameSize : max_message_size; size > limit) {
+    throw DecodeError(fmt::format("size of {} bytes exceeds the limit of {}", size, limit));
+  }
+  if (input.size() < sizeof header + size) return std::nullopt;
+  const Frame frame{is_control, input.substr(sizeof header, size)};
+  input.remove_prefix(sizeof header + size);
+  return frame;
+}
+
 ControlFrame decode_control_frame(std::string_view body) {
   Decoder prefix(body);
   const bool is_hello = prefix.read_varint() == ControlFrame(Hello()).index();

@@ -49,6 +49,15 @@ inline void append_frame(ByteQueue& output, std::string_view body, FrameHeader f
   output.commit(sizeof header + body.copy(frame + sizeof header, body.size()));
 }
 
+struct Frame {
+  bool is_control = false;
+  std::string_view body;
+};
+
+// Removes the first frame from `input`, if it is complete. Throws DecodeError once its header
+// announces an oversized frame.
+std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size);
+
 // Throws DecodeError, also for a Hello of another version.
 ControlFrame decode_control_frame(std::string_view body);
 

@@ -1,7 +1,7 @@
 // Feeds client messages to the servers and the controller of a simulated cluster. Afterwards the
 // cluster must become quiescent, pass fsck and serve a new client.
 #include "fuzz/fuzz_target.h"
-#include "model/record.h"
+#include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/request_generator.h"
 
@@ -43,6 +43,26 @@ simulation::ClusterOptions make_options() {
           .server = {.log = {.segment_bytes = 16 << 10}}};
 }
 
+void run_mount_calls(SimulatedCluster& cluster) {
+  const Handle file = cluster.require_success(simulation::make_create("/open-file")).handle;
+  const Registration registration{1, 1};
+  const std::vector<std::pair<Handle, MountCall>> calls = {
+      {get_session_table_handle(), RenewSession{.timeout_ms = 1000}},
+      {file, SetFileLock{{registration, {}, LockType::kExclusive}}},
+      {file, SetFileLock{{registration, {}, LockType::kShared, 5, 9}}},
+      {file, PublishContents{100}},
+      {get_first_orphan_cursor(), ListOrphans{}},
+      {get_session_table_handle(), CloseSession{1}},
+      {file, EvictSession{1}},
+      {file, EraseOrphan{}}};
+  for (const auto& [handle, call] : calls) {
+    if (std::holds_alternative<ListOrphans>(call)) {
+      cluster.require_success(simulation::make_unlink("/open-file"));
+    }
+    cluster.require_success(make_mount_request(handle, call));
+  }
+}
+
 // Records what a real client sends for random requests, three at a time, while their slots move.
 std::string record_steps(uint64_t seed) {
   SimulatedCluster cluster(make_options());
@@ -80,6 +100,7 @@ std::string record_steps(uint64_t seed) {
     for (auto& [request, future] : calls)
       record_response(request, cluster.wait_for_response(future));
   }
+  if (seed % 3 == 0) run_mount_calls(cluster);
   const KeyRange all_keys = get_prefix_range({});
   cluster.get_client().execute_admin_request(1, SetPin{{all_keys, "/"}, true});
   cluster.get_client().execute_admin_request(0, DumpRecords{Table::kEntry, all_keys});

@@ -106,6 +106,13 @@ TEST_F(PathRaceTest, CallThatMustFailRevokesNothing) {
   EXPECT_EQ(get_trace_point_count("grant.sent_revocation"), 0);
 }
 
+TEST_F(PathRaceTest, RenameBelowADistantDescendantOnAnotherShardFails) {
+  require_success(make_mkdir("/c/d"));
+  require_success(make_rename("/c", "/b/c"));
+  require_success(make_rename("/b", "/a/b"));
+  EXPECT_EQ(get_error(make_rename("/a", "/a/b/c/d/a")), EINVAL);
+}
+
 TEST_F(PathRaceTest, RmdirKeepsTheOtherRecordsInItsInterval) {
   const Response renamed = require_success(make_create("/a/renamed"));
   require_success(make_rename("/a/renamed", "/c/renamed"));

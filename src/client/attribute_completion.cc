@@ -29,21 +29,18 @@ struct IncompletePage {
 
 std::function<void(Response)> make_attribute_completer(ClientCore& core,
                                                        std::shared_ptr<LocationCache> cache,
-                                                       Credentials credentials,
+                                                       const Request& listing,
                                                        std::function<void(Response)> callback) {
   const auto page = std::make_shared<IncompletePage>();
   page->callback = std::move(callback);
-  return [&core, page, cache = std::move(cache),
-          credentials = std::move(credentials)](Response response) {
+  return [&core, page, cache = std::move(cache), credentials = listing.credentials,
+          flags = listing.flags & kSkipDirectoryTimes](Response response) {
     page->response = std::move(response);
     for (DirectoryEntry& entry : page->response.entries) {
       if (entry.attributes) continue;
       ++page->outstanding_count;
       core.submit_request(
-          cache,
-          {.location = {entry.handle, {}},
-           .flags = kSkipDirectoryTimes,
-           .credentials = credentials},
+          cache, {.location = {entry.handle, {}}, .flags = flags, .credentials = credentials},
           [page, &entry](Response stat) { page->store_attributes(entry, std::move(stat)); });
     }
     page->deliver_if_complete();

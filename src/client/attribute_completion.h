@@ -10,7 +10,7 @@ namespace canopy {
 // may have replaced it, in which case its name existed throughout.
 std::function<void(Response)> make_attribute_completer(ClientCore& core,
                                                        std::shared_ptr<LocationCache> cache,
-                                                       Credentials credentials,
+                                                       const Request& listing,
                                                        std::function<void(Response)> callback);
 
 }  // namespace canopy

@@ -45,7 +45,7 @@ ClientCore::~ClientCore() = default;
 void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
                                 std::function<void(Response)> callback) {
   if (request.operation == Operation::kReaddir && (request.flags & kWithAttributes) != 0) {
-    callback = make_attribute_completer(*this, cache, request.credentials, std::move(callback));
+    callback = make_attribute_completer(*this, cache, request, std::move(callback));
   }
   state_->requests.submit_request(cache, std::move(request), std::move(callback));
 }

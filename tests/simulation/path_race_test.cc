@@ -151,6 +151,14 @@ TEST_F(PathRaceTest, DirectoryTimeIsTheLatestPartUnlessAssignedSince) {
   EXPECT_EQ(fetch_attributes("/b").mtime_ns, created.attributes.mtime_ns);
 }
 
+TEST_F(PathRaceTest, ListingReportsTheSameDirectoryTimesAsStat) {
+  const Response page = require_success(make_request(Operation::kReaddir, "/", kWithAttributes));
+  ASSERT_EQ(page.entries.size(), 3);
+  for (const DirectoryEntry& entry : page.entries) {
+    EXPECT_EQ(entry.attributes, fetch_attributes("/" + entry.name)) << entry.name;
+  }
+}
+
 TEST(GrantCacheTest, PathWithMoreRemoteRecordsThanTheCapacityNeedsNoLock) {
   ScriptedCluster cluster(make_scripted_options({.grant_cache_capacity = 1}));
   std::string path = "/a";

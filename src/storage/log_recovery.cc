@@ -24,8 +24,24 @@ struct ReplicaLoader {
       damage = error.what();
       return;
     }
+    check_indexes();
     replay_entries(directory, layout);
     stored.commit_entries(row.committed_index);
+  }
+
+  // The checkpoint and the entries must cover every index through the committed one.
+  void check_indexes() const {
+    const CatalogRow& row = scanned.row;
+    const uint64_t start_index = row.checkpoint.start.index;
+    const uint64_t base_index = scanned.entries.empty() ? start_index : scanned.first_index - 1;
+    const uint64_t last_index = std::max(start_index, base_index + scanned.entries.size());
+    if (base_index > start_index || row.committed_index < start_index ||
+        row.committed_index > last_index) {
+      throw DecodeError(fmt::format(
+          "shard={} has checkpoint_index={} committed_index={} first_index={} entry_count={}",
+          row.shard, start_index, row.committed_index, scanned.first_index,
+          scanned.entries.size()));
+    }
   }
 
   void replay_entries(const DataDirectory& directory, const LogLayout& layout) {
@@ -80,7 +96,7 @@ std::vector<ReplicaLoader> load_replicas(const DataDirectory& directory, const L
 
 }  // namespace
 
-RecoveredLog recover_log(DataDirectory& directory) {
+RecoveredLog recover_log(DataDirectory& directory) try {
   LogScan scan;
   std::vector<std::string> damages;
   try {
@@ -111,6 +127,10 @@ RecoveredLog recover_log(DataDirectory& directory) {
         directory.get_disk().get_path(), fmt::join(damages, "; "));
   }
   return log;
+} catch (const DecodeError& error) {
+  // No disk fault explains this, so the other replicas may be no better and nothing is discarded.
+  throw DiskError(fmt::format("data directory {} has a malformed record with a valid checksum: {}",
+                              directory.get_disk().get_path(), error.what()));
 }
 
 }  // namespace canopy

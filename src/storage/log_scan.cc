@@ -73,6 +73,9 @@ class LogScanner {
     replica.row.committed_index = std::max(replica.row.committed_index, entry.committed_index);
     const uint64_t index = entry.position.index;
     if (replica.entries.empty() || index < replica.first_index) replica.first_index = index;
+    if (index - replica.first_index > replica.entries.size()) {
+      throw DecodeError(fmt::format("shard={} has a gap before index={}", entry.shard, index));
+    }
     replica.entries.resize(index - replica.first_index);
     replica.entries.push_back({entry.position.epoch, scan_.layout.used.size() - 1, redo_offset,
                                entry.redo.size(), compute_checksum(entry.redo, 0)});

@@ -23,6 +23,8 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
   if (record && record->sequence > request.id.request.sequence) return Admission::kHandled;
   if (record && record->sequence == request.id.request.sequence) {
     if (record->response.empty()) {
+      // A client must not change the anchor. The completion would never resume this attempt.
+      if (record->anchor != request.anchor) return Admission::kHandled;
       mark_trace_point("retry.found_pending");
       return Admission::kWaitForCompletion;
     }

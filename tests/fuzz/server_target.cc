@@ -37,8 +37,10 @@ CANOPY_FIELDS(Step, delivery, message)
 
 using Steps = std::vector<Step>;
 
-simulation::ClusterOptions make_options() {
+// The seed determines the client's id, which must differ between the recording and the run.
+simulation::ClusterOptions make_options(uint64_t seed) {
   return {.server_count = kServerCount,
+          .seed = seed,
           .records_history = false,
           .server = {.log = {.segment_bytes = 16 << 10}}};
 }
@@ -65,7 +67,7 @@ void run_mount_calls(SimulatedCluster& cluster) {
 
 // Records what a real client sends for random requests, three at a time, while their slots move.
 std::string record_steps(uint64_t seed) {
-  SimulatedCluster cluster(make_options());
+  SimulatedCluster cluster(make_options(seed));
   Steps steps;
   Nanoseconds previous_ns = cluster.get_now_ns();
   cluster.get_network().add_filter(simulation::FilterAction::kHold, [&](const auto& message) {
@@ -114,7 +116,7 @@ std::vector<std::string> make_corpus() {
 }
 
 bool run_steps(const Steps& steps) {
-  SimulatedCluster cluster(make_options());
+  SimulatedCluster cluster(make_options(0));
   bool is_accepted = true;
   for (const Step& step : steps) {
     cluster.run_for(step.delivery.delay_ms * kMillisecond);

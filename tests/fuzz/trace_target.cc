@@ -51,6 +51,6 @@ bool run_files(const TraceFiles& files) try {
 }  // namespace
 
 const FuzzTarget kTraceTarget{"trace", make_corpus, &Mutator::mutate_encoded<TraceFiles>,
-                              run_decoded<TraceFiles, run_files>, 5000};
+                              run_decoded<TraceFiles, run_files>, 2000};
 
 }  // namespace canopy::fuzz

@@ -56,4 +56,6 @@ add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)
-add_subdirectory(spec)
+if(NOT CANOPY_SANITIZERS)
+  add_subdirectory(spec)
+endif()

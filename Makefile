@@ -15,6 +15,10 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 PACKAGES += attr fuse3 git libfuse3-dev rsync sqlite3
 # For the Debian package, and the tests of deployment.
 PACKAGES += dpkg-dev file iproute2 jq systemd
+ifneq ($(PRESET),release)
+# The sanitizers, and the symbolizer of their reports.
+PACKAGES += clang libclang-rt-dev llvm
+endif
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \

@@ -1,4 +1,7 @@
 # Each source file becomes a Google Benchmark program of the same name. They are not tests.
+if(CANOPY_SANITIZERS)
+  return()
+endif()
 find_package(benchmark REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 foreach(source ${sources})

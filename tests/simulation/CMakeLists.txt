@@ -17,8 +17,12 @@ gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
 # Separate tests, so that CTest runs them in parallel.
+set(seeds_per_test 250)
+if(CANOPY_SANITIZERS)
+  set(seeds_per_test 20)
+endif()
 foreach(first_seed RANGE 1 2000 250)
-  math(EXPR last_seed "${first_seed} + 249")
+  math(EXPR last_seed "${first_seed} + ${seeds_per_test} - 1")
   add_test(NAME RandomSimulation.Seeds${first_seed}To${last_seed}
            COMMAND canopy_simulator --seeds ${first_seed}..${last_seed} --jobs 1)
 endforeach()

@@ -21,6 +21,19 @@ TEST_F(PathRaceTest, ChmodOfAnAncestorWaitsForEverySharer) {
   EXPECT_EQ(stat_as_other_user(), EACCES);
 }
 
+TEST_F(PathRaceTest, CachedResolutionEndsWithALocalWriteOrAnExport) {
+  require_success(make_mkdir("/b/d"));
+  require_success(make_create("/b/d/f"));
+  const Request stat = drop_privileges(make_stat("/b/d/f"));
+  for (const ShardId entry_owner : {kShardB, kSpareShard}) {
+    require_success(make_chmod("/b/d", 0755));
+    EXPECT_EQ(get_error(stat), 0);
+    move_range(fetch_entry_range("/b/d"), entry_owner);
+    require_success(make_chmod("/b/d", 0700));
+    EXPECT_EQ(get_error(stat), EACCES);
+  }
+}
+
 TEST_F(PathRaceTest, SharerSetSurvivesMigrationAndFailover) {
   move_range(fetch_entry_range("/b"), kSpareShard);
   crash_server(kSpareShard);

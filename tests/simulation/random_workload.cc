@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kMaxPlacementCount = 12;
 constexpr size_t kMaxScatteredCount = 24;
+constexpr int64_t kSliceCount = 16;
+constexpr int64_t kSliceSize = kSlotCount / kSliceCount;
+
+KeyRange make_name_range(std::string_view placement, std::string_view name) {
+  return get_prefix_range(make_slot(placement, get_hash32(hash_name(name))));
+}
 
 }  // namespace
 
@@ -37,12 +43,19 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
   }
   scatter_directory({});
   std::vector<Request> setup_requests = generator_.draw_setup_requests();
-  if (random_.draw_percent(30)) {
+  const bool has_bulk_directory = random_.draw_percent(30);
+  if (has_bulk_directory) {
     add_workers(random_.draw_between(1, 6), "/bulk");
     setup_requests.push_back(make_mkdir("/bulk", 0777));
   }
   for (const Request& request : setup_requests) {
     handle_response(workers_[0], request, cluster.execute_request(request));
+  }
+  if (has_bulk_directory && scatters_directories_) {
+    const std::string placement = cluster.fetch_placement("/bulk");
+    for (int64_t slice = 0; slice < kSliceCount; ++slice) {
+      start_move(make_slice_range(placement, slice * kSliceSize, (slice + 1) * kSliceSize));
+    }
   }
   for (int64_t count = random_.draw_between(0, 12); count > 0; --count) start_move(draw_range());
 }
@@ -157,19 +170,22 @@ void RandomWorkload::scatter_directory(const std::string& placement) {
     return;
   }
   for (const std::string& name : generator_.get_names()) {
-    start_move(get_prefix_range(make_slot(placement, get_hash32(hash_name(name)))));
+    start_move(make_name_range(placement, name));
   }
 }
 
 KeyRange RandomWorkload::draw_range() {
   const std::string& placement = random_.draw_element(placements_);
-  return random_.draw_percent(placement.empty() ? 5 : 30) ? get_prefix_range(placement)
-                                                          : draw_slice(placement);
+  return random_.draw_percent(placement.empty() || scatters_directories_ ? 5 : 30)
+             ? get_prefix_range(placement)
+             : draw_slice(placement);
 }
 
 KeyRange RandomWorkload::draw_slice(std::string_view placement) {
-  constexpr int64_t kSliceCount = 16;
-  constexpr int64_t kSliceSize = kSlotCount / kSliceCount;
+  // A slice includes subtrees, so its move reunites scattered names.
+  if (scatters_directories_ && random_.draw_percent(95)) {
+    return make_name_range(placement, random_.draw_element(generator_.get_names()));
+  }
   const int64_t first_slice = random_.draw_index(kSliceCount);
   const int64_t end_slice = std::min(first_slice + random_.draw_between(1, 8), kSliceCount);
   return make_slice_range(placement, first_slice * kSliceSize, end_slice * kSliceSize);

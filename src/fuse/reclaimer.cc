@@ -23,9 +23,14 @@ Result<bool> Reclaimer::scan_page(Caller& caller) {
 
 Status Reclaimer::finish_scan(Caller& caller) {
   const CheckSession call{services_.session.get_status().session};
-  ASSIGN_OR_RETURN(response,
-                   services_.metadata.execute_call(caller, get_session_table_handle(), call));
-  scan_end_sequence_ = decode<uint64_t>(response.value);
+  Result<Response> response =
+      services_.metadata.execute_call(caller, get_session_table_handle(), call);
+  if (response.get_status().error == ESRCH) {
+    current_orphans_.clear();  // The session expired during the scan, so another mount takes over.
+    return {};
+  }
+  RETURN_IF_ERROR(response.get_status());
+  scan_end_sequence_ = decode<uint64_t>(response.get_value().value);
   previous_orphans_ = std::exchange(current_orphans_, {});
   return {};
 }

@@ -138,9 +138,10 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);
 
   // Every attempt of a read executes between the call and its return, so any result is valid.
+  // The result of a retransmitted mutation is logged, so all later attempts would repeat it.
   const bool is_executed = header.status == ReplyStatus::kExecuted;
-  const bool is_read_result = is_executed && !is_mutation(request.operation);
-  if (header.id.attempt != lane.message.id.attempt && !is_read_result) return;
+  const bool is_final = is_executed && (!is_mutation(request.operation) || header.id.attempt > 0);
+  if (header.id.attempt != lane.message.id.attempt && !is_final) return;
   if (is_executed) {
     auto response = decoder.read<Response>();
     counters_.forward_count += header.forward_count;

@@ -55,7 +55,8 @@ CANOPY_FIELDS(RequestId, client, lane, sequence)
 // The first fields of a request, which its reply repeats.
 struct AttemptId {
   RequestId request;
-  uint32_t attempt = 0;  // 0 on the first transmission. Replies to superseded attempts are ignored.
+  // 0 on the first transmission, whose result the client ignores once it has repeated a mutation.
+  uint32_t attempt = 0;
 };
 CANOPY_FIELDS(AttemptId, request, attempt)
 

@@ -94,6 +94,16 @@ TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
   EXPECT_TRUE(requests[3].message.anchor.starts_with(placement));
 }
 
+TEST_F(ClientCoreTest, AcceptsLateResultOfAnyRetransmission) {
+  warm_cache(kOwner);
+  submit_create("/d/a");
+  advance_time(1100 * kMillisecond);
+  advance_time(1200 * kMillisecond);
+  ASSERT_THAT(requests, SizeIs(3));
+  send_reply(requests[1], {}, {.error = EEXIST});
+  EXPECT_THAT(responses, ElementsAre(has_error(EEXIST)));
+}
+
 TEST_F(ClientCoreTest, RetransmitsToNewPrimaryAtOnce) {
   warm_cache(kOwner);
   submit_create("/a");

@@ -33,6 +33,15 @@ TEST_F(ChannelRaceTest, LostBatchIsRetransmitted) {
   EXPECT_GT(get_trace_point_count("channel.retransmitted"), 0);
 }
 
+TEST_F(ChannelRaceTest, BatchThatFollowsALostOneIsRejected) {
+  require_success(make_create("/b/h"));
+  rename_without_source_redo(FilterAction::kDrop);
+  release_messages();
+  require_success(make_rename("/b/h", "/a/h"));
+  ASSERT_GT(get_trace_point_count("channel.rejected_batch"), 0);
+  EXPECT_THAT(list_directory("/a"), ElementsAre("h"));
+}
+
 TEST_F(ChannelRaceTest, BatchWithLostAcknowledgementIsAppliedOnce) {
   const uint64_t initial_count = get_trace_point_count("transaction.decided");
   rename_without_source_redo(FilterAction::kDrop);

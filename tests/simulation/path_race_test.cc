@@ -126,6 +126,17 @@ TEST_F(PathRaceTest, RenameBelowADistantDescendantOnAnotherShardFails) {
   EXPECT_EQ(get_error(make_rename("/a", "/a/b/c/d/a")), EINVAL);
 }
 
+TEST_F(PathRaceTest, RmdirSeesACreateInASegmentThatItHasAlreadyRead) {
+  require_success(make_mkdir("/b/d"));
+  move_range(fetch_entry_range("/b/d/remote"), kSpareShard);
+  hold_shard_messages(kSpareShard, kShardB);
+  const auto rmdir = start_request(make_rmdir("/b/d"));
+  ASSERT_TRUE(is_blocked(rmdir));
+  require_success(make_create("/b/d/f"));  // On the inode's owner, so it leaves no grant to revoke.
+  release_messages();
+  EXPECT_EQ(wait_for_error(rmdir), ENOTEMPTY);
+}
+
 TEST_F(PathRaceTest, RmdirKeepsTheOtherRecordsInItsInterval) {
   const Response renamed = require_success(make_create("/a/renamed"));
   require_success(make_rename("/a/renamed", "/c/renamed"));

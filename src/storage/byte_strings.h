@@ -51,11 +51,13 @@ std::string_view view_object_bytes(const T& value) {
 template <size_t kSize>
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address) {
   constexpr size_t kCacheLineSize = 64;
-  const auto* bytes = static_cast<const char*>(address);
+  // NOLINTBEGIN(performance-no-int-to-ptr): pointer arithmetic outside an object is undefined.
+  const auto start = reinterpret_cast<uintptr_t>(address);
 #pragma GCC unroll 8
   for (size_t offset = 0; offset < kSize; offset += kCacheLineSize)
-    __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + kSize - 1);
+    __builtin_prefetch(reinterpret_cast<const void*>(start + offset));
+  __builtin_prefetch(reinterpret_cast<const void*>(start + kSize - 1));
+  // NOLINTEND(performance-no-int-to-ptr)
   asm volatile("");  // GCC deletes calls of functions that do nothing but prefetch.
 }
 

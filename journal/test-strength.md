@@ -1,0 +1,78 @@
+# Can the checks fail?
+
+## Problem
+
+Tens of thousands of passing seeds say little unless a broken protocol fails them. We removed 22 safeguards, one at a
+time, and ran the scripted tests and a range of seeds. [failover.md](failover.md) does the same for replication.
+
+## Results
+
+The columns give the percentage of failing seeds: of 200 with the first workload, and of 100 with the strengthened one.
+A dash means not measured. With so few seeds, 0 means "below a few percent", and small differences are noise.
+
+| Removed | Before | After | A scripted test that fails |
+| --- | --- | --- | --- |
+| The sync of the log | 29 | 26 | `SurvivesCrashOfNewPrimaryAtEachStep` |
+| Epoch confirmation | 0 | 0 | `DeposedPrimaryAnswersNoRead` |
+| Undo of an unfinished turn | 0 | - | `PrimaryThatIsDeposedWithinTurnUndoesThatTurn` |
+| Revocation before a local write | 28 | 45 | `ChmodOfAnAncestorWaitsForEverySharer` |
+| Retry records in a handoff | 8 | 6 | `RetryReturnsTheOriginalResult` |
+| Locks in a handoff | 14 | 6 | `RedoFollowsALockThatHasMigrated` |
+| Sharer sets in a handoff | 13 | 19 | `SharerSetSurvivesMigrationAndFailover` |
+| Directory times in a handoff | 0 | 56 | `MoveNeedsNoControllerAndChangesNoAttribute` |
+| The retry watermark in a handoff | 0 | 0 | `ImporterRefusesARetryWhoseRecordTheExporterDropped` |
+| A new ticket after a revocation during a fetch | 0 | 0 | `RevocationOvertakesGrantReply` |
+| Wait-die | 12 | 7 | `OppositeLockOrdersRestartOnlyTheYoungerTransaction` |
+| The cycle walk beyond the parent | 34 | 27 | `RenameBelowADistantDescendantOnAnotherShardFails` (new) |
+| A listing's second read | - | 20 | `PausesWritesAndTakesNoLock` |
+| Validation of a probe | - | 0 | `RemoteReadIsRepeatedIfItsPathChangedAndChangedBack` |
+| Path cache invalidation by a write | - | 9 | `CachedResolutionEndsWithALocalWriteOrAnExport` (new) |
+| Path cache invalidation by an export | - | 3 | The same |
+| Path cache invalidation by a revocation | - | 33 | `ChmodOfAnAncestorWaitsForEverySharer` |
+| Logging of a held message | - | 0 | `MessageAheadOfItsHandoffIsStoredAndDoesNotBlockTheChannel` |
+| Logging of a waiting transaction | - | 15 | `WaitingTransactionSurvivesFailover` |
+| Logging of a retransmission's error | - | 0 | `LateOriginalFindsTheErrorThatItsRetransmissionReceived` |
+| The lock of `rmdir` on a divided directory | - | 2 | `RmdirSeesACreateInASegmentThatItHasAlreadyRead` (new) |
+| A channel's rejection of a batch after a gap | - | 20 | `BatchThatFollowsALostOneIsRejected` (new) |
+
+Five removals passed all race tests, which gained the four tests marked new. Every kind of problem that fsck reports had
+a test; one cause of `misplaced_record`, an inode under another inode's number, had none.
+
+## Strengthening the random simulation
+
+The changes were measured together, except where a line says otherwise.
+
+- **A check that no ctime decreases.** The sequential model has no times, so no workload could have noticed lost
+  directory times. On unmodified code the check found a wrong answer: a listing with attributes fetched each
+  subdirectory with `kSkipDirectoryTimes`, and so reported an older mtime than `stat`.
+- **Scattering:** in 65% of the seeds each name's slot goes to a random shard. We expected most mutations to become
+  cross-shard. Transactions that visited another shard rose only from 16% to 17% of the successful mutations, and to 20% once
+  slice moves no longer reunited the names. The removal of locks from a handoff and that of wait-die failed fewer seeds than
+  before, so the other seeds keep the earlier moves.
+- **Conflicting operation mixes, clients that repeat one read, and client keys.**
+- **A server isolated together with one client, and lost replies.** These were aimed at epoch confirmation and the
+  watermark, and caught neither in 100 seeds. Seven safeguards therefore rest on their scripted tests.
+
+## Fuzzing
+
+Checksums and length prefixes reject nearly every byte-level change, so the mutator decodes an input, changes one field
+through `CANOPY_FIELDS` and encodes it again, and the log target computes valid checksums.
+
+| Found by | Failure | Fix |
+| --- | --- | --- |
+| `server` | An attempt with a pending request's id and another anchor waited forever | The attempt is dropped |
+| `log` | A malformed record with a valid checksum escaped recovery as a `DecodeError` | A `DiskError` that names the directory; indexes are validated too |
+| Undefined-behavior sanitizer, 6 of 20 seeds | A prefetch added an offset to a null pointer | Integer arithmetic |
+
+Treating a malformed record as damage was rejected: the cause is a bug that all replicas may share, and each would discard its data.
+
+## The sanitizers' compiler
+
+CPU seconds to compile with the address and undefined-behavior sanitizers, once each, on a machine shared with other work:
+
+| | GCC 12 `-O2` | GCC 12 `-O1` | Clang 14 `-O1` |
+| --- | --- | --- | --- |
+| `shard.cc` | 29.8 | 19.1 | 16.3 |
+| `scenario_test.cc` | 26.3 | 17.9 | 9.5 |
+
+Clang was chosen. It also lets libFuzzer use the same build.

@@ -18,7 +18,7 @@ struct ShardTransport {
   PeerMessenger messenger{context, clocks};
   RedoChannels channels{context, messenger};
   RangeOwnership ownership{context};
-  RangeGossip gossip{context, ownership, messenger};
+  RangeGossip gossip{context, clocks, ownership, messenger};
   KeyRouter router;
 };
 

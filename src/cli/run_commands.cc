@@ -92,6 +92,8 @@ void run_server(const ServerConfiguration& configuration) {
     return Capacity{{measure_heap_bytes(), memory_limit_bytes}, disk_monitor.get_usage()};
   };
   Server server(settings, loop.get_clock(), network, disk);
+  // Turns that are much more frequent than syncs complete no write sooner.
+  loop.set_coalescing_interval(settings.log.sync_interval_ns / 2);
   // Only after recovery: until then, peers get a refusal at once instead of a timeout.
   network.listen_on(configuration.listen_address);
   spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,

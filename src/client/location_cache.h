@@ -5,6 +5,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "client/range_cache.h"
@@ -23,6 +24,14 @@ class LocationCache {
   // Has generation 0 if the owner is unknown.
   Ownership find_owner(std::string_view anchor) const { return ranges_.find_owner(anchor); }
 
+  // The value for ClientRequest::hints_after_ms, given the latest known logical time. Asks at
+  // intervals, so that a pipeline of requests receives each move only a few times.
+  uint64_t advance_hint_time(uint64_t logical_time_ms) {
+    constexpr uint64_t kIntervalMs = 10;
+    return logical_time_ms < hint_time_ms_ + kIntervalMs
+               ? 0
+               : std::exchange(hint_time_ms_, logical_time_ms);
+  }
   void apply_range_hints(const std::vector<RangeRowView>& hints);
   // `hint` came with a reply to `request`. It supersedes earlier hints for paths below its own.
   void apply_placement_hint(const Request& request, const PlacementHint& hint);
@@ -43,6 +52,7 @@ class LocationCache {
   // Keyed by a hash of the base directory's placement and the path's components.
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;
+  uint64_t hint_time_ms_ = 0;
 };
 
 }  // namespace canopy

@@ -78,7 +78,8 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   ClientRequest& message = lane.message;
   schedule_transmission(lane, retry_policy_.get_reply_deadline(lane.start_ns, now_ns));
   const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
-  const auto target = router_.choose_target(lane.cache->find_owner(message.anchor), attempt);
+  const Ownership owner = lane.cache->find_owner(message.anchor);
+  const auto target = router_.choose_target(owner, attempt);
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
@@ -88,6 +89,8 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   }
   message.id.attempt = attempt;
   message.hybrid_time_ns = hybrid_time_ns_;
+  message.is_region_unknown = owner.generation == 0;
+  message.hints_after_ms = lane.cache->advance_hint_time(logical_time_ms_);
   lane.state = LaneState::kSent;
   lane.target = *target;
   send_buffer_.clear();

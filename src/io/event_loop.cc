@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "io/slow_step_log.h"
 
@@ -10,6 +11,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kInitialEventCapacity = 256;
+constexpr Nanoseconds kMinSleepNs = 50 * kMicrosecond;  // The kernel's default timer slack.
 
 }  // namespace
 
@@ -25,6 +27,7 @@ void EventLoop::run(Process& process) {
   Nanoseconds deadline_ns = 0;
   do {
     deadline_ns = run_turn(process, deadline_ns);
+    if (deadline_ns > turn_start_ns_ && process.has_concurrent_load()) delay_next_turn();
   } while (!is_stop_requested_.exchange(false));
 }
 
@@ -58,11 +61,21 @@ void EventLoop::unwatch_descriptor(int descriptor) {
 Nanoseconds EventLoop::run_turn(Process& process, Nanoseconds deadline_ns) {
   const auto events = wait_for_events(deadline_ns);
   const SlowStepLog log("turn");
+  turn_start_ns_ = clock_.get_monotonic_ns();
   run_posted_tasks();
   if (source_ == nullptr) return process.finish_turn();
   source_->deliver_input(events, process);
   const Nanoseconds next_deadline_ns = process.finish_turn();
   return std::min(next_deadline_ns, source_->flush_output());
+}
+
+// Sleeps outside epoll, so that senders do not pay for a wake-up.
+void EventLoop::delay_next_turn() {
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  const Nanoseconds delay_ns = turn_start_ns_ + coalescing_interval_ns_ - start_ns - kMinSleepNs;
+  if (delay_ns <= 0) return;
+  std::this_thread::sleep_for(std::chrono::nanoseconds(delay_ns));
+  clock_.add_idle_time(clock_.get_monotonic_ns() - start_ns);
 }
 
 // Makes the next `post` trigger an event. Returns false if a task is already pending.

@@ -37,6 +37,10 @@ class EventLoop {
 
   const Clock& get_clock() const { return clock_; }
 
+  // While Process::has_concurrent_load, starts turns at least `interval_ns` apart, as interrupt
+  // coalescing does: a turn's system calls, packets and wake-ups then serve more requests.
+  void set_coalescing_interval(Nanoseconds interval_ns) { coalescing_interval_ns_ = interval_ns; }
+
   // Runs turns, the first one at once, until `stop`. May be called again afterwards.
   // Exceptions of `process` and of posted tasks propagate.
   void run(Process& process);
@@ -60,6 +64,7 @@ class EventLoop {
  private:
   Nanoseconds run_turn(Process& process, Nanoseconds deadline_ns);
   std::span<const epoll_event> wait_for_events(Nanoseconds deadline_ns);
+  void delay_next_turn();
   bool arm_wakeup();
   void run_posted_tasks();
 
@@ -69,6 +74,8 @@ class EventLoop {
   EventSource* source_ = nullptr;
   std::vector<epoll_event> events_;
   std::vector<std::function<void()>> running_tasks_;
+  Nanoseconds coalescing_interval_ns_ = 0;
+  Nanoseconds turn_start_ns_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
 
   std::mutex mutex_;  // Guards the members below.

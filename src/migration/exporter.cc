@@ -84,7 +84,7 @@ void Exporter::cancel_exports(const KeyRange& range) {
     }
     mark_trace_point("migration.cancelled");
     context_.store.erase_record(Table::kExport, job.range.end);
-    transport_.gossip.announce_range(job.range);
+    transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
     if (job.cursor == job.range.end) continue;
     if (range.end < job.range.end) {
       add_export(
@@ -158,7 +158,7 @@ void Exporter::finish_export(size_t index) {
   Export job = std::move(exports_[index]);
   exports_.erase(exports_.begin() + static_cast<ptrdiff_t>(index));
   context_.store.erase_record(Table::kExport, job.range.end);
-  transport_.gossip.announce_range(job.range);
+  transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
   if (exports_.empty()) update_retry_index();
 
   ++context_.counters.export_count;

@@ -68,9 +68,13 @@ struct ClientRequest {
   // A recent ReplyHeader::logical_time_ms. Fixed across the attempts of a mutation.
   uint64_t logical_time_ms = 0;
   Nanoseconds hybrid_time_ns = 0;  // The highest value in any reply to this process.
+  bool is_region_unknown = false;  // The location cache has no row for the anchor.
+  // If not 0, asks for the ranges that have moved by heat since this logical time.
+  uint64_t hints_after_ms = 0;
   Request request;
 };
-CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, request)
+CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, is_region_unknown,
+              hints_after_ms, request)
 
 enum class ReplyStatus : uint8_t {
   kExecuted,
@@ -93,7 +97,7 @@ struct ReplyHeader {
   ShardId shard = 0;             // The shard that replied.
   uint64_t logical_time_ms = 0;  // Cluster uptime, independent of wall clocks. 0 with kNotPrimary.
   Nanoseconds hybrid_time_ns = 0;
-  std::vector<RangeRowView> range_hints;  // Rows around the anchor, if the client's was stale.
+  std::vector<RangeRowView> range_hints;        // Rows around a stale anchor, and recent moves.
   std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
 };
 CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hybrid_time_ns,

@@ -74,6 +74,9 @@ class Process {
   // Runs timers and emits batched output. Returns the monotonic time by which the next turn must
   // start even without input; a time in the past requests one at once.
   virtual Nanoseconds finish_turn() = 0;
+  // Whether enough requests overlap that delaying the next turn would batch them. The delay would
+  // only slow down a few sequential clients.
+  virtual bool has_concurrent_load() const { return false; }
 };
 
 }  // namespace canopy

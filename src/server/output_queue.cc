@@ -17,6 +17,7 @@ void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
 }
 
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
+  ++held_reply_count_;
   current_.bytes.append(message);
   current_.messages.push_back({route, current_.bytes.size()});
 }
@@ -41,6 +42,7 @@ void OutputQueue::release_messages(const Primary& primary, MessageRouter& router
       const std::string_view bytes(turn.bytes.data() + offset, message.end_offset - offset);
       offset = message.end_offset;
       if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
+        --held_reply_count_;
         router.send_to_client(*route, bytes);
       } else {
         router.send_to_shard(std::get<ShardId>(message.destination), bytes);

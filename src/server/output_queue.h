@@ -21,6 +21,7 @@ class OutputQueue : public ShardOutput {
   bool has_turn_output() const { return !current_.messages.empty(); }
   // Of the finished turns.
   uint64_t get_held_bytes() const { return held_bytes_; }
+  size_t get_held_reply_count() const { return held_reply_count_; }
 
   // The messages since the previous call wait for `barrier`.
   void finish_turn(const OutputBarrier& barrier);
@@ -43,6 +44,7 @@ class OutputQueue : public ShardOutput {
   TurnOutput current_;
   std::deque<TurnOutput> held_turns_;
   uint64_t held_bytes_ = 0;
+  size_t held_reply_count_ = 0;
   std::vector<TurnOutput> spare_turns_;
   uint64_t spare_bytes_ = 0;
 };

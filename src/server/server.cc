@@ -14,6 +14,10 @@
 namespace canopy {
 namespace {
 
+// The load counts as concurrent for this long after a shard has held this many replies.
+constexpr size_t kConcurrentReplyCount = 8;
+constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
+
 [[noreturn]] void reject_message_type(MessageType type, std::string_view sender) {
   throw DecodeError(fmt::format("a server does not accept message type {} from {}",
                                 static_cast<int>(type), sender));
@@ -106,7 +110,15 @@ class Server::Components {
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
+    for (const auto& [shard, host] : hosts_) {
+      if (host->get_held_reply_count() >= kConcurrentReplyCount)
+        concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
+    }
     return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
+  }
+
+  bool has_concurrent_load() const {
+    return process_.clock.get_monotonic_ns() < concurrent_until_ns_;
   }
 
  private:
@@ -244,6 +256,7 @@ class Server::Components {
   MessageRouter router_;
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
+  Nanoseconds concurrent_until_ns_ = 0;
   bool are_clients_paused_ = false;
 };
 
@@ -261,6 +274,8 @@ void Server::handle_disconnect(NodeId node, std::string_view /*cause*/) {
 }
 
 Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
+
+bool Server::has_concurrent_load() const { return components_->has_concurrent_load(); }
 
 ServerStatus Server::get_status() const { return components_->get_status(); }
 

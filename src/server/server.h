@@ -67,6 +67,7 @@ class Server : public Process {
   void handle_message(const Peer& sender, std::string_view message) override;
   void handle_disconnect(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override;  // Throws SupersededError.
+  bool has_concurrent_load() const override;
 
   ServerStatus get_status() const;
   // Has version 0 until the first map arrives.

@@ -51,6 +51,10 @@ bool ShardHost::is_overloaded() const {
           execution_->shard.get_waiting_count() > context_.settings.max_waiting_count);
 }
 
+size_t ShardHost::get_held_reply_count() const {
+  return execution_ ? execution_->output.get_held_reply_count() : 0;
+}
+
 void ShardHost::execute_input(const ShardInput& input) {
   const ClientRoute route{input.sender.node, context_.settings.server};
   if (input.type == MessageType::kClientRequest) {

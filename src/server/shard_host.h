@@ -40,6 +40,7 @@ class ShardHost {
 
   // Whether the server must pause its clients.
   bool is_overloaded() const;
+  size_t get_held_reply_count() const;
 
  private:
   struct Execution;

@@ -6,7 +6,10 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kHintRadius = 12;  // Rows on each side, so that one reply teaches a whole split.
+// Rows on each side of the anchor: enough for a whole split, and for a cold cache to learn a large
+// map in few forwards.
+constexpr size_t kStaleHintRadius = 12;
+constexpr size_t kColdHintRadius = 64;
 
 }  // namespace
 
@@ -96,9 +99,11 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
                      .hybrid_time_ns = transport_.clocks.get_hybrid_time(),
                      .placement_hint = placement_hint};
   if (transaction.needs_range_hints) {
-    header.range_hints =
-        transport_.ownership.get_map().list_rows_around(request.anchor, kHintRadius);
+    header.range_hints = transport_.ownership.get_map().list_rows_around(
+        request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
+  if (request.hints_after_ms != 0)
+    transport_.gossip.append_hot_rows(request.hints_after_ms, header.range_hints);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
   if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);

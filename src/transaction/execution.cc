@@ -24,9 +24,9 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
   RETURN_IF_ERROR(check_no_earlier_probe());
   const HeldLock* lock = transaction_.find_lock(key);
   if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
-  // A lock holder is not paused, because the listing waits for its locks.
+  // The holder of a lock in the same directory is not paused, because the listing waits for it.
   if (RemoteWait* pause = participant_.write_pauses.find_pause(key);
-      pause != nullptr && !is_read_only_ && transaction_.locks.empty()) {
+      pause != nullptr && !is_read_only_ && !transaction_.has_lock_in(get_placement(key))) {
     return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
   }
   ASSIGN_OR_RETURN(value, lock ? record_read(key, lock->value) : read_local_record(key));
@@ -82,7 +82,10 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
     return scan;
   }
   mark_trace_point("transaction.repeated_gather");
-  if (read.previous_gather && ++read.mismatch_count % kMismatchesPerFailure == 0) {
+  // Each lock serves one reader and stalls all others, so at most one per gather moves toward it.
+  if (read.previous_gather &&
+      ++read.mismatch_count >= kMismatchesPerFailure * (transaction_.failed_read_count + 1) &&
+      !std::exchange(read.gather->has_failed_reader, true)) {
     ++transaction_.failed_read_count;
   }
   read.previous_gather = std::exchange(read.gather, nullptr);

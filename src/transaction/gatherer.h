@@ -12,6 +12,8 @@ struct Gather {
   Query query;
   std::optional<TransactionId> reader;  // Not set if readers share the gather.
   bool needs_write_pause = false;  // A reader has seen the directory change between two gathers.
+  bool has_failed_reader =
+      false;  // A reader has counted this gather toward its fallback to a lock.
   PauseCommand pause = PauseCommand::kNone;
   bool is_complete = false;
   std::vector<Segment> segments;  // Sorted once complete.

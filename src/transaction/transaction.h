@@ -50,6 +50,10 @@ struct Transaction {
                                    [&](const HeldLock& held) { return held.key == key; });
     return lock == locks.end() ? nullptr : &*lock;
   }
+  bool has_lock_in(std::string_view placement) const {
+    return std::any_of(locks.begin(), locks.end(),
+                       [&](const HeldLock& held) { return get_placement(held.key) == placement; });
+  }
   bool must_lock(std::string_view key) const {
     return std::find(keys_to_lock.begin(), keys_to_lock.end(), key) != keys_to_lock.end();
   }

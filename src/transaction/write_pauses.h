@@ -22,7 +22,8 @@ class WritePauses {
     if (command != PauseCommand::kPause || pauses_.contains(placement)) return;
     mark_trace_point("probe.paused_writes");
     const Nanoseconds deadline_ns =
-        context_.clock.get_monotonic_ns() + context_.settings.retransmit_interval_ns;
+        context_.clock.get_monotonic_ns() +
+        kTimeoutIntervalCount * context_.settings.retransmit_interval_ns;
     pauses_[placement].deadline_ns = deadline_ns;
     scheduler_.wait_until(
         deadline_ns, {{}, [this, placement, deadline_ns] { end_pause(placement, deadline_ns); }});
@@ -36,6 +37,9 @@ class WritePauses {
   }
 
  private:
+  // Covers two round trips through overloaded servers, and stays within the bound on write latency.
+  static constexpr int kTimeoutIntervalCount = 6;
+
   struct Pause {
     Nanoseconds deadline_ns = 0;
     RemoteWait wait;

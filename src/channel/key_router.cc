@@ -7,7 +7,6 @@
 namespace canopy {
 namespace {
 
-constexpr std::string_view kParkedPrefix = "m";
 constexpr Nanoseconds kHoldTimeoutNs = 2 * kSecond;
 
 }  // namespace
@@ -19,7 +18,7 @@ KeyRouter::KeyRouter(ShardContext& context, const RangeOwnership& ownership,
       messenger_(messenger),
       channels_(channels),
       handler_(std::move(handler)) {
-  const KeyRange parked = get_prefix_range(kParkedPrefix);
+  const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
   context.get_state().scan_range(
       Table::kParked, parked.begin, parked.end, [&](std::string_view key, std::string_view value) {
         mark_trace_point("router.recovered_message");
@@ -72,7 +71,7 @@ void KeyRouter::hold_message(const KeyedMessage& message) {
   mark_trace_point(message.is_durable() ? "router.held_durable" : "router.held");
   HeldMessage held{encode(message), {}, context_.clock.get_monotonic_ns() + kHoldTimeoutNs};
   if (message.is_durable()) {
-    held.parked_key = std::string(kParkedPrefix) + encode(context_.epoch, ++parked_count_);
+    held.parked_key = std::string(kParkedMessagePrefix) + encode(context_.epoch, ++parked_count_);
     held.expiry_ns = kNoDeadline;
     context_.store.put_record(Table::kParked, held.parked_key, held.encoded);
   }

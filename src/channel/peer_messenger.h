@@ -29,8 +29,9 @@ struct PeerHeader {
   ShardId sender = 0;
   Nanoseconds hybrid_time_ns = 0;
   uint64_t logical_time_ms = 0;
+  uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
 };
-CANOPY_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms)
+CANOPY_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
@@ -45,6 +46,8 @@ class PeerMessenger {
     if (messages.size() >= kPayloadSizeThreshold) send_payload(destination, messages);
   }
 
+  void set_snapshot_number(uint64_t number) { snapshot_number_ = number; }
+
   void flush_messages() {
     for (auto& [destination, messages] : pending_) {
       if (!messages.empty()) send_payload(destination, messages);
@@ -57,7 +60,7 @@ class PeerMessenger {
 
   void send_payload(ShardId destination, std::string& messages) {
     messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                                         clocks_.get_logical_time_ms()}));
+                                         clocks_.get_logical_time_ms(), snapshot_number_}));
     context_.output.send_to_shard(destination, messages);
     messages.clear();
   }
@@ -65,6 +68,7 @@ class PeerMessenger {
   ShardContext& context_;
   const ShardClocks& clocks_;
   absl::btree_map<ShardId, std::string> pending_;
+  uint64_t snapshot_number_ = 0;
 };
 
 }  // namespace canopy

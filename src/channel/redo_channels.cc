@@ -27,8 +27,8 @@ RedoChannels::RedoChannels(ShardContext& context, PeerMessenger& messenger)
   context.get_state().scan_table(
       Table::kOutbox, {}, [&](std::string_view key, std::string_view messages) {
         mark_trace_point("channel.recovered_batch");
-        track_batch(load_big_endian32(key.data()), load_big_endian64(key.data() + sizeof(ShardId)),
-                    messages.size(), /*deadline_ns=*/0);
+        const auto [destination, sequence] = split_outbox_key(key);
+        track_batch(destination, sequence, messages.size(), /*deadline_ns=*/0);
         return true;
       });
 }
@@ -86,12 +86,15 @@ void RedoChannels::handle_epoch_change(ShardId shard) {
   }
 }
 
-Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
+void RedoChannels::seal_batches() {
   for (auto& [destination, messages] : open_batches_) {
     if (!messages.empty()) seal_batch(destination, messages);
   }
   open_batches_.clear();
+}
 
+Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
+  seal_batches();
   Nanoseconds next_deadline_ns = kNoDeadline;
   for (auto entry = outboxes_.begin(); entry != outboxes_.end();) {
     auto& [destination, outbox] = *entry;

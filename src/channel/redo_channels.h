@@ -39,6 +39,11 @@ struct ChannelSequences {
 };
 CANOPY_FIELDS(ChannelSequences, sent, received)
 
+// The destination and the sequence number in a key of Table::kOutbox.
+inline std::pair<ShardId, uint64_t> split_outbox_key(std::string_view key) {
+  return {load_big_endian32(key.data()), load_big_endian64(key.data() + sizeof(ShardId))};
+}
+
 // The sender logs a batch in its outbox atomically with the turn's other mutations; the receiver
 // logs the sequence number atomically with the batch's effects.
 class RedoChannels {
@@ -58,6 +63,8 @@ class RedoChannels {
   void handle_query(ShardId sender, const ChannelQuery& query);
   void handle_ack(ShardId sender, const ChannelAck& ack);
   void handle_epoch_change(ShardId shard);
+  // Writes the messages sent so far to the outbox.
+  void seal_batches();
   // Seals the turn's batches. Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 

@@ -54,6 +54,10 @@ void ShardClocks::raise_retry_watermark(uint64_t watermark_ms) {
   values_.retry_watermark_ms = std::max(values_.retry_watermark_ms, watermark_ms);
 }
 
+void ShardClocks::raise_allocated_inode_count(uint64_t count) {
+  values_.allocated_inode_count = std::max(values_.allocated_inode_count, count);
+}
+
 void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
   const Nanoseconds elapsed_ms = (now_ns - advanced_at_ns_) / kMillisecond;
   if (elapsed_ms <= 0) return;

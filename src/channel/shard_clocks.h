@@ -19,11 +19,13 @@ class ShardClocks {
   // Retry records of requests with an earlier logical time may have been dropped.
   uint64_t get_retry_watermark_ms() const { return values_.retry_watermark_ms; }
   uint64_t allocate_inode_number();
+  uint64_t get_allocated_inode_count() const { return values_.allocated_inode_count; }
 
   void observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms);
   // Bounds the step, because a client is not trusted.
   void observe_client_time(Nanoseconds hybrid_time_ns);
   void raise_retry_watermark(uint64_t watermark_ms);
+  void raise_allocated_inode_count(uint64_t count);
 
   void advance_logical_time(Nanoseconds now_ns);
   // Call after the turn's last mutation.

@@ -37,6 +37,9 @@ struct ShardSettings {
   Nanoseconds revocation_timeout_ns = 100 * kMillisecond;
   Nanoseconds retry_retention_ns = 660 * kSecond;
   Nanoseconds forwarding_retention_ns = 120 * kSecond;
+  uint32_t snapshot_page_record_count = 4096;
+  uint64_t snapshot_memory_bytes = 1 << 30;        // Before-images of one snapshot.
+  Nanoseconds snapshot_timeout_ns = 60 * kSecond;  // Since its last page was read.
 };
 
 struct ShardContext {

@@ -1,2 +1,2 @@
-add_layer(client canopy_io)
+add_layer(client canopy_io canopy_storage)
 set_target_properties(canopy_client PROPERTIES OUTPUT_NAME canopy)

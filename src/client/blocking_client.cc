@@ -69,16 +69,6 @@ std::vector<AdminReply> BlockingClient::call_shards(const std::vector<ShardCall>
   return std::move(results->values);
 }
 
-std::vector<ShardStatus> BlockingClient::call_all_shards(const AdminRequest& request) {
-  std::vector<ShardCall> calls(wait_for_cluster_map().shards.size());
-  for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
-  std::vector<ShardStatus> statuses;
-  for (AdminReply& reply : call_shards(calls)) {
-    statuses.push_back(std::get<ShardStatus>(std::move(reply)));
-  }
-  return statuses;
-}
-
 std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
     Nanoseconds timeout_ns) {
   const std::vector<ServerEntry>& servers = wait_for_cluster_map().servers;

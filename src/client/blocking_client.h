@@ -40,8 +40,21 @@ class BlockingClient {
   // Runs `calls` concurrently and returns their replies in order. Throws UnavailableError on the
   // first AdminError.
   std::vector<AdminReply> call_shards(const std::vector<ShardCall>& calls);
-  // Sends `request`, which must return ShardStatus, to every shard. The result is indexed by shard.
-  std::vector<ShardStatus> call_all_shards(const AdminRequest& request);
+  // The same for calls that all return `Reply`.
+  template <typename Reply>
+  std::vector<Reply> call_shards_for(const std::vector<ShardCall>& calls) {
+    std::vector<Reply> replies;
+    for (AdminReply& reply : call_shards(calls))
+      replies.push_back(std::get<Reply>(std::move(reply)));
+    return replies;
+  }
+  // Sends `request` to every shard. The result is indexed by shard.
+  template <typename Reply = ShardStatus>
+  std::vector<Reply> call_all_shards(const AdminRequest& request) {
+    std::vector<ShardCall> calls(wait_for_cluster_map().shards.size());
+    for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
+    return call_shards_for<Reply>(calls);
+  }
   // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
   std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.

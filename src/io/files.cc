@@ -28,19 +28,31 @@ std::string read_small_file(const std::filesystem::path& file, size_t max_size) 
   return contents;
 }
 
-void write_private_file(const std::filesystem::path& file, std::string_view contents) {
+void write_all_bytes(const FileDescriptor& output, std::string_view bytes,
+                     const std::filesystem::path& file) {
   const std::string operation = "cannot write " + file.string();
-  const std::string temporary_file = file.string() + ".tmp";
-  const FileDescriptor output = open_file(temporary_file, O_WRONLY | O_CREAT | O_TRUNC);
-  while (!contents.empty()) {
-    contents.remove_prefix(
-        check_system_call(write(output.get(), contents.data(), contents.size()), operation));
+  while (!bytes.empty()) {
+    bytes.remove_prefix(
+        check_system_call(write(output.get(), bytes.data(), bytes.size()), operation));
   }
+}
+
+void commit_temporary_file(const FileDescriptor& output,
+                           const std::filesystem::path& temporary_file,
+                           const std::filesystem::path& file) {
+  const std::string operation = "cannot write " + file.string();
   check_system_call(fsync(output.get()), operation);
   std::filesystem::rename(temporary_file, file);
   const FileDescriptor directory =
       open_file(std::filesystem::absolute(file).parent_path(), O_RDONLY | O_DIRECTORY);
   check_system_call(fsync(directory.get()), operation);
+}
+
+void write_private_file(const std::filesystem::path& file, std::string_view contents) {
+  const std::string temporary_file = file.string() + ".tmp";
+  const FileDescriptor output = open_file(temporary_file, O_WRONLY | O_CREAT | O_TRUNC);
+  write_all_bytes(output, contents, file);
+  commit_temporary_file(output, temporary_file, file);
 }
 
 }  // namespace canopy

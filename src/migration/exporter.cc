@@ -129,7 +129,8 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
       job.importer,
       Handoff{row, job.reason, slice.record_count, slice.records, std::move(slice.directory_times),
               participant_.retries.export_records(row.range),
-              transport_.clocks.get_retry_watermark_ms()});
+              transport_.clocks.get_retry_watermark_ms(),
+              transport_.clocks.get_allocated_inode_count()});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
   participant_.changes.record_export();

@@ -24,8 +24,10 @@ struct Handoff {
   std::vector<DirectoryTime> directory_times;  // Of every directory that overlaps the range.
   std::vector<KeyValue> retry_records;
   uint64_t retry_watermark_ms = 0;
+  // Keeps a shard that is added after a restore from repeating the old cluster's inode numbers.
+  uint64_t allocated_inode_count = 0;
 };
 CANOPY_FIELDS(Handoff, row, reason, record_count, records, directory_times, retry_records,
-              retry_watermark_ms)
+              retry_watermark_ms, allocated_inode_count)
 
 }  // namespace canopy

@@ -15,6 +15,7 @@ void import_handoff(Participant& participant, const Handoff& handoff) {
   }
   participant.retries.import_records(handoff.retry_records);
   transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
+  transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
   transport.ownership.record_import(handoff.row);
   context.counters.imported_record_count += handoff.record_count;
   transport.router.route_held_messages();

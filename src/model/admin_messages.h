@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "model/range_map.h"
+#include "model/snapshot_messages.h"
 #include "model/table.h"
 
 namespace canopy {
@@ -76,7 +77,8 @@ struct DumpRecords {
 };
 CANOPY_FIELDS(DumpRecords, table, range, only_renamed_directories)
 
-using AdminRequest = std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords>;
+using AdminRequest = std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords, OpenSnapshot,
+                                  ReadSnapshot, CloseSnapshot, SwapRestoreState, RestoreRecords>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
@@ -112,6 +114,7 @@ struct RecordPage {
 };
 CANOPY_FIELDS(RecordPage, records, next_key)
 
-using AdminReply = std::variant<AdminError, ShardStatus, RecordPage>;
+using AdminReply = std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
+                                RestoreState, RestoreRecords>;
 
 }  // namespace canopy

@@ -17,6 +17,13 @@ enum class ReplicaState : uint8_t {
   kServing,
 };
 
+// StateStore::get_namespace_digest after each of some consecutive, committed log entries.
+struct DigestHistory {
+  uint64_t first_index = 0;
+  std::vector<uint64_t> digests;
+};
+CANOPY_FIELDS(DigestHistory, first_index, digests)
+
 struct ReplicaStatus {
   ShardId shard = 0;
   ReplicaState state = ReplicaState::kCatchingUp;
@@ -25,10 +32,11 @@ struct ReplicaStatus {
   uint64_t committed_index = 0;
   uint64_t namespace_digest = 0;  // StateStore::get_namespace_digest at `applied_index`.
   uint64_t entry_count = 0;
-  std::string problem;  // Why the replica cannot make progress and what to do, or empty.
+  std::string problem;             // Why the replica cannot make progress and what to do, or empty.
+  DigestHistory executed_digests;  // Of the last entries that the replica executed as primary.
 };
 CANOPY_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index, namespace_digest,
-              entry_count, problem)
+              entry_count, problem, executed_digests)
 
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;

@@ -30,6 +30,10 @@ enum class Table : uint8_t {
 };
 inline constexpr size_t kTableCount = static_cast<size_t>(Table::kCounters) + 1;
 
+// The first bytes of the keys of Table::kParked.
+inline constexpr std::string_view kParkedMessagePrefix = "m";
+inline constexpr std::string_view kParkedTransactionPrefix = "t";
+
 inline Table get_record_table(std::string_view record_key) {
   return split_record_key(record_key).kind == KeyKind::kEntry ? Table::kEntry : Table::kInode;
 }

@@ -129,7 +129,8 @@ ReplicaStatus Replica::get_status() const {
                        .applied_index = context_.store.get_applied_index(),
                        .committed_index = context_.store.get_committed_index(),
                        .namespace_digest = get_state().get_namespace_digest(),
-                       .entry_count = get_state().get_record_count(Table::kEntry)};
+                       .entry_count = get_state().get_record_count(Table::kEntry),
+                       .executed_digests = context_.store.get_executed_digests()};
   if (role_) {
     role_->fill_status(status);
   } else {

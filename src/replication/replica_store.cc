@@ -6,6 +6,12 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+// Exceeds the usual lag of a backup, so that fsck can compare it with its primary at one index.
+constexpr size_t kRetainedDigestCount = 128;
+
+}  // namespace
 
 ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store)
     : shard_(recovered.shard),
@@ -35,6 +41,19 @@ void ReplicaStore::append_executed(Epoch epoch, Changes changes) {
                   applied_index_, log_.get_last_index());
   append_entry(epoch, std::move(changes));
   ++applied_index_;
+  if (first_digest_index_ + executed_digests_.size() != applied_index_) executed_digests_.clear();
+  if (executed_digests_.size() == kRetainedDigestCount) executed_digests_.pop_front();
+  first_digest_index_ = applied_index_ - executed_digests_.size();
+  executed_digests_.push_back(state_.get_namespace_digest());
+}
+
+DigestHistory ReplicaStore::get_executed_digests() const {
+  DigestHistory history{first_digest_index_};
+  for (const uint64_t digest : executed_digests_) {
+    if (history.first_index + history.digests.size() > committed_index_) break;
+    history.digests.push_back(digest);
+  }
+  return history;
 }
 
 void ReplicaStore::truncate_after(uint64_t index) {
@@ -78,6 +97,7 @@ bool ReplicaStore::apply_committed(uint64_t max_bytes) {
 void ReplicaStore::revert_uncommitted() {
   if (applied_index_ <= committed_index_) return;
   mark_trace_point("replication.undo_entries");
+  executed_digests_.clear();
   abort_checkpoint();
   for (; applied_index_ > committed_index_; --applied_index_) {
     apply_undo(state_, log_.get_changes(applied_index_).undo);

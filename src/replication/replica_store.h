@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "model/server_status.h"
 #include "replication/entry_log.h"
 #include "storage/log_store.h"
 
@@ -32,6 +33,7 @@ class ReplicaStore {
   bool has_entry(LogPosition position) const {
     return position.index < log_.get_base_index() || log_.contains_position(position);
   }
+  DigestHistory get_executed_digests() const;
 
   // Appends an empty entry.
   void append_marker(Epoch epoch);
@@ -82,6 +84,8 @@ class ReplicaStore {
   uint64_t committed_index_;
   uint64_t durable_index_ = 0;
   std::deque<PendingSync> pending_syncs_;
+  std::deque<uint64_t> executed_digests_;  // Of consecutive entries, which may be uncommitted.
+  uint64_t first_digest_index_ = 0;
 
   bool is_intact_;
   bool is_eligible_ = false;

@@ -5,6 +5,8 @@
 #include "namespace/permissions.h"
 #include "shard/admin_service.h"
 #include "shard/message_prefetch.h"
+#include "shard/restore_service.h"
+#include "shard/snapshot_service.h"
 #include "shard/task_batch.h"
 #include "transaction/directory_removal.h"
 
@@ -58,7 +60,7 @@ class Shard::Components : public BalancerHost {
     Decoder decoder(payload);
     const auto call_id = decoder.read<uint64_t>();
     const AdminReply reply =
-        std::visit([&](const auto& request) { return admin_service_.execute_request(request); },
+        std::visit([&](const auto& request) { return execute_admin_request(request); },
                    decode<AdminRequest>(decoder.get_remainder()));
     transport_.context.output.send_to_client(route,
                                              encode(MessageType::kAdminReply, call_id, reply));
@@ -68,6 +70,7 @@ class Shard::Components : public BalancerHost {
     Decoder decoder(payload);
     const auto header = decoder.read<PeerHeader>();
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
+    snapshots_.observe_number(header.snapshot_number);
     handle_peer_messages(header.sender, decoder.get_remainder());
   }
 
@@ -103,6 +106,7 @@ class Shard::Components : public BalancerHost {
     lower_deadline(participant_.grant_issuer.revoke_abandoned_grants(now_ns));
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
+    lower_deadline(snapshots_.finish_turn(now_ns));
 
     // These emit what the steps above have queued.
     lower_deadline(participant_.grant_cache.finish_turn(now_ns));
@@ -128,6 +132,22 @@ class Shard::Components : public BalancerHost {
   }
 
  private:
+  template <typename Request>
+  AdminReply execute_admin_request(const Request& request) {
+    if constexpr (requires(SnapshotService & service) { service.execute_request(request); }) {
+      return snapshots_.execute_request(request);
+    } else if constexpr (requires(RestoreService & service) { service.execute_request(request); }) {
+      return restore_.execute_request(request);
+    } else {
+      return admin_service_.execute_request(request);
+    }
+  }
+
+  Status execute_operation(const Request& request, Execution& execution, Response& response) {
+    if (restore_.is_fenced()) return {EBUSY};
+    return namespace_.execute_request(request, execution, response);
+  }
+
   void start_task(std::unique_ptr<Task> task) {
     Transaction& transaction = task->transaction;
     transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
@@ -233,11 +253,13 @@ class Shard::Components : public BalancerHost {
   Namespace namespace_{participant_};
   RequestGate gate_{participant_};
   TransactionDriver driver_{participant_, gate_,
-                            std::bind_front(&Namespace::execute_request, &namespace_)};
+                            std::bind_front(&Components::execute_operation, this)};
   TaskBatch batch_{participant_, driver_, namespace_};
   Exporter exporter_{participant_};
   Balancer balancer_;
   AdminService admin_service_{participant_, driver_, exporter_, balancer_};
+  SnapshotService snapshots_{transport_, batch_};
+  RestoreService restore_{participant_};
   std::string forward_buffer_;
 };
 

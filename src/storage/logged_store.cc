@@ -30,6 +30,7 @@ Changes LoggedStore::take_changes() {
 }
 
 bool LoggedStore::apply_with_undo(const StoreMutation& mutation) {
+  if (observer_) observer_(mutation);
   const size_t undo_offset = undo_.get_size();
   if (mutation.kind == StoreMutationKind::kEraseRange) {
     MutationBatch records;

@@ -1,6 +1,7 @@
 // A primary's write access to its StateStore.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,11 @@ class LoggedStore {
   void erase_range(Table table, std::string_view begin, std::string_view end);
   void apply_batch(std::string_view batch);
 
+  // Unless null, `observer` runs before each mutation is applied.
+  void set_observer(std::function<void(const StoreMutation&)> observer) {
+    observer_ = std::move(observer);
+  }
+
   size_t get_redo_size() const { return redo_.get_size(); }
   // Returns the mutations since the previous call. They must become one atomic log entry.
   Changes take_changes();
@@ -37,6 +43,7 @@ class LoggedStore {
   bool apply_with_undo(const StoreMutation& mutation);
 
   StateStore& state_;
+  std::function<void(const StoreMutation&)> observer_;
   MutationBatch redo_;
   ByteBuffer undo_;  // One batch per mutation, each followed by its 32-bit size.
 };

@@ -6,6 +6,12 @@
 
 namespace canopy {
 
+inline std::string encode_directory_time(Nanoseconds time_ns) {
+  std::string value;
+  append_big_endian64(value, time_ns);
+  return value;
+}
+
 inline Nanoseconds decode_directory_time(std::string_view value) {
   return static_cast<Nanoseconds>(load_big_endian64(value.data()));
 }
@@ -19,9 +25,7 @@ inline Nanoseconds get_directory_time(const StateStore& state, std::string_view 
 inline void raise_directory_time(LoggedStore& store, std::string_view placement,
                                  Nanoseconds time_ns) {
   if (time_ns <= get_directory_time(store.get_state(), placement)) return;
-  std::string value;
-  append_big_endian64(value, time_ns);
-  store.put_record(Table::kDirectoryTime, placement, value);
+  store.put_record(Table::kDirectoryTime, placement, encode_directory_time(time_ns));
 }
 
 }  // namespace canopy

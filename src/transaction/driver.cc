@@ -7,7 +7,6 @@
 namespace canopy {
 namespace {
 
-constexpr std::string_view kParkedPrefix = "t";
 constexpr size_t kMaxSpareTaskCount = 64;
 constexpr Nanoseconds kWaitTimeoutNs = 5 * kSecond;  // Above the client's longest reply timeout.
 constexpr Nanoseconds kExpiryScanIntervalNs = kSecond;
@@ -26,7 +25,7 @@ TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate
       context_(transport_.context),
       gate_(gate),
       execute_(std::move(execute)) {
-  const KeyRange parked = get_prefix_range(kParkedPrefix);
+  const KeyRange parked = get_prefix_range(kParkedTransactionPrefix);
   context_.get_state().scan_range(
       Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
         mark_trace_point("transaction.recovered");
@@ -269,7 +268,7 @@ Waiter TransactionDriver::make_waiter(const Task& task) {
 
 void TransactionDriver::update_parked_record(Task& task, bool is_parked) {
   if (!is_parked && !task.is_parked) return;
-  const std::string key = std::string(kParkedPrefix) + encode(task.transaction.id);
+  const std::string key = std::string(kParkedTransactionPrefix) + encode(task.transaction.id);
   if (is_parked) {
     mark_trace_point("transaction.parked");
     // A task that polls an unresponsive sharer must not add a log entry for each attempt.

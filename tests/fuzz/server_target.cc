@@ -115,6 +115,15 @@ std::vector<std::string> make_corpus() {
   return corpus;
 }
 
+// A mutated request may have begun a restore, which fences its shard.
+void cancel_restore(SimulatedCluster& cluster) {
+  for (ShardId shard = 0; shard < kServerCount; ++shard) {
+    const AdminReply state = cluster.get_client().execute_admin_request(shard, SwapRestoreState{});
+    cluster.get_client().execute_admin_request(shard,
+                                               SwapRestoreState{std::get<RestoreState>(state)});
+  }
+}
+
 bool run_steps(const Steps& steps) {
   SimulatedCluster cluster(make_options(0));
   bool is_accepted = true;
@@ -135,6 +144,7 @@ bool run_steps(const Steps& steps) {
     });
   }
   cluster.run_for(kMillisecond);
+  cancel_restore(cluster);
   verify_cluster(cluster);
   cluster.require_success(simulation::make_create("/created-after-all-steps"));
   return is_accepted;

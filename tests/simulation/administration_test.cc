@@ -25,6 +25,7 @@ class AdministrationTest : public testing::Test {
           [&](const Response& file) { created_count += file.created; });
     }
     EXPECT_TRUE(cluster.run_until([&] { return created_count == kFileCount; }));
+    cluster.run_for(kSecond);  // So that a test corrupts all replicas at the same log index.
   }
 
   // For corrupting a replica, bypassing its log.
@@ -89,7 +90,22 @@ TEST_F(AdministrationTest, FsckRaisesNoFalseAlarmDuringRenames) {
   cluster.require_success(make_link("/a/0", "/a/directory/link"));
   for (const std::string name : {"directory", "0", "1", "2"})
     rename_repeatedly("/a/" + name, "/b/" + name);
-  EXPECT_THAT(list_problem_names(), IsEmpty());
+  for (int round = 0; round < 20; ++round) {
+    const FsckReport report = run_fsck(client);
+    EXPECT_THAT(report.problems, IsEmpty());
+    EXPECT_EQ(report.counts.file_count, kFileCount);
+    EXPECT_EQ(report.matching_replica_count, 9U);
+  }
+}
+
+TEST_F(AdministrationTest, FsckFindsLeftoverLockAndDivergedBackupDuringRenames) {
+  move_subtree(client, "/b", 1);
+  for (const std::string name : {"0", "1", "2"}) rename_repeatedly("/a/" + name, "/b/" + name);
+  for (const ServerId server : {0, 1, 2}) {
+    get_replica_state(server, 0).put_record(Table::kLock, make_entry_key("", "c"), encode(1, 0, 1));
+  }
+  get_replica_state(2, 0).erase_record(Table::kEntry, make_entry_key("", "b"));
+  EXPECT_THAT(list_problem_names(), ElementsAre("replica_mismatch", "leftover_lock"));
 }
 
 TEST_F(AdministrationTest, MoveSurvivesCrashOfExporterAndOfImporter) {

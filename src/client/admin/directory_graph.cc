@@ -25,25 +25,20 @@ uint32_t DirectoryGraph::get_node_index(std::string_view placement) {
   return node_indexes_[nodes_.back().placement] = nodes_.size() - 1;
 }
 
-void DirectoryGraph::add_entry(uint32_t directory_index, uint64_t version) {
-  Node& node = nodes_[directory_index];
-  ++node.entry_count;
-  node.min_entry_version = std::min(node.min_entry_version, version);
-}
+void DirectoryGraph::add_entry(uint32_t directory_index) { ++nodes_[directory_index].entry_count; }
 
-uint32_t DirectoryGraph::add_directory(std::string_view key, const Inode& inode, uint64_t version) {
+uint32_t DirectoryGraph::add_directory(std::string_view key, const Inode& inode) {
   const uint32_t index = get_node_index(inode.placement);
   Node& node = nodes_[index];
   const uint64_t inode_number = inode.attributes.inode_number;
   if (!node.inode_key.empty()) {
-    problems_.push_back({ProblemKind::kWrongPlacement, node.placement, node.version + version,
+    problems_.push_back({ProblemKind::kWrongPlacement,
                          fmt::format("directory inodes {} and {} have the same placement",
                                      node.inode_number, inode_number)});
     return index;
   }
   node.inode_key = key;
   node.inode_number = inode_number;
-  node.version = version;
   node.recorded_parent = inode.parent;
   return index;
 }
@@ -78,17 +73,15 @@ std::string DirectoryGraph::format_entry_path(std::string_view entry_key) {
   return join_path(format_directory_path(get_node_index(parts.placement)), parts.suffix);
 }
 
-void DirectoryGraph::add_problem(ProblemKind kind, uint32_t index, uint64_t version,
-                                 std::string_view detail) {
-  problems_.push_back({kind, nodes_[index].placement, version,
-                       fmt::format("{}: {}", format_directory_path(index), detail)});
+void DirectoryGraph::add_problem(ProblemKind kind, uint32_t index, std::string_view detail) {
+  problems_.push_back({kind, fmt::format("{}: {}", format_directory_path(index), detail)});
 }
 
 void DirectoryGraph::check_structure() {
   Node& root = nodes_[kRootIndex];
   root.parent_index = kRootIndex;
   if (root.inode_key != get_root_inode_key()) {
-    add_problem(ProblemKind::kMissingRoot, kRootIndex, 0, "the root directory has no inode");
+    add_problem(ProblemKind::kMissingRoot, kRootIndex, "the root directory has no inode");
   }
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
@@ -96,7 +89,7 @@ void DirectoryGraph::check_structure() {
       if (index != kRootIndex) check_placement(index);
       check_parent(index);
     } else if (node.entry_count > 0 && index != kRootIndex) {
-      add_problem(ProblemKind::kOrphan, index, node.min_entry_version,
+      add_problem(ProblemKind::kOrphan, index,
                   fmt::format("{} entries belong to no directory", node.entry_count));
     }
   }
@@ -110,7 +103,7 @@ void DirectoryGraph::check_placement(uint32_t index) {
       node.placement == make_unique_placement(node.inode_key, node.inode_number)) {
     return;
   }
-  add_problem(ProblemKind::kWrongPlacement, index, node.version,
+  add_problem(ProblemKind::kWrongPlacement, index,
               fmt::format("placement {} does not derive from the inode's key {}",
                           format_key(node.placement), format_key(node.inode_key)));
 }
@@ -126,7 +119,7 @@ void DirectoryGraph::check_parent(uint32_t index) {
     return;
   }
   add_problem(
-      ProblemKind::kWrongParent, index, node.version,
+      ProblemKind::kWrongParent, index,
       fmt::format("the parent pointer names inode {} at key {}, expected inode {} at key {}",
                   inode_number, format_key(key), parent.inode_number,
                   format_key(parent.inode_key)));
@@ -146,12 +139,10 @@ void DirectoryGraph::check_cycles() {
     if (walk_starts[index] != start) continue;
     // Reports the member with the lowest placement, which does not depend on the scan order.
     uint32_t lowest = index;
-    uint64_t version = nodes_[index].version;
     for (uint32_t member = get_parent(index); member != index; member = get_parent(member)) {
-      version += nodes_[member].version;
       if (nodes_[member].placement < nodes_[lowest].placement) lowest = member;
     }
-    add_problem(ProblemKind::kCycle, lowest, version, "the directory is its own ancestor");
+    add_problem(ProblemKind::kCycle, lowest, "the directory is its own ancestor");
   }
 }
 

@@ -13,16 +13,15 @@
 
 namespace canopy {
 
-// Has one node per placement, identified by a dense index. `version` parameters are hashes of the
-// record that is added. Appends what it finds to `problems`.
+// Has one node per placement, identified by a dense index. Appends what it finds to `problems`.
 class DirectoryGraph {
  public:
   explicit DirectoryGraph(std::vector<FsckProblem>& problems);
 
   uint32_t get_node_index(std::string_view placement);
-  void add_entry(uint32_t directory_index, uint64_t version);
+  void add_entry(uint32_t directory_index);
   // Adds the directory inode at `key` and returns its node.
-  uint32_t add_directory(std::string_view key, const Inode& inode, uint64_t version);
+  uint32_t add_directory(std::string_view key, const Inode& inode);
   // Records that the entry at `entry_key` names the directory.
   void set_link(uint32_t directory_index, std::string_view entry_key);
 
@@ -35,10 +34,8 @@ class DirectoryGraph {
   struct Node {
     std::string placement;
     uint64_t entry_count = 0;
-    uint64_t min_entry_version = UINT64_MAX;
     std::string inode_key;  // Empty if no directory has this placement.
     uint64_t inode_number = 0;
-    uint64_t version = 0;
     InodeAddress recorded_parent;
     std::optional<uint32_t> parent_index;  // The directory that holds its entry.
     std::string name;
@@ -47,7 +44,7 @@ class DirectoryGraph {
   void check_placement(uint32_t index);
   void check_parent(uint32_t index);
   void check_cycles();
-  void add_problem(ProblemKind kind, uint32_t index, uint64_t version, std::string_view detail);
+  void add_problem(ProblemKind kind, uint32_t index, std::string_view detail);
 
   std::vector<FsckProblem>& problems_;
   std::deque<Node> nodes_;

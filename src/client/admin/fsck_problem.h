@@ -28,8 +28,6 @@ enum class ProblemKind : uint8_t {
 
 struct FsckProblem {
   ProblemKind kind = ProblemKind::kInvalidRecord;
-  std::string subject;      // Bytes that identify the affected object across scans.
-  uint64_t version = 0;     // Differs between two scans if the affected records were modified.
   std::string description;  // May contain file names, unescaped.
 };
 

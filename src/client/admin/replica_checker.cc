@@ -1,9 +1,14 @@
 #include "client/admin/replica_checker.h"
 
-#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 namespace canopy {
+namespace {
+
+// A server that was just restarted does not answer yet.
+constexpr Nanoseconds kRestartTimeout = 3 * kSecond;
+
+}  // namespace
 
 const ReplicaStatus* find_replica_status(const std::vector<std::optional<ServerStatus>>& statuses,
                                          ServerId server, ShardId shard) {
@@ -23,25 +28,25 @@ bool ReplicaChecker::add_sample(const ClusterMap& map,
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ReplicaStatus* primary = find_replica_status(statuses, map.shards[shard].primary, shard);
     const bool is_serving = primary != nullptr && primary->state == ReplicaState::kServing;
-    PrimaryHistory& primary_history = primaries_[shard];
-    std::vector<uint64_t>& digests = primary_history.digests;
-    if (is_serving && (digests.empty() || digests.back() != primary->namespace_digest)) {
-      digests.push_back(primary->namespace_digest);
-      primary_history.changed_index = primary->applied_index;
-      primary_history.changed_ns = now_ns;
+    if (is_serving) {
+      uint64_t index = primary->executed_digests.first_index;
+      for (const uint64_t digest : primary->executed_digests.digests) {
+        primary_digests_[{shard, index++}] = digest;
+      }
     }
     for (const ServerId server : map.shards[shard].members) {
       const std::string name = fmt::format("the replica of shard {} on server {}", shard, server);
       const ReplicaStatus* replica = find_replica_status(statuses, server, shard);
       ReplicaHistory& history = replicas_[{shard, server}];
       record_progress(history, replica);
-      const bool is_comparable =
-          is_serving && replica != nullptr && replica->state != ReplicaState::kCatchingUp;
-      if (history.has_matched ||
-          (is_comparable && absl::c_linear_search(digests, replica->namespace_digest))) {
-        history.has_matched = true;
+      if (is_serving && replica != nullptr && replica->state != ReplicaState::kCatchingUp) {
+        compare_replica(name, *primary, history);
+      }
+      if (history.mismatch) {
+        report_.problems.push_back(*history.mismatch);
+      } else if (history.has_matched) {
         ++report_.matching_replica_count;
-      } else if (!is_comparable || !compare_backup(name, primary_history, history)) {
+      } else {
         const bool is_server_down = server >= statuses.size() || !statuses[server];
         is_complete &= check_stalled_replica(name, is_server_down, history);
       }
@@ -60,30 +65,31 @@ void ReplicaChecker::record_progress(ReplicaHistory& history, const ReplicaStatu
   history.last_sample = *replica;
 }
 
-bool ReplicaChecker::compare_backup(const std::string& name, const PrimaryHistory& primary,
-                                    ReplicaHistory& history) {
-  const ReplicaStatus& backup = history.last_sample;
-  if (!history.first_difference) history.first_difference = {primary.changed_index, now_ns_};
-  const auto [first_index, first_ns] = *history.first_difference;
-  if (primary.changed_ns - first_ns >= kSettleDuration && backup.applied_index >= first_index) {
-    report_.warnings.push_back(name + " was not compared, because the shard is being modified");
-    return true;
+void ReplicaChecker::compare_replica(const std::string& name, const ReplicaStatus& primary,
+                                     ReplicaHistory& history) {
+  const ReplicaStatus& replica = history.last_sample;
+  // A difference here means nothing, because the primary's digest includes its current turn.
+  history.has_matched |= replica.namespace_digest == primary.namespace_digest;
+  // A primary that the sampled map does not name holds uncommitted changes.
+  if (history.has_matched || replica.state != ReplicaState::kBackup) return;
+  history.digests[replica.applied_index] = replica.namespace_digest;
+  for (const auto& [index, digest] : history.digests) {
+    const auto expected = primary_digests_.find({primary.shard, index});
+    if (expected == primary_digests_.end()) continue;
+    if (digest == expected->second) {
+      history.has_matched = true;
+    } else {
+      history.mismatch = {ProblemKind::kReplicaMismatch,
+                          fmt::format("{} has digest {:016x} at index {}, its primary has {:016x}",
+                                      name, digest, index, expected->second)};
+    }
   }
-  if (backup.applied_index < primary.changed_index) return false;
-  if (history.divergence_ns < primary.changed_ns) history.divergence_ns = now_ns_;
-  if (now_ns_ - *history.divergence_ns < kSettleDuration) return false;
-  report_.problems.push_back(
-      {ProblemKind::kReplicaMismatch, name, 0,
-       fmt::format("{} has digest {:016x} at index {}, its primary has {:016x}", name,
-                   backup.namespace_digest, backup.applied_index, primary.digests.back())});
-  return true;
 }
 
 bool ReplicaChecker::check_stalled_replica(const std::string& name, bool is_server_down,
                                            const ReplicaHistory& history) {
   const Nanoseconds stalled_ns = now_ns_ - *history.progress_ns;
-  // A server that was just restarted does not answer yet.
-  if (stalled_ns < (is_server_down ? kSettleDuration : BlockingClient::kProgressTimeout)) {
+  if (stalled_ns < (is_server_down ? kRestartTimeout : BlockingClient::kProgressTimeout)) {
     return false;
   }
   if (is_server_down) {
@@ -91,7 +97,7 @@ bool ReplicaChecker::check_stalled_replica(const std::string& name, bool is_serv
   } else {
     const std::string& cause = history.last_sample.problem;
     report_.problems.push_back(
-        {ProblemKind::kLaggingReplica, name, 0,
+        {ProblemKind::kLaggingReplica,
          fmt::format("{} made no progress in {} s{}{}", name, stalled_ns / kSecond,
                      cause.empty() ? "" : ": ", cause)});
   }

@@ -10,13 +10,9 @@
 
 namespace canopy {
 
-// A backup agrees once it shows a digest that its primary has shown. Indexes cannot be compared
-// directly, because background records advance them without changing the digest.
+// Compares a backup's digest with the one that its primary had at the same log index.
 class ReplicaChecker {
  public:
-  // How long a difference must persist before it is reported.
-  static constexpr Nanoseconds kSettleDuration = 3 * kSecond;
-
   // `statuses` is indexed by server. Returns whether every replica has a verdict.
   bool add_sample(const ClusterMap& map, const std::vector<std::optional<ServerStatus>>& statuses,
                   Nanoseconds now_ns);
@@ -25,30 +21,23 @@ class ReplicaChecker {
 
  private:
   struct ReplicaHistory {
+    std::map<uint64_t, uint64_t> digests;  // By log index.
     bool has_matched = false;
+    std::optional<FsckProblem> mismatch;
     std::optional<Nanoseconds> progress_ns;  // When `last_sample` last changed.
     ReplicaStatus last_sample;
-    // The primary's index and the time when the backup was first seen to differ from it.
-    std::optional<std::pair<uint64_t, Nanoseconds>> first_difference;
-    // When the backup was first seen past the last change of the primary's digest.
-    std::optional<Nanoseconds> divergence_ns;
   };
 
-  struct PrimaryHistory {
-    std::vector<uint64_t> digests;  // Each change.
-    uint64_t changed_index = 0;     // Of the first sample with the last digest.
-    Nanoseconds changed_ns = 0;
-  };
-
-  // These return whether the replica has a verdict.
-  bool compare_backup(const std::string& name, const PrimaryHistory& primary,
-                      ReplicaHistory& history);
+  // Sets `has_matched` or `mismatch`, if `history` has an index in common with a primary.
+  void compare_replica(const std::string& name, const ReplicaStatus& primary,
+                       ReplicaHistory& history);
+  // Returns whether the replica has a verdict.
   bool check_stalled_replica(const std::string& name, bool is_server_down,
                              const ReplicaHistory& history);
   void record_progress(ReplicaHistory& history, const ReplicaStatus* replica) const;
 
   std::map<std::pair<ShardId, ServerId>, ReplicaHistory> replicas_;
-  std::map<ShardId, PrimaryHistory> primaries_;
+  std::map<std::pair<ShardId, uint64_t>, uint64_t> primary_digests_;  // By shard and log index.
   Nanoseconds now_ns_ = 0;
   FsckReport report_;
 };

@@ -10,12 +10,12 @@
 namespace canopy {
 
 FsckProblem make_unowned_record_problem(ShardId shard, const KeyValue& record) {
-  return {ProblemKind::kMisplacedRecord, encode(shard, record.key), hash_name(record.value),
+  return {ProblemKind::kMisplacedRecord,
           fmt::format("shard {} holds key {} outside its rows", shard, format_key(record.key))};
 }
 
 FsckProblem make_parked_problem(ShardId shard, uint64_t parked_count) {
-  return {ProblemKind::kLeftoverTransaction, encode(shard), parked_count,
+  return {ProblemKind::kLeftoverTransaction,
           fmt::format("shard {} holds {} waiting transactions or messages", shard, parked_count)};
 }
 
@@ -29,13 +29,12 @@ std::vector<FsckProblem> check_ownership(std::vector<RangeRow> rows) {
   for (const RangeRow& row : rows) {
     const std::string& begin = row.range.begin;
     if (previous.range.end < begin) {
-      problems.push_back({ProblemKind::kUnownedRange, previous.range.end,
-                          hash_name(encode(previous, row)),
+      problems.push_back({ProblemKind::kUnownedRange,
                           fmt::format("no shard owns the keys [{}, {})",
                                       format_key(previous.range.end), format_key(begin))});
     } else if (begin < previous.range.end) {
       problems.push_back(
-          {ProblemKind::kMultipleOwners, begin, hash_name(encode(previous, row)),
+          {ProblemKind::kMultipleOwners,
            fmt::format("shards {} and {} both own the keys [{}, {})", previous.ownership.shard,
                        row.ownership.shard, format_key(begin),
                        format_key(std::min(previous.range.end, row.range.end)))});

@@ -13,46 +13,42 @@ bool is_valid_name(std::string_view name) {
 
 }  // namespace
 
-void TreeChecker::add_problem(ProblemKind kind, std::string_view key, uint64_t version,
-                              std::string detail) {
-  record_problems_.push_back({kind, std::string(key), version, std::move(detail)});
+void TreeChecker::add_problem(ProblemKind kind, std::string_view key, std::string detail) {
+  record_problems_.push_back({std::string(key), {kind, std::move(detail)}});
 }
 
 void TreeChecker::add_record(Table table, std::string_view key, std::string_view value) {
-  const uint64_t version = hash_name(key) + hash_name(value);
   if (table == Table::kLock) {
-    return add_problem(ProblemKind::kLeftoverLock, key, version, "the record is locked");
+    return add_problem(ProblemKind::kLeftoverLock, key, "the record is locked");
   }
   if (!is_record_key(key) || get_record_table(key) != table) {
-    return add_problem(ProblemKind::kInvalidRecord, key, version, "the key is malformed");
+    return add_problem(ProblemKind::kInvalidRecord, key, "the key is malformed");
   }
   try {
-    add_decoded_record(key, decode_record(value), version);
+    add_decoded_record(key, decode_record(value));
   } catch (const DecodeError& error) {
-    add_problem(ProblemKind::kInvalidRecord, key, version, error.what());
+    add_problem(ProblemKind::kInvalidRecord, key, error.what());
   }
 }
 
-void TreeChecker::add_decoded_record(std::string_view key, const Record& record, uint64_t version) {
+void TreeChecker::add_decoded_record(std::string_view key, const Record& record) {
   const KeyParts parts = split_record_key(key);
   const bool is_entry = parts.kind == KeyKind::kEntry;
   const uint32_t directory_index = directories_.get_node_index(parts.placement);
   if (is_entry) {
     ++counts_.entry_count;
-    directories_.add_entry(directory_index, version);
+    directories_.add_entry(directory_index);
     if (!is_valid_name(parts.suffix)) throw DecodeError("the name is not a valid file name");
     if (parts.hash != hash_name(parts.suffix)) {
-      add_problem(ProblemKind::kMisplacedRecord, key, version,
-                  "the key does not hold the name's hash");
+      add_problem(ProblemKind::kMisplacedRecord, key, "the key does not hold the name's hash");
     }
   }
   if (const auto* inode = std::get_if<Inode>(&record)) {
-    inodes_.push_back({inode->attributes.inode_number, directory_index, get_hash32(version)});
-    add_inode(key, *inode, version);
+    inodes_.push_back({inode->attributes.inode_number, directory_index});
+    add_inode(key, *inode);
   } else if (const auto* reference = std::get_if<Reference>(&record)) {
     if (!is_entry) throw DecodeError("an inode key holds a reference");
     LinkTarget& target = link_targets_[reference->address.key];
-    target.version += version;
     target.links.push_back(
         {std::string(key), reference->address.inode_number, reference->file_type});
   } else if (is_entry) {
@@ -60,22 +56,22 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record,
   }
 }
 
-void TreeChecker::add_inode(std::string_view key, const Inode& inode, uint64_t version) {
+void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   const bool is_inline = get_record_table(key) == Table::kEntry;
   ++(inode.is_directory() ? counts_.directory_count : counts_.file_count);
   if ((is_inline || inode.is_directory()) && attributes.link_count != 1) {
-    add_problem(ProblemKind::kWrongLinkCount, key, version,
+    add_problem(ProblemKind::kWrongLinkCount, key,
                 fmt::format("link_count is {}, expected 1", attributes.link_count));
   }
   std::optional<uint32_t> directory_index;
-  if (inode.is_directory()) directory_index = directories_.add_directory(key, inode, version);
+  if (inode.is_directory()) directory_index = directories_.add_directory(key, inode);
   if (is_inline) {
     if (directory_index) directories_.set_link(*directory_index, key);
     return;
   }
   if (key != make_inode_key(key, attributes.inode_number)) {
-    add_problem(ProblemKind::kMisplacedRecord, key, version,
+    add_problem(ProblemKind::kMisplacedRecord, key,
                 fmt::format("the key does not hold the inode number {}", attributes.inode_number));
   }
   if (inode.is_orphan()) return;  // It awaits reclamation, and a reference to it is dangling.
@@ -83,23 +79,22 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode, uint64_t v
   target.inode_number = attributes.inode_number;
   target.file_type = attributes.mode & S_IFMT;
   target.link_count = key == get_root_inode_key() ? 0 : attributes.link_count;
-  target.version += version;
   target.directory_index = directory_index;
 }
 
 void TreeChecker::check_links(const std::string& inode_key, const LinkTarget& target) {
   for (const Link& link : target.links) {
     if (link.inode_number == target.inode_number && link.file_type == target.file_type) continue;
-    add_problem(ProblemKind::kDanglingReference, link.entry_key, target.version,
+    add_problem(ProblemKind::kDanglingReference, link.entry_key,
                 fmt::format("no inode {} of file type {:o} is at key {}", link.inode_number,
                             link.file_type, format_key(inode_key)));
   }
   if (target.inode_number == 0) return;
   if (target.links.empty() && inode_key != get_root_inode_key()) {
-    add_problem(ProblemKind::kOrphan, inode_key, target.version,
+    add_problem(ProblemKind::kOrphan, inode_key,
                 fmt::format("no entry refers to inode {}", target.inode_number));
   } else if (target.links.size() != target.link_count) {
-    add_problem(ProblemKind::kWrongLinkCount, inode_key, target.version,
+    add_problem(ProblemKind::kWrongLinkCount, inode_key,
                 fmt::format("inode {} has link_count {} and {} entries, such as {}",
                             target.inode_number, target.link_count, target.links.size(),
                             directories_.format_entry_path(target.links.front().entry_key)));
@@ -109,16 +104,15 @@ void TreeChecker::check_links(const std::string& inode_key, const LinkTarget& ta
 void TreeChecker::check_duplicates() {
   std::sort(inodes_.begin(), inodes_.end(),
             [](const InodeSummary& left, const InodeSummary& right) {
-              return std::tie(left.inode_number, left.version) <
-                     std::tie(right.inode_number, right.version);
+              return std::tie(left.inode_number, left.directory_index) <
+                     std::tie(right.inode_number, right.directory_index);
             });
   for (size_t index = 1; index < inodes_.size(); ++index) {
     const InodeSummary& first = inodes_[index - 1];
     const InodeSummary& second = inodes_[index];
     if (first.inode_number != second.inode_number) continue;
     problems_.push_back(
-        {ProblemKind::kDuplicateInode, encode(first.inode_number),
-         uint64_t{first.version} + second.version,
+        {ProblemKind::kDuplicateInode,
          fmt::format("inode {} is stored twice, in {} and in {}", first.inode_number,
                      directories_.format_directory_path(first.directory_index),
                      directories_.format_directory_path(second.directory_index))});
@@ -134,8 +128,7 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
   for (const auto& [inode_key, target] : link_targets_) check_links(inode_key, target);
   directories_.check_structure();
   check_duplicates();
-  for (FsckProblem& problem : record_problems_) {
-    const std::string& key = problem.subject;
+  for (auto& [key, problem] : record_problems_) {
     const bool is_entry = is_record_key(key) && get_record_table(key) == Table::kEntry;
     problem.description = fmt::format(
         "{}: {}", is_entry ? directories_.format_entry_path(key) : "key " + format_key(key),

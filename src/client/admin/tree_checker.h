@@ -35,7 +35,6 @@ class TreeChecker {
   struct InodeSummary {
     uint64_t inode_number = 0;
     uint32_t directory_index = 0;  // Of the placement in its key.
-    uint32_t version = 0;
   };
 
   struct Link {
@@ -49,20 +48,19 @@ class TreeChecker {
     uint64_t inode_number = 0;  // 0 if there is no inode at the key.
     uint32_t file_type = 0;
     uint32_t link_count = 0;
-    uint64_t version = 0;  // Covers the inode and the links.
     std::optional<uint32_t> directory_index;
     std::vector<Link> links;
   };
 
-  void add_decoded_record(std::string_view key, const Record& record, uint64_t version);
-  void add_inode(std::string_view key, const Inode& inode, uint64_t version);
+  void add_decoded_record(std::string_view key, const Record& record);
+  void add_inode(std::string_view key, const Inode& inode);
   void check_links(const std::string& inode_key, const LinkTarget& target);
   void check_duplicates();
   // `find_problems` prefixes the description with the record's path.
-  void add_problem(ProblemKind kind, std::string_view key, uint64_t version, std::string detail);
+  void add_problem(ProblemKind kind, std::string_view key, std::string detail);
 
   std::vector<FsckProblem> problems_;
-  std::vector<FsckProblem> record_problems_;
+  std::vector<std::pair<std::string, FsckProblem>> record_problems_;  // With their keys.
   DirectoryGraph directories_{problems_};
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.

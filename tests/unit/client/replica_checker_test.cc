@@ -59,6 +59,7 @@ TEST_F(ReplicaStatusTest, ReportsBackupThatNeverCatchesUp) {
 }
 
 TEST_F(ReplicaStatusTest, ReportsDivergedBackup) {
+  get_replica(0).executed_digests = {10, {1}};
   get_replica(1).namespace_digest = 2;
   EXPECT_TRUE(add_samples(10));
   EXPECT_THAT(report.problems,
@@ -72,15 +73,14 @@ TEST_F(ReplicaStatusTest, WarnsAboutDeadServer) {
   EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("shard 0 on server 2")));
 }
 
-TEST_F(ReplicaStatusTest, WarnsIfWritesPreventComparison) {
-  uint64_t index = 10;
-  do {
-    for (const ServerId server : {0, 1, 2}) {
-      get_replica(server).namespace_digest = get_replica(server).applied_index = ++index;
-    }
-  } while (!add_samples(1));
-  EXPECT_THAT(report.problems, IsEmpty());
-  EXPECT_EQ(report.warnings.size(), 2U);
+TEST_F(ReplicaStatusTest, ComparesAtEqualIndexesDuringWrites) {
+  get_replica(0).namespace_digest = 4;
+  get_replica(0).executed_digests = {10, {1, 2, 3}};
+  get_replica(2).applied_index = 11;
+  EXPECT_TRUE(add_samples(1));
+  EXPECT_EQ(report.matching_replica_count, 2U);
+  EXPECT_THAT(report.problems,
+              ElementsAre(Field(&FsckProblem::description, HasSubstr("server 2"))));
 }
 
 TEST_F(ReplicaStatusTest, HealthNamesServersToRestart) {

@@ -1,0 +1,58 @@
+// canopy backup.
+#include <fmt/chrono.h>
+
+#include "cli/client_session.h"
+#include "client/admin/backup.h"
+
+namespace canopy {
+namespace {
+
+struct BackupArguments {
+  std::string file;
+  bool is_json = false;
+};
+
+std::string format_summary(std::string_view verb, const BackupSummary& summary, bool is_json) {
+  if (is_json) {
+    return format_json({{"entry_count", summary.entry_count}, {"time_ns", summary.hybrid_time_ns}});
+  }
+  return fmt::format("{} {} paths, as of {:%FT%TZ}", verb, summary.entry_count,
+                     fmt::gmtime(summary.hybrid_time_ns / kSecond));
+}
+
+void run_create(ClientSession& session, const BackupArguments& arguments) {
+  const BackupSummary summary = create_backup(session.get_client(), arguments.file);
+  session.print_line(format_summary("saved", summary, arguments.is_json));
+}
+
+void run_restore(ClientSession& session, const BackupArguments& arguments) {
+  const BackupSummary summary = restore_backup(session.get_client(), arguments.file);
+  session.print_line(format_summary("restored", summary, arguments.is_json));
+}
+
+void run_verify(const BackupArguments& arguments) {
+  const BackupSummary summary =
+      read_backup_file(arguments.file, [](Table, std::string_view, std::string_view) {});
+  fmt::print("{}\n", format_summary("verified", summary, arguments.is_json));
+}
+
+void add_backup_commands(CLI::App& program, const GlobalOptions& global_options) {
+  const auto group = SessionCommands<BackupArguments>{&program, &global_options}.add_group(
+      "backup", "Save and restore the whole namespace");
+  CLI::App* create = group.add_report(
+      "create", "Write a consistent copy of the running cluster to a new file", run_create);
+  CLI::App* restore =
+      group.add_report("restore", "Load a backup into an empty cluster", run_restore);
+  CLI::App* verify =
+      group.parent->add_subcommand("verify", "Check that a backup is complete; needs no cluster");
+  verify->callback([arguments = group.arguments] { run_verify(*arguments); });
+  verify->add_flag("--json", group.arguments->is_json, "Print JSON");
+  for (CLI::App* command : {create, restore, verify}) {
+    command->add_option("FILE", group.arguments->file, "Backup file")->required();
+  }
+}
+
+const CommandGroup kBackupCommands(add_backup_commands);
+
+}  // namespace
+}  // namespace canopy

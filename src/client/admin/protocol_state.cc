@@ -1,0 +1,130 @@
+#include "client/admin/protocol_state.h"
+
+#include <fmt/core.h>
+
+#include "client/admin/snapshot_check.h"
+#include "transaction/directory_time.h"
+
+namespace canopy {
+
+void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& record) {
+  const auto& [key, value] = record;
+  if (table == Table::kChannel) {
+    received_sequences_[{load_big_endian32(key.data()), shard}] =
+        decode<ChannelSequences>(value).received;
+  } else if (table == Table::kOutbox) {
+    const auto [receiver, sequence] = split_outbox_key(key);
+    if (sequence > received_sequences_[{shard, receiver}]) add_channel_messages(value);
+  } else if (table == Table::kParked) {
+    add_parked_record(shard, record);
+  } else if (table == Table::kLock) {
+    locks_.emplace(key, value);
+  } else {
+    range_maps_[shard].assign_row({{key, std::string(kKeySpaceEnd)}, decode<Ownership>(value)});
+  }
+}
+
+void ProtocolState::add_channel_messages(std::string_view messages) {
+  for (Decoder decoder(messages); !decoder.is_at_end();) {
+    const auto type = decoder.read<PeerMessageType>();
+    if (type == PeerMessageType::kHandoff) {
+      add_handoff(decoder.read<Handoff>());
+    } else if (type == PeerMessageType::kKeyed) {
+      add_keyed_message(decoder.read<KeyedMessage>());
+    } else {
+      throw DecodeError("an outbox holds a message of unknown type");
+    }
+  }
+}
+
+void ProtocolState::add_handoff(const Handoff& handoff) {
+  handoff_rows_.push_back(handoff.row);
+  for (MutationReader reader(handoff.records); const auto record = reader.read_mutation();) {
+    const auto [kind, table, key, value] = *record;
+    if (table == Table::kLock) {
+      locks_.emplace(key, value);
+    } else if (table == Table::kEntry || table == Table::kInode) {
+      handoff_records_.push_back({table, {std::string(key), std::string(value)}});
+    }
+  }
+  for (const auto& [placement, time_ns] : handoff.directory_times) {
+    handoff_records_.push_back(
+        {Table::kDirectoryTime, {placement, encode_directory_time(time_ns)}});
+  }
+}
+
+void ProtocolState::add_keyed_message(const KeyedMessage& message) {
+  if (message.type == KeyedType::kTransaction) {
+    add_transaction(message.body);
+  } else if (message.type == KeyedType::kUnlock) {
+    const auto unlock = decode<Unlock>(message.body);
+    claims_.emplace(message.key, encode(unlock.holder));
+    if (unlock.write) redo_.emplace(message.key, *unlock.write);
+  }
+}
+
+void ProtocolState::add_transaction(std::string_view encoded) {
+  const auto transaction = decode<Transaction>(encoded);
+  for (const HeldLock& lock : transaction.locks) claims_.emplace(lock.key, encode(transaction.id));
+}
+
+void ProtocolState::add_parked_record(ShardId shard, const KeyValue& record) {
+  if (record.key.starts_with(kParkedTransactionPrefix)) return add_transaction(record.value);
+  const auto message = decode<KeyedMessage>(record.value);
+  held_keys_.emplace_back(shard, message.key);
+  add_keyed_message(message);
+}
+
+std::vector<RangeRow> ProtocolState::list_owned_rows(ShardId shard) const {
+  std::vector<RangeRow> rows = list_clipped_rows(range_maps_[shard], get_prefix_range(""));
+  std::erase_if(rows, [&](const RangeRow& row) { return row.ownership.shard != shard; });
+  return rows;
+}
+
+bool ProtocolState::has_redo(std::string_view key) const { return redo_.contains(key); }
+
+void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) const {
+  for (const auto& [table, record] : handoff_records_) {
+    if (!has_redo(record.key)) visit(table, record.key, record.value);
+  }
+  for (const auto& [key, write] : redo_) {
+    if (!write.value.empty()) visit(get_record_table(key), key, write.value);
+    if (write.directory_time_ns == 0) continue;
+    visit(Table::kDirectoryTime, get_placement(key),
+          encode_directory_time(write.directory_time_ns));
+  }
+}
+
+void ProtocolState::check_locks(std::vector<FsckProblem>& problems) const {
+  for (const auto& lock : locks_) {
+    if (claims_.contains(lock)) continue;
+    problems.push_back(
+        {ProblemKind::kLeftoverLock,
+         fmt::format("key {}: no transaction holds the lock", format_key(lock.first))});
+  }
+  for (const auto& claim : claims_) {
+    if (locks_.contains(claim)) continue;
+    problems.push_back(
+        {ProblemKind::kLeftoverTransaction,
+         fmt::format("key {}: a transaction has lost its lock", format_key(claim.first))});
+  }
+}
+
+std::vector<FsckProblem> ProtocolState::find_problems() const {
+  std::vector<RangeRow> rows = handoff_rows_;
+  for (ShardId shard = 0; shard < range_maps_.size(); ++shard) {
+    for (RangeRow& row : list_owned_rows(shard)) rows.push_back(std::move(row));
+  }
+  std::vector<FsckProblem> problems = check_ownership(std::move(rows));
+  check_locks(problems);
+  const KeyRangeSet moving_keys(handoff_rows_);
+  for (const auto& [shard, key] : held_keys_) {
+    if (moving_keys.contains(key)) continue;
+    problems.push_back({ProblemKind::kLeftoverTransaction,
+                        fmt::format("shard {} holds a message for key {}, which is in no handoff",
+                                    shard, format_key(key))});
+  }
+  return problems;
+}
+
+}  // namespace canopy

@@ -1,0 +1,60 @@
+// Interprets the locks, transactions and channel messages of a snapshot. Performs no I/O.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "client/admin/fsck_problem.h"
+#include "client/admin/key_range_set.h"
+#include "migration/handoff.h"
+#include "transaction/owned_records.h"
+
+namespace canopy {
+
+using NamespaceVisitor =
+    absl::FunctionRef<void(Table table, std::string_view key, std::string_view value)>;
+
+// A snapshot's namespace is what the shards would hold if every handoff and every redo in flight
+// were delivered. A transaction that is not decided has written nothing.
+class ProtocolState {
+ public:
+  explicit ProtocolState(size_t shard_count) : range_maps_(shard_count, RangeMap({0, 1})) {}
+
+  // Takes the first kProtocolTableCount of kSnapshotTables: those of Table::kChannel of all shards
+  // first, and each table of a shard in key order.
+  void add_record(ShardId shard, Table table, const KeyValue& record);
+
+  // The remaining methods require that all records have been added.
+
+  std::vector<RangeRow> list_owned_rows(ShardId shard) const;
+  // Whether redo in flight replaces the stored record of `key`.
+  bool has_redo(std::string_view key) const;
+  // Visits the namespace records that exist only in messages.
+  void visit_records_in_flight(NamespaceVisitor visit) const;
+  // Checks the ownership, and that each lock, transaction and held message has its counterpart.
+  std::vector<FsckProblem> find_problems() const;
+
+ private:
+  void add_channel_messages(std::string_view messages);
+  void add_handoff(const Handoff& handoff);
+  void add_keyed_message(const KeyedMessage& message);
+  void add_transaction(std::string_view encoded);
+  void add_parked_record(ShardId shard, const KeyValue& record);
+  void check_locks(std::vector<FsckProblem>& problems) const;
+
+  std::vector<RangeMap> range_maps_;                                    // By shard.
+  std::map<std::pair<ShardId, ShardId>, uint64_t> received_sequences_;  // By sender and receiver.
+  std::vector<RangeRow> handoff_rows_;
+  std::vector<std::pair<Table, KeyValue>> handoff_records_;
+  std::map<std::string, RecordWrite, std::less<>> redo_;
+  // Both hold record keys with encoded TransactionIds. A claim is a transaction's lock or an
+  // Unlock.
+  std::set<std::pair<std::string, std::string>> locks_;
+  std::set<std::pair<std::string, std::string>> claims_;
+  std::vector<std::pair<ShardId, std::string>> held_keys_;  // Of messages that await a handoff.
+};
+
+}  // namespace canopy

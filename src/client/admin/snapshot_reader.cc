@@ -1,0 +1,133 @@
+#include "client/admin/snapshot_reader.h"
+
+#include <fmt/core.h>
+
+#include "client/admin/snapshot_check.h"
+
+namespace canopy {
+namespace {
+
+// Attempts continue until both this count and BlockingClient::kProgressTimeout are exceeded.
+constexpr int kMinAttemptCount = 5;
+// Of two readers that choose the same number, both may have to start again.
+constexpr uint64_t kNumberJitter = 1 << 20;
+
+class SnapshotLostError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
+class SnapshotAttempt {
+ public:
+  explicit SnapshotAttempt(BlockingClient& client)
+      : client_(client), epochs_(client.wait_for_cluster_map().shards.size()) {}
+
+  // Throws SnapshotLostError.
+  SnapshotResult read_namespace(NamespaceVisitor visit) {
+    SnapshotResult result = open_cuts();
+    ProtocolState protocol(epochs_.size());
+    const auto add_protocol_record = std::bind_front(&ProtocolState::add_record, &protocol);
+    read_tables(0, 1, add_protocol_record);
+    read_tables(1, kProtocolTableCount, add_protocol_record);
+    result.problems = protocol.find_problems();
+    protocol.visit_records_in_flight(visit);
+
+    std::vector<KeyRangeSet> owned_keys;
+    for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
+      owned_keys.emplace_back(protocol.list_owned_rows(shard));
+    }
+    read_tables(kProtocolTableCount, kSnapshotTables.size(),
+                [&](ShardId shard, Table table, const KeyValue& record) {
+                  if (table != Table::kDirectoryTime && !owned_keys[shard].contains(record.key)) {
+                    result.problems.push_back(make_unowned_record_problem(shard, record));
+                  } else if (!protocol.has_redo(record.key)) {
+                    visit(table, record.key, record.value);
+                  }
+                });
+    return result;
+  }
+
+  void close_cuts() { call_all_shards(CloseSnapshot{number_}); }
+
+ private:
+  std::vector<SnapshotStatus> call_all_shards(const AdminRequest& request) {
+    std::vector<ShardCall> calls(epochs_.size());
+    for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
+    return client_.call_shards_for<SnapshotStatus>(calls);
+  }
+
+  SnapshotResult open_cuts() {
+    const std::vector<SnapshotStatus> statuses = call_all_shards(OpenSnapshot{0});
+    for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
+      epochs_[shard] = statuses[shard].epoch;
+      number_ = std::max(number_, statuses[shard].highest_number);
+    }
+    number_ += 1 + client_.get_monotonic_ns() % kNumberJitter;
+    SnapshotResult result;
+    for (const SnapshotStatus& status : call_all_shards(OpenSnapshot{number_})) {
+      if (status.shard_count > epochs_.size()) throw SnapshotLostError("a shard was added");
+      result.hybrid_time_ns = std::max(result.hybrid_time_ns, status.hybrid_time_ns);
+      result.allocated_inode_count =
+          std::max(result.allocated_inode_count, status.allocated_inode_count);
+    }
+    return result;
+  }
+
+  // Reads the tables [first_index, end_index) of kSnapshotTables, from all shards in parallel.
+  void read_tables(uint32_t first_index, uint32_t end_index,
+                   absl::FunctionRef<void(ShardId, Table, const KeyValue&)> visit) {
+    std::vector<ShardCall> calls(epochs_.size());
+    for (ShardId shard = 0; shard < calls.size(); ++shard) {
+      calls[shard] = {shard, ReadSnapshot{number_, epochs_[shard], {first_index}}};
+    }
+    while (!calls.empty()) {
+      const std::vector<AdminReply> replies = client_.call_shards(calls);
+      auto reply = replies.begin();
+      for (ShardCall& call : std::exchange(calls, {})) {
+        if (const auto* lost = std::get_if<SnapshotLost>(&*reply)) {
+          throw SnapshotLostError(
+              fmt::format("shard {} lost the snapshot: {}", call.shard, lost->cause));
+        }
+        const auto& page = std::get<RecordPage>(*reply++);
+        SnapshotCursor& cursor = std::get<ReadSnapshot>(call.request).cursor;
+        const Table table = kSnapshotTables[cursor.table_index];
+        for (const KeyValue& record : page.records) visit(call.shard, table, record);
+        record_count_ += page.records.size();
+        cursor.key = page.next_key;
+        if (cursor.key.empty()) ++cursor.table_index;
+        if (cursor.table_index < end_index) calls.push_back(std::move(call));
+      }
+      client_.report_progress(fmt::format("read {} records", record_count_));
+    }
+  }
+
+  BlockingClient& client_;
+  std::vector<Epoch> epochs_;  // By shard.
+  uint64_t number_ = 0;
+  uint64_t record_count_ = 0;
+};
+
+}  // namespace
+
+SnapshotResult read_snapshot(BlockingClient& client, absl::FunctionRef<void()> begin_attempt,
+                             NamespaceVisitor visit) {
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  for (int attempt_count = 1;; ++attempt_count) {
+    begin_attempt();
+    SnapshotAttempt attempt(client);
+    try {
+      SnapshotResult result = attempt.read_namespace(visit);
+      attempt.close_cuts();
+      return result;
+    } catch (const SnapshotLostError&) {
+      attempt.close_cuts();
+      if (attempt_count >= kMinAttemptCount &&
+          client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+        throw;
+      }
+    }
+    client.wait_poll_interval(start_ns);
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,22 @@
+// Reads a consistent snapshot of the namespace of a running cluster. See docs/backup.md.
+#pragma once
+
+#include "client/admin/protocol_state.h"
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+struct SnapshotResult {
+  Nanoseconds hybrid_time_ns = 0;      // Above every time that a shard had issued.
+  uint64_t allocated_inode_count = 0;  // The maximum over the shards.
+  std::vector<FsckProblem> problems;   // Of the ownership, the locks and the transactions.
+};
+
+// Visits, in no particular order, each entry and inode once, and the parts of each directory's
+// time. They reflect every operation that returned before the call, and each other one fully or not
+// at all. Calls `begin_attempt` first, and again whenever a failover voids the records visited so
+// far. Throws UnavailableError.
+SnapshotResult read_snapshot(BlockingClient& client, absl::FunctionRef<void()> begin_attempt,
+                             NamespaceVisitor visit);
+
+}  // namespace canopy

@@ -1,0 +1,97 @@
+// The AdminRequests that read a consistent snapshot of the cluster, and that restore one.
+// See docs/backup.md.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/ids.h"
+#include "model/table.h"
+
+namespace canopy {
+
+// The tables of a snapshot, in the order in which they must be read: first the protocol state,
+// then the namespace.
+inline constexpr std::array kSnapshotTables{Table::kChannel, Table::kOutbox,       Table::kParked,
+                                            Table::kLock,    Table::kRange,        Table::kEntry,
+                                            Table::kInode,   Table::kDirectoryTime};
+inline constexpr uint32_t kProtocolTableCount = 5;
+
+struct SnapshotCursor {
+  uint32_t table_index = 0;  // In kSnapshotTables.
+  std::string key;
+
+  auto operator<=>(const SnapshotCursor&) const = default;
+};
+CANOPY_FIELDS(SnapshotCursor, table_index, key)
+
+// Takes the shard's cut, unless it has seen `number` or a higher one. Returns SnapshotStatus.
+struct OpenSnapshot {
+  uint64_t number = 0;
+};
+CANOPY_FIELDS(OpenSnapshot, number)
+
+struct SnapshotStatus {
+  Epoch epoch = 0;
+  uint64_t highest_number = 0;  // In this epoch.
+  uint32_t shard_count = 0;
+  Nanoseconds hybrid_time_ns = 0;
+  uint64_t allocated_inode_count = 0;
+};
+CANOPY_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
+              allocated_inode_count)
+
+// Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
+// `cursor` becomes unreadable.
+struct ReadSnapshot {
+  uint64_t number = 0;
+  Epoch epoch = 0;  // The shard's epoch before any shard saw `number`.
+  SnapshotCursor cursor;
+};
+CANOPY_FIELDS(ReadSnapshot, number, epoch, cursor)
+
+struct SnapshotLost {
+  std::string cause;
+};
+CANOPY_FIELDS(SnapshotLost, cause)
+
+// Returns SnapshotStatus.
+struct CloseSnapshot {
+  uint64_t number = 0;
+};
+CANOPY_FIELDS(CloseSnapshot, number)
+
+// Every operation fails with EBUSY in kFenced and kLoading.
+enum class RestorePhase : uint8_t { kNone, kFenced, kLoading, kFinished };
+
+struct RestoreState {
+  RestorePhase phase = RestorePhase::kNone;
+  uint64_t backup_id = 0;  // 0 with kNone.
+
+  bool operator==(const RestoreState&) const = default;
+};
+CANOPY_FIELDS(RestoreState, phase, backup_id)
+
+// A durable compare-and-swap. Returns the resulting RestoreState.
+struct SwapRestoreState {
+  RestoreState expected;
+  RestoreState desired;
+  // Lower bounds for the shard's counters.
+  Nanoseconds hybrid_time_ns = 0;
+  uint64_t allocated_inode_count = 0;
+};
+CANOPY_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count)
+
+// Stores the records that the shard owns, in kLoading. Returns a RestoreRecords with the others.
+struct RestoreRecords {
+  uint64_t backup_id = 0;
+  std::string records;  // A MutationBatch of entries, inodes and directory times.
+};
+CANOPY_FIELDS(RestoreRecords, backup_id, records)
+
+// The key whose owner stores a restored record.
+inline std::string make_routing_key(Table table, std::string_view key) {
+  return table == Table::kDirectoryTime ? make_slot(key, 0) : std::string(key);
+}
+
+}  // namespace canopy

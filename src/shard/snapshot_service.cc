@@ -1,0 +1,101 @@
+#include "shard/snapshot_service.h"
+
+#include <fmt/core.h>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kMaxCutCount = 4;
+constexpr uint64_t kDiscardedImagesPerTurn = 4096;
+
+}  // namespace
+
+void SnapshotService::take_cut(uint64_t number) {
+  highest_number_ = number;
+  if (cuts_.size() == kMaxCutCount) return;
+  mark_trace_point("snapshot.cut");
+  // After these, every durable transaction and message of this shard is a record.
+  batch_.run_tasks();
+  transport_.channels.seal_batches();
+
+  cuts_.push_back({number, compute_expiry(), BeforeImages(context_.get_state())});
+  transport_.messenger.set_snapshot_number(number);
+  context_.store.set_observer([this](const StoreMutation& mutation) {
+    for (Cut& cut : cuts_) cut.images.save_records(mutation);
+  });
+}
+
+void SnapshotService::drop_cut(Cuts::iterator cut) {
+  dropped_cuts_.splice(dropped_cuts_.end(), cuts_, cut);
+  transport_.messenger.set_snapshot_number(cuts_.empty() ? 0 : cuts_.back().number);
+  if (cuts_.empty()) context_.store.set_observer(nullptr);
+}
+
+Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
+  Nanoseconds deadline_ns = kNoDeadline;
+  for (auto next = cuts_.begin(); next != cuts_.end();) {
+    const auto cut = next++;
+    if (cut->images.get_byte_count() > context_.settings.snapshot_memory_bytes) {
+      oversized_number_ = cut->number;
+      drop_cut(cut);
+    } else if (cut->expiry_ns <= now_ns) {
+      mark_trace_point("snapshot.expired");
+      drop_cut(cut);
+    } else {
+      deadline_ns = std::min(deadline_ns, cut->expiry_ns);
+    }
+  }
+  if (dropped_cuts_.empty()) return deadline_ns;
+  if (dropped_cuts_.front().images.discard_images(kDiscardedImagesPerTurn)) {
+    dropped_cuts_.pop_front();
+  }
+  return now_ns;
+}
+
+AdminReply SnapshotService::execute_request(const OpenSnapshot& request) {
+  observe_number(request.number);
+  return get_status();
+}
+
+AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
+  const SnapshotCursor& cursor = request.cursor;
+  if (cursor.table_index >= kSnapshotTables.size() || cursor.key.size() > kMaxKeySize ||
+      cursor.key >= kKeySpaceEnd) {
+    return AdminError{false, "invalid snapshot cursor"};
+  }
+  // The cut of a later primary may include messages that were sent after their sender's cut.
+  if (request.epoch != context_.epoch) return SnapshotLost{"its primary changed"};
+  if (request.number == oversized_number_) {
+    return SnapshotLost{fmt::format("more than {} bytes of unread records were modified",
+                                    context_.settings.snapshot_memory_bytes)};
+  }
+  const auto cut = find_cut(request.number);
+  if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
+    return SnapshotLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
+  }
+  cut->expiry_ns = compute_expiry();
+  return cut->images.read_page(cursor, context_.settings.snapshot_page_record_count);
+}
+
+AdminReply SnapshotService::execute_request(const CloseSnapshot& request) {
+  if (const auto cut = find_cut(request.number); cut != cuts_.end()) drop_cut(cut);
+  return get_status();
+}
+
+SnapshotService::Cuts::iterator SnapshotService::find_cut(uint64_t number) {
+  return std::find_if(cuts_.begin(), cuts_.end(),
+                      [&](const Cut& cut) { return cut.number == number; });
+}
+
+Nanoseconds SnapshotService::compute_expiry() const {
+  return context_.clock.get_monotonic_ns() + context_.settings.snapshot_timeout_ns;
+}
+
+SnapshotStatus SnapshotService::get_status() const {
+  return {context_.epoch, highest_number_, context_.shard_count,
+          transport_.clocks.issue_hybrid_time(), transport_.clocks.get_allocated_inode_count()};
+}
+
+}  // namespace canopy

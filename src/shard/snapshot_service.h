@@ -1,0 +1,54 @@
+// One shard's part of the consistent snapshots of a cluster. See docs/backup.md.
+#pragma once
+
+#include <list>
+
+#include "channel/shard_transport.h"
+#include "shard/before_images.h"
+#include "shard/task_batch.h"
+
+namespace canopy {
+
+// While a cut is open, every message to another shard carries its number, and the receiver takes
+// its own cut before it handles the message (Lai-Yang). Cuts are volatile.
+class SnapshotService {
+ public:
+  SnapshotService(ShardTransport& transport, TaskBatch& batch)
+      : transport_(transport), context_(transport.context), batch_(batch) {}
+  ~SnapshotService() { context_.store.set_observer(nullptr); }
+
+  // Call before handling the messages that carry `number`.
+  void observe_number(uint64_t number) {
+    if (number > highest_number_) take_cut(number);
+  }
+  // Drops cuts that are abandoned or too large. Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+  AdminReply execute_request(const OpenSnapshot& request);
+  AdminReply execute_request(const ReadSnapshot& request);
+  AdminReply execute_request(const CloseSnapshot& request);
+
+ private:
+  struct Cut {
+    uint64_t number = 0;
+    Nanoseconds expiry_ns = 0;
+    BeforeImages images;
+  };
+  using Cuts = std::list<Cut>;
+
+  void take_cut(uint64_t number);
+  void drop_cut(Cuts::iterator cut);
+  Cuts::iterator find_cut(uint64_t number);
+  Nanoseconds compute_expiry() const;
+  SnapshotStatus get_status() const;
+
+  ShardTransport& transport_;
+  ShardContext& context_;
+  TaskBatch& batch_;
+  uint64_t highest_number_ = 0;
+  uint64_t oversized_number_ = 0;  // Of the last cut that exceeded the memory limit.
+  Cuts cuts_;                      // Oldest first.
+  Cuts dropped_cuts_;              // Freed over many turns.
+};
+
+}  // namespace canopy

@@ -19,8 +19,11 @@ ifneq ($(PRESET),release)
 # The sanitizers, and the symbolizer of their reports.
 PACKAGES += clang libclang-rt-dev llvm
 endif
+# For the tests of the C API and the Python package.
+PACKAGES += python3-pytest
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
+PYTHON_FILES = $(shell find python tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
 	$(wildcard tests/deployment/*.sh scripts/*.sh spec/*.sh)
 
@@ -45,9 +48,11 @@ package: configure
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 lint: configure
-	@scripts/install-packages.sh clang-format clang-tidy shellcheck
+	@scripts/install-packages.sh clang-format clang-tidy flake8 mypy shellcheck
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	shellcheck $(SHELL_FILES)
+	flake8 $(PYTHON_FILES)
+	mypy --strict --cache-dir build/mypy $(PYTHON_FILES)
 	@echo $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(JOBS) \
 		clang-tidy -p $(BUILD_DIRECTORY) --quiet \
 		--extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics

@@ -3,7 +3,7 @@ set(library_directory lib/${CMAKE_LIBRARY_ARCHITECTURE})
 
 # Compiles its layers again, so that the server is not built from position-independent libraries.
 add_library(canopy_shared SHARED)
-foreach(layer base runtime model io client)
+foreach(layer base runtime model storage io client)
   target_sources(canopy_shared PRIVATE $<TARGET_PROPERTY:canopy_${layer},SOURCES>)
 endforeach()
 target_link_libraries(canopy_shared PRIVATE canopy_client) # For its dependencies.
@@ -27,6 +27,8 @@ install(EXPORT CanopyConfig NAMESPACE Canopy:: DESTINATION ${library_directory}/
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/CanopyConfigVersion.cmake
         DESTINATION ${library_directory}/cmake/Canopy)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/canopy.pc DESTINATION ${library_directory}/pkgconfig)
+install(DIRECTORY ../python/canopy DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME canopy)
 install(DIRECTORY ../docs/ examples DESTINATION share/doc/canopy)

@@ -1,0 +1,6 @@
+"""Client of a Canopy metadata cluster, with calls like those of `os`. See docs/client-api.md."""
+
+from canopy._calls import DirEntry, StatResult
+from canopy._client import Batch, Client, Pending
+
+__all__ = ["Batch", "Client", "DirEntry", "Pending", "StatResult"]

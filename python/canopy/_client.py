@@ -1,0 +1,206 @@
+"""Blocking and pipelined execution of the calls."""
+
+import ctypes
+import functools
+import os
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from canopy import _calls as calls
+from canopy._calls import Call, DirEntry, PathArgument
+from canopy._library import WITH_ATTRIBUTES, Response, library
+
+T = TypeVar("T")
+P = ParamSpec("P")
+
+_MAX_TIMEOUT_MS = 2**32 - 1
+
+
+class Pending(Generic[T]):
+    """The outcome of one call of a Batch."""
+
+    __slots__ = ("_request", "_decode", "_errno", "_value")
+
+    def __init__(self, call: Call[T]) -> None:
+        self._request, self._decode = call
+        self._errno: int | None = None
+
+    def _store_response(self, response: Response) -> None:
+        self._errno = response.error
+        if not self._errno:
+            self._value = self._decode(response)
+
+    def get_error(self) -> OSError | None:
+        """Return None if the call succeeded. Raises RuntimeError if it has not been executed."""
+        if self._errno is None:
+            raise RuntimeError("the batch has not been executed")
+        if not self._errno:
+            return None
+        path, destination = self._request.path, self._request.destination
+        return OSError(self._errno, os.strerror(self._errno), os.fsdecode(path), None,
+                       None if destination is None else os.fsdecode(destination))
+
+    def get_result(self) -> T:
+        """Return the value of the call, or raise its OSError."""
+        if error := self.get_error():
+            raise error
+        return self._value
+
+
+class _Connection:
+    """Closes with its last reference, so never during a call of another thread."""
+
+    def __init__(self, configuration_file: PathArgument, timeout_ms: int) -> None:
+        error = ctypes.create_string_buffer(4096)
+        self._client = library.canopy_open_client(calls.encode_path(configuration_file),
+                                                  timeout_ms, error, len(error))
+        if not self._client:
+            raise ConnectionError(os.fsdecode(error.value))
+        weakref.finalize(self, library.canopy_close_client, self._client).atexit = False
+
+    def execute_calls(self, pending_calls: list[Pending[Any]]) -> None:
+        requests = b"".join([bytes(pending._request) for pending in pending_calls])
+        results = library.canopy_execute_batch(self._client, requests, len(pending_calls))
+        if not results:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        try:
+            responses = library.canopy_get_responses(results)
+            for index, pending in enumerate(pending_calls):
+                pending._store_response(responses[index])
+        finally:
+            library.canopy_free_results(results)
+
+
+def _bind_blocking(make_call: Callable[P, Call[T]]) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(make_call)
+    def execute_call(client: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
+        return client._execute_call(make_call(*arguments, **options))
+    return execute_call
+
+
+def _bind_deferred(
+        make_call: Callable[P, Call[T]]) -> Callable[Concatenate["Batch", P], Pending[T]]:
+    @functools.wraps(make_call)
+    def add_call(batch: "Batch", /, *arguments: P.args, **options: P.kwargs) -> Pending[T]:
+        pending = Pending(make_call(*arguments, **options))
+        batch._pending_calls.append(pending)
+        return pending
+    return add_call
+
+
+class Client:
+    """A thread-safe connection with the credentials of the process. Calls raise OSError.
+
+    `configuration_file` defaults to $CANOPY_CONFIG. `timeout`, in seconds, limits connecting and
+    each call. After a TimeoutError, a mutation may or may not take effect.
+    """
+
+    def __init__(self, configuration_file: PathArgument | None = None, *,
+                 timeout: float = 120) -> None:
+        configuration_file = configuration_file or os.environ.get("CANOPY_CONFIG")
+        if not configuration_file:
+            raise ValueError("pass configuration_file, or set CANOPY_CONFIG")
+        if not timeout > 0:
+            raise ValueError(f"timeout={timeout}, expected a positive number of seconds")
+        timeout_ms = int(min(timeout * 1000, _MAX_TIMEOUT_MS))
+        self._connection: _Connection | None = _Connection(configuration_file, timeout_ms)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Disconnect once the calls in progress have returned."""
+        self._connection = None
+
+    def execute_batch(self, batch: "Batch", *, check: bool = True) -> None:
+        """Execute all calls and empty `batch`. With `check`, then raise the first OSError."""
+        pending_calls, batch._pending_calls = batch._pending_calls, []
+        self._get_connection().execute_calls(pending_calls)
+        if check:
+            for pending in pending_calls:
+                pending.get_result()
+
+    def listdir(self, path: PathArgument) -> list[str]:
+        """Like `os.listdir`."""
+        return [entry.name for entry in self._read_entries(path, 0)]
+
+    def scandir(self, path: PathArgument) -> Iterator[DirEntry]:
+        """Yield the entries with their attributes, reading one page at a time."""
+        return self._read_entries(path, WITH_ATTRIBUTES)
+
+    def _read_entries(self, path: PathArgument, flags: int) -> Iterator[DirEntry]:
+        # By handle, so that all pages come from one directory even if it is renamed.
+        handle = self._execute_call(calls.make_handle_lookup(path))
+        cookie = 0
+        while True:
+            try:
+                entries, cookie = self._execute_call(calls.make_readdir(handle, flags, cookie))
+            except OSError as error:
+                error.filename = os.fsdecode(path)
+                raise
+            yield from entries
+            if not cookie:
+                return
+
+    def _get_connection(self) -> _Connection:
+        if connection := self._connection:
+            return connection
+        raise ValueError("the client is closed")
+
+    def _execute_call(self, call: Call[T]) -> T:
+        pending = Pending(call)
+        self._get_connection().execute_calls([pending])
+        return pending.get_result()
+
+    stat = _bind_blocking(calls.make_stat)
+    lstat = _bind_blocking(calls.make_lstat)
+    check_access = _bind_blocking(calls.make_access_check)
+    readlink = _bind_blocking(calls.make_readlink)
+    mkdir = _bind_blocking(calls.make_mkdir)
+    create = _bind_blocking(calls.make_create)
+    mknod = _bind_blocking(calls.make_mknod)
+    symlink = _bind_blocking(calls.make_symlink)
+    link = _bind_blocking(calls.make_link)
+    unlink = _bind_blocking(calls.make_unlink)
+    rmdir = _bind_blocking(calls.make_rmdir)
+    rename = _bind_blocking(calls.make_rename)
+    chmod = _bind_blocking(calls.make_chmod)
+    chown = _bind_blocking(calls.make_chown)
+    truncate = _bind_blocking(calls.make_truncate)
+    utime = _bind_blocking(calls.make_utime)
+    getxattr = _bind_blocking(calls.make_getxattr)
+    listxattr = _bind_blocking(calls.make_listxattr)
+    setxattr = _bind_blocking(calls.make_setxattr)
+    removexattr = _bind_blocking(calls.make_removexattr)
+
+
+class Batch:
+    """Collects calls for `Client.execute_batch`. They execute independently, in any order."""
+
+    def __init__(self) -> None:
+        self._pending_calls: list[Pending[Any]] = []
+
+    stat = _bind_deferred(calls.make_stat)
+    lstat = _bind_deferred(calls.make_lstat)
+    check_access = _bind_deferred(calls.make_access_check)
+    readlink = _bind_deferred(calls.make_readlink)
+    mkdir = _bind_deferred(calls.make_mkdir)
+    create = _bind_deferred(calls.make_create)
+    mknod = _bind_deferred(calls.make_mknod)
+    symlink = _bind_deferred(calls.make_symlink)
+    link = _bind_deferred(calls.make_link)
+    unlink = _bind_deferred(calls.make_unlink)
+    rmdir = _bind_deferred(calls.make_rmdir)
+    rename = _bind_deferred(calls.make_rename)
+    chmod = _bind_deferred(calls.make_chmod)
+    chown = _bind_deferred(calls.make_chown)
+    truncate = _bind_deferred(calls.make_truncate)
+    utime = _bind_deferred(calls.make_utime)
+    getxattr = _bind_deferred(calls.make_getxattr)
+    listxattr = _bind_deferred(calls.make_listxattr)
+    setxattr = _bind_deferred(calls.make_setxattr)
+    removexattr = _bind_deferred(calls.make_removexattr)

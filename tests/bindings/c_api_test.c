@@ -1,0 +1,56 @@
+// A C99 user of canopy/canopy.h. The argument is a client configuration file.
+#include <assert.h>
+#include <canopy/canopy.h>
+#include <errno.h>
+#include <string.h>
+
+static CanopyResults* execute_request(CanopyClient* client, CanopyRequest request, int error) {
+  CanopyResults* results = canopy_execute_batch(client, &request, 1);
+  assert(results != NULL && canopy_get_responses(results)->error == error);
+  return results;
+}
+
+static void test_handles_and_listing(CanopyClient* client) {
+  const CanopyRequest mkdir = {.operation = kCanopyMkdir, .path = "/c-api", .mode = 0755};
+  CanopyResults* directory = execute_request(client, mkdir, 0);
+  canopy_free_results(execute_request(client, mkdir, EEXIST));
+  const CanopyBytes handle = canopy_get_responses(directory)->handle;
+  CanopyResults* file = execute_request(
+      client, (CanopyRequest){.operation = kCanopyCreate, .base = handle, .path = "old"}, 0);
+  assert(canopy_get_responses(file)->created);
+  const CanopyRequest rename = {.operation = kCanopyRename,
+                                .base = handle,
+                                .path = "old",
+                                .destination_base = handle,
+                                .destination = "new"};
+  canopy_free_results(execute_request(client, rename, 0));
+
+  CanopyResults* listing =
+      execute_request(client, (CanopyRequest){.operation = kCanopyReaddir, .base = handle}, 0);
+  const CanopyResponse* page = canopy_get_responses(listing);
+  assert(page->entry_count == 1 && strcmp(page->entries->name, "new") == 0);
+  assert(page->entries->attributes.inode_number ==
+         canopy_get_responses(file)->attributes.inode_number);
+  canopy_free_results(listing);
+  canopy_free_results(file);
+  canopy_free_results(directory);
+}
+
+static void test_invalid_batch_executes_nothing(CanopyClient* client) {
+  const CanopyRequest requests[] = {{.operation = kCanopyMkdir, .path = "/c-invalid"},
+                                    {.operation = kCanopyRetainHandle + 1}};
+  assert(canopy_execute_batch(client, requests, 2) == NULL && errno == EINVAL);
+  canopy_free_results(execute_request(client, (CanopyRequest){.path = "/c-invalid"}, ENOENT));
+}
+
+int main(int argc, char** argv) {
+  assert(argc == 2);
+  char error[8];
+  assert(canopy_open_client("absent.toml", 1000, error, sizeof(error)) == NULL);
+  assert(strlen(error) == sizeof(error) - 1);
+  CanopyClient* client = canopy_open_client(argv[1], 120000, NULL, 0);
+  assert(client != NULL);
+  test_handles_and_listing(client);
+  test_invalid_batch_executes_nothing(client);
+  canopy_close_client(client);
+}

@@ -1,0 +1,34 @@
+"""One local cluster for all tests."""
+
+import os
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+
+import pytest
+
+import canopy
+
+
+@pytest.fixture(name="configuration_file", scope="session")
+def run_cluster() -> Iterator[Path]:
+    command = [os.environ["CANOPY_PROGRAM"], "cluster"]
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run([*command, "up", directory, "--servers", "3"], check=True)
+        yield Path(directory, "client.toml")
+        subprocess.run([*command, "down", directory], check=True)
+
+
+@pytest.fixture(name="client")
+def open_client(configuration_file: Path) -> Iterator[canopy.Client]:
+    with canopy.Client(configuration_file) as client:
+        yield client
+
+
+@pytest.fixture(name="root")
+def make_test_directory(client: canopy.Client) -> PurePosixPath:
+    root = PurePosixPath("/", uuid.uuid4().hex)
+    client.mkdir(root)
+    return root

@@ -19,8 +19,9 @@ enum InodeField : uint8_t {
   kAllInodeFields = 15
 };
 
-Inode decode_inode(uint8_t fields, Decoder& decoder) {
-  Inode inode;
+Record decode_inode(uint8_t fields, Decoder& decoder) {
+  Record record;
+  auto& inode = std::get<Inode>(record);
   Attributes& attributes = inode.attributes;
   const auto read_all = [&](auto&... values) { (decoder.read_into(values), ...); };
   read_all(attributes.inode_number, attributes.mode, attributes.link_count, attributes.uid,
@@ -32,7 +33,7 @@ Inode decode_inode(uint8_t fields, Decoder& decoder) {
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
-  return inode;
+  return record;
 }
 
 struct HandleFields {

@@ -182,8 +182,9 @@ void PackedBlock::reserve_record(std::string_view key, std::string_view value) {
   if (header_ && prefix.size() == header_->prefix_size) {
     const size_t record_size = get_record_size(key.size() - prefix.size(), value.size());
     if (record_size <= get_free_size()) return;
-    const bool is_compact = get_slots_offset() + get_size() + get_free_size() == header_->capacity;
-    if (is_compact) return grow_block(record_size);
+    const size_t garbage_size =
+        header_->capacity - get_slots_offset() - get_size() - get_free_size();
+    if (garbage_size < kAllocationStep / 2) return grow_block(garbage_size + record_size);
     spare_size = kAllocationStep;  // Alternating erases and insertions then compact less often.
   }
   PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value) + spare_size);

@@ -7,6 +7,7 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kSmallDirectorySize = 32;
 constexpr size_t kMaxSegmentBytes = 2 << 20;  // Reached only by entries with large xattrs.
 
 void read_entries(const StateStore& state, const Query& query, Segment& segment) {
@@ -20,6 +21,10 @@ void read_entries(const StateStore& state, const Query& query, Segment& segment)
             hash != segment.entries.back().hash) {
           segment.next_hash = hash;
           return false;
+        }
+        if (segment.entries.size() == segment.entries.capacity()) {
+          segment.entries.reserve(std::min<size_t>(
+              query.limit, segment.entries.empty() ? kSmallDirectorySize : kMaxPageEntryCount));
         }
         segment.entries.push_back({hash, std::string(name), std::string(value)});
         byte_count += value.size();
@@ -92,6 +97,7 @@ DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) 
   }
   if (has_lock) return {Consistency::kInDoubt};
   for (Segment& segment : segments) {
+    if (scan.entries.empty()) std::swap(scan.entries, segment.entries);
     std::move(segment.entries.begin(), segment.entries.end(), std::back_inserter(scan.entries));
   }
   if (segments.size() > 1) scan.consistency = Consistency::kUnconfirmed;

@@ -1,0 +1,110 @@
+# CPU per operation
+
+Every timing comes from a shared 32-core virtual machine with a load average of 30 to 80, where the same binary varies by a factor
+of two. Instruction counts (callgrind, 1,500 directories, 12,800 operations) and log sizes do not depend on load.
+
+## Problem
+
+One shard made about 180,000 pipelined creates/s, or 5.5 µs each on the primary's thread. The target is 400,000. The profile was flat.
+A create took 17,200 instructions in the state machine, more than half of them in the store, and 5,500 on each backup.
+
+**The target is not reached.** A create now takes 13,200 and 4,500 instructions, and a cluster uses about 15% less CPU for it.
+
+## Roofline
+
+These are estimates for one create on the primary, with 10,000 active directories.
+
+| part | basis | time |
+| --- | --- | --- |
+| Memory | About 45 cache lines (entry leaf, directory time, retry record, path cache) at 12 to 15 ns when overlapped | 0.6 µs |
+| Instructions | About 4,000 for a hand-specialized create, at 8 per ns | 0.5 µs |
+| TLS, TCP and wake-ups | A quarter of the thread's samples in a cluster profile | 1.2 µs |
+
+So 2.5 µs needs both a state machine near its floor and fewer system calls per operation.
+
+## Earlier steps
+
+`shard_benchmark`, one run each, creates/s:
+
+| step | 1 directory | 10,000 | 200,000 |
+| --- | --- | --- | --- |
+| Initial | 241,000 | 115,000 | 75,000 |
+| Encoding in one append | 281,000 | 173,000 | 113,000 |
+| Prefetched batches of 32, with a path cache that reuses prefixes | 296,000 | 247,000 | 216,000 |
+
+## Each change
+
+Each row adds one commit. Times are ns per create into 10,000 directories: median (range) of nine runs that alternated on one core.
+
+| change | instructions: primary, backup | cross-shard rename: both primaries | log bytes | primary ns | backup ns |
+| --- | --- | --- | --- | --- | --- |
+| Before | 17,245; 5,504 | 74,364 | 247 | 3740 (3126-5160) | 1308 (1044-1579) |
+| 1. One leaf search for a prefetch, a read, the undo and the write; cheaper splits | 14,575; 4,726 | 66,136 | 247 | 3278 (1948-4210) | 1219 (668-1446) |
+| 2. Encoding directly into buffers; long varints by words | 13,527; 4,787 | 63,075 | 247 | 3259 (2239-4198) | 1172 (866-1364) |
+| 3. Inline hash and chunked buckets for retry records | 13,123; 4,536 | 62,223 | 247 | 3414 (2382-4233) | 1203 (929-1415) |
+| 4. Three-way path cache; prefetch of change buckets, second paths and uncached parents | 13,003; 4,518 | 63,337 | 247 | 2915 (1892-3932) | 1113 (803-1376) |
+| 5. Retry records without the implied handle; retry keys outside prefix compression | 13,133; 4,458 | 63,511 | 155 | 2795 (1818-3353) | 1162 (786-1665) |
+| 6. At most 60 records per leaf; spare space after a compaction | 13,163; 4,458 | 62,861 | 155 | 2688 (1928-3262) | 1097 (808-1664) |
+| 7. Prefetch for unlocks, completions, listings and rmdir | 13,158; 4,457 | 64,149 | 155 | 2234 (2002-2827) | 983 (833-1081) |
+
+Change 7 does not affect creates, so its difference from change 6 shows the noise. An earlier series of five runs, not on one core,
+gave medians of 4150, 4041, 3839, 3474, 3304, 3158, 3147 and 3325 ns.
+
+A last change removed copies from listings, and grows a leaf that has little garbage instead of rebuilding it. A listing of 10 entries
+went from 27,511 to 23,129 instructions and a link from 30,510 to 29,716. Neither gain was visible in the times.
+
+## Every operation
+
+The primary's µs per operation, before → after change 7: medians of five alternating runs for the small tree, and of three for the large one.
+
+| operation | 100,000 files | 1,000,000 files | backup, small tree | log bytes |
+| --- | --- | --- | --- | --- |
+| create | 4.7 → 2.9 | 4.8 → 4.6 | 1.7 → 1.2 | 247 → 155 |
+| create at depth 30 | 5.9 → 4.4 | | 2.1 → 1.6 | 628 → 285 |
+| stat | 2.4 → 1.6 | 2.6 → 1.4 | | |
+| readdir of 10 entries | 5.4 → 4.5 | 4.5 → 5.0 | | |
+| rename in one directory | 9.4 → 7.8 | 8.5 → 7.1 | 3.5 → 2.4 | 281 → 267 |
+| first link of a file | 10.7 → 7.8 | 13.6 → 7.9 | 4.7 → 3.4 | 413 → 391 |
+| unlink | 6.0 → 4.3 | 4.3 → 2.9 | 1.8 → 1.1 | 132 → 118 |
+| mkdir | 6.4 → 4.6 | | 2.5 → 1.7 | 344 → 313 |
+| rmdir | 5.8 → 4.9 | | 1.7 → 1.3 | 132 → 118 |
+| setxattr | 6.0 → 5.1 | | 1.9 → 1.4 | 209 → 195 |
+
+The two trees ran at different times, so only the figures within a cell are comparable. A cross-shard directory rename went from 7.8 to
+7.1 µs on both primaries together, and from 1,040 to 1,010 log bytes. A full page of a directory of 200,000 entries costs 135 to
+145 ns per entry, and one of 2,000,000 entries about 220 ns, both unchanged. After the changes, `canopy bench load` with 1,500,000
+files reports 124 resident bytes per file and replica.
+
+## Clusters
+
+`canopy bench peak` with three servers and 4,096 outstanding requests, three alternating runs of 2 s. CPU is summed over the servers.
+
+| kind | operations/s before | after | CPU µs before | after |
+| --- | --- | --- | --- | --- |
+| `create --shard 1` | 115k, 134k, 111k | 165k, 152k, 128k | 15.2, 13.8, 13.1 | 11.7, 11.1, 11.7 |
+| `rename-file` | 63k, 62k, 68k | 72k, 61k, 69k | 42.9, 43.3, 42.0 | 38.0, 39.8, 37.9 |
+
+With eight servers and 12,288 outstanding requests (one run each): 121,000 file renames/s, 102,000 directory renames/s, and
+315,000 creates/s into one directory. In that last run 452,000 records migrated.
+
+## Compiler settings
+
+| setting | instructions per create: primary, backup |
+| --- | --- |
+| `-O2` | 13,158; 4,457 |
+| The in-memory store as one translation unit | 12,983; 4,396 |
+| The same with `-O3 -fno-plt` | 12,548; 4,133 |
+| `-O3 -fno-plt -flto` everywhere | 12,917; 4,170 |
+
+With the last setting a create took 2821 ns (2108-4523) against 3276 (2311-4840), and a cross-shard rename 9174 (6160-18357) against
+8189 (6402-23193). That is inconclusive, and link-time optimization repeats code generation for every program, so the build stays at `-O2`.
+An idle machine should repeat this comparison.
+
+## Wrong guesses, and what is left
+
+- Running both versions at once on different cores made the new one look up to 70% slower. The cores differ that much under load;
+  alternating on one core removed the bias.
+- The retry record looked like the cause of the rename's log volume, but it was 3% of it. The rest is keys, repeated in locks, outboxes and redo.
+- Not tried: a client read budget above 500 µs. The kernel is 17% of the primary's thread, mostly per turn, but longer turns would delay handoffs.
+- Not tried: a write-back hash table for directory times. It would save one of two tree descents, but each handoff would have to flush it.
+- Not tried: listings that decode only the inode number and mode. Decoding is a quarter of a full page's time.

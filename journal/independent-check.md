@@ -1,0 +1,73 @@
+# Independent check of the guarantees
+
+## Problem
+
+The simulator and the history checker were written with the protocols, and the simulator runs no sockets, TLS, files or etcd.
+This check started from the requirements and the docs instead. The list of promises is `docs/guarantees.md`.
+
+## Method and counts
+
+All times are rough: a shared 32-core machine at a load average of up to 75, at the lowest scheduling priority.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| Fault tests: kill, pause, two kinds of partition, empty and old disks, restarts of everything, controller and etcd outages | Before the fixes, after 1 to 5 (on two cores), after 6 and after 7; 25, 22, 55 and 36 faults | No wrong or unknown result; fsck clean |
+| 20,000 stale caches after a chain of 6 moves | 4 runs | At most 1 forward; none on the next request |
+| 20,000 clients; one server down until it was replaced, then a second, then all five | 214,053 operations, 139 moves | Linearizable; tree equal to `final.tsv` under `cmp`; longest call before the last fault 240 ms |
+| Move of 11,575 records under 3,000 creates/s | 1 run | Longest write 113 ms |
+| Soak before the fixes | 30 minutes, 6.3 million operations, about 440 faults and 1,900 moves | Every round linearizable and clean |
+| Soak after fixes 1 to 5 | 17 minutes, over 3.1 million operations and 210 faults | The same |
+| Command line | About 80 commands with odd names and bad input; a killed `subtree move`; a 70 s outage; a corrupt log; two empty disks | Finding 5 |
+| Reading of `transaction`, `channel`, `migration` and `namespace` | | Findings 1 to 4 |
+
+Not covered: power loss on real hardware, and an independent review of these fixes.
+
+To see whether the fault tests can fail, four safeguards were removed in turn under `ServerCannotSendToOtherServers`:
+
+| Removed | Detected by |
+| --- | --- |
+| Lookup of the retry record | The self-checking workload and the history checker |
+| Dropping a revoked grant | The self-checking workload |
+| Output commit | The history checker |
+| A read's wait for a lock | Nothing, nor four more fault tests. The unlock usually arrives before any client can read. `CommitRaceTest` scripts that race. |
+
+## Findings
+
+None was a wrong answer or a loss.
+
+1. **Directory times leaked.** `rmdir` erased the time only on the deciding shard. A message now visits each row of the
+   directory's range. It carries the removal time, so it spares a new directory with the same placement. Erasing in the
+   emptiness probe was rejected, because that `rmdir` may still fail.
+2. **Grants of a replaced primary leaked.** Its cache is volatile, and no write revokes the grant of an absent name. Owners now
+   revoke grants of older epochs once a minute.
+3. **Retransmissions accumulated behind an unavailable shard:** 20 renames became 527 waiting tasks in 100 simulated seconds.
+   At 200,000, a healthy server stops reading from all clients. Tasks that are not durable now expire after about 5 s.
+   Replacing a lane's older attempt was rejected, because it keeps abandoned requests. Their wake-up callbacks still stay.
+4. **Cancelling the last export left the retry index active,** and each later mutation in the range added to it. Fixed from
+   reading; it has no test.
+5. **`status` predicted a failover** when two disks were lost, or one member was down and another catching up.
+6. **A retransmission storm follows an outage. Open.** After all servers were down for 2.3 s, writes needed 5.5 s more, in a run
+   with 176,082 retransmissions. Reads finished about 3 s before writes, whose late results the client discarded. It now
+   accepts them. The guess that this was the main cause was not confirmed: on one core, alternating, the longest write was
+   16.0, 8.6 and 13.8 s before and 9.9, 11.2 and 12.3 s after, with about 190,000 retransmissions either way. The shortest
+   timeouts (4 and 25 ms) ignore how many requests are outstanding; scaling them is untried, and may slow a failover.
+7. **A mount whose session expired during an orphan scan failed with ESRCH** and kept its cursor. `RandomSessionTest` reached
+   this once the fixes had changed its schedules.
+
+## Resources in the soak
+
+Sampled after each round's tree was removed. Memory and log are the largest of six servers; records are summed over the shards.
+
+| Minute | Resident MiB | Log MiB | Retry records | Range rows | Grants | Directory times | After the fixes: grants | Directory times | Allocated MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 63 | 127 | 29,641 | 1,122 | 14 | 188 | 9 | 6 | 23 |
+| 5 | 121 | 273 | 77,892 | 1,302 | 285 | 627 | 85 | 6 | 36 |
+| 10 | 171 | 292 | 140,693 | 1,158 | 429 | 1,039 | 11 | 7 | 51 |
+| 15 | 173 | 296 | 166,674 | 1,212 | 680 | 1,423 | 51 | 6 | 72 |
+| 20 | 213 | 304 | 183,760 | 1,056 | 867 | 1,827 | | | |
+| 25 | 221 | 327 | 172,086 | 1,356 | 1,128 | 2,299 | | | |
+| 30 | 250 | 329 | 162,049 | 1,110 | 1,412 | 2,762 | | | |
+
+Retry records stop growing after their retention of 11 minutes, and the log and the range rows are bounded. Resident memory
+still rose by about 35 MiB in the last ten minutes, and is about three times the allocated memory. The heap returns only whole
+huge pages, which may explain that, but 30 minutes do not prove a bound.

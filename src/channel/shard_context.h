@@ -23,6 +23,8 @@ class ShardOutput {
   virtual void send_to_shard(ShardId shard, std::string_view payload) = 0;
   // `message` is complete, MessageType included.
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
+  // Whether so many bytes are waiting for `client` that it should get no further large reply.
+  virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
 };
 
 // The simulator randomizes these; any positive values are safe.
@@ -40,6 +42,10 @@ struct ShardSettings {
   uint32_t snapshot_page_record_count = 4096;
   uint64_t snapshot_memory_bytes = 1 << 30;        // Before-images of one snapshot.
   Nanoseconds snapshot_timeout_ns = 60 * kSecond;  // Since its last page was read.
+  // Beyond these, requests are refused with ReplyStatus::kOverLimit.
+  uint64_t max_client_waiting_bytes = 64 << 20;  // Of one client's waiting requests.
+  uint64_t max_client_lane_count = 256 << 10;    // Retry records added per `retry_retention_ns`.
+  uint64_t max_outbox_bytes = 32 << 20;          // For one shard, which the mutation has to visit.
 };
 
 struct ShardContext {

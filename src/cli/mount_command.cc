@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
+#include "io/tls_context.h"
 #include "io/files.h"
 
 namespace canopy {
@@ -83,6 +84,9 @@ void run_mount_command(MountArguments arguments) {
   if (arguments.data_directory.empty()) throw CLI::RequiredError("--data-directory");
   const auto configuration =
       load_client_configuration(arguments.global_options.get_configuration_file());
+  if (!TlsContext(configuration.tls).get_identity().root.empty()) {
+    throw ConfigurationError("a key that is confined to a subtree cannot mount");
+  }
   const fuse::MountOptions options{std::filesystem::canonical(arguments.mount_point),
                                    arguments.data_directory, arguments.session_timeout_s * kSecond,
                                    std::move(fuse_options)};

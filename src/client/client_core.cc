@@ -15,6 +15,7 @@ std::shared_ptr<LocationCache> make_location_cache() { return std::make_shared<L
 struct ClientCore::State {
   State(const ClientSettings& settings, const Clock& process_clock, Network& network)
       : clock(process_clock),
+        root_placement(settings.root_placement),
         subscriber(settings, network),
         requests(settings, clock, network, subscriber, retry_policy),
         admin_calls(settings, clock, network, subscriber, retry_policy),
@@ -30,6 +31,7 @@ struct ClientCore::State {
   }
 
   const Clock& clock;
+  const std::string root_placement;
   RetryPolicy retry_policy;
   ClusterMapSubscriber subscriber;
   RequestTracker requests;
@@ -44,6 +46,7 @@ ClientCore::~ClientCore() = default;
 
 void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
                                 std::function<void(Response)> callback) {
+  if (!state_->root_placement.empty()) cache->set_root_placement(state_->root_placement);
   if (request.operation == Operation::kReaddir && (request.flags & kWithAttributes) != 0) {
     callback = make_attribute_completer(*this, cache, request, std::move(callback));
   }

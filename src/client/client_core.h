@@ -25,6 +25,7 @@ struct ClientSettings {
   uint32_t controller_count = 0;
   uint32_t server_count = 0;
   Nanoseconds timeout_ns = 120 * kSecond;  // Until a request fails with kOutcomeUnknown.
+  std::string root_placement;              // Of the directory that the key is confined to.
 };
 
 struct ClientCounters {

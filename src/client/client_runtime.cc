@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/wire_format.h"
+#include "model/record.h"
 
 namespace canopy {
 namespace {
@@ -21,7 +22,8 @@ ClientRuntime::ClientRuntime(const ClientConfiguration& configuration,
       core_({.random_seed = node_.index,
              .controller_count = static_cast<uint32_t>(configuration.controllers.size()),
              .server_count = static_cast<uint32_t>(configuration.servers.size()),
-             .timeout_ns = request_timeout_ns},
+             .timeout_ns = request_timeout_ns,
+             .root_placement = std::string(get_handle_placement(tls_context.get_identity().root))},
             loop_.get_clock(), network_),
       rejection_limit_(std::min(kConclusiveRejectionCount,
                                 configuration.controllers.size() + configuration.servers.size())) {

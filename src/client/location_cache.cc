@@ -29,7 +29,8 @@ void apply_component(std::string& placement, std::string_view component) {
 
 uint64_t LocationCache::predict_placement(const Handle& base, std::string_view path,
                                           std::string& placement) const {
-  placement.assign(path.starts_with('/') ? std::string_view() : get_handle_placement(base));
+  placement.assign(path.starts_with('/') || base.empty() ? root_placement_
+                                                         : get_handle_placement(base));
   uint64_t path_hash = hash_name(placement);
   uint64_t applied_sequence = 0;
   while (!path.empty()) {

@@ -19,6 +19,8 @@ class LocationCache {
   static constexpr size_t kMaxRowCount = 16384;
   static constexpr size_t kMaxPlacementCount = 4096;
 
+  // Sets the placement of "/" for a key that is confined to a subtree.
+  void set_root_placement(std::string_view placement) { root_placement_ = placement; }
   // Overwrites `anchor`, reusing its capacity.
   void predict_anchor(const Request& request, std::string& anchor) const;
   // Has generation 0 if the owner is unknown.
@@ -49,6 +51,7 @@ class LocationCache {
                              std::string& placement) const;
 
   RangeCache ranges_;
+  std::string root_placement_;
   // Keyed by a hash of the base directory's placement and the path's components.
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;

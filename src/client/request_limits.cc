@@ -3,7 +3,7 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kMaxHandleSize = 1024;  // Above the size of any handle that a server issues.
+constexpr size_t kMaxHandleSize = 2048;  // Above the size of any handle that a server issues.
 
 }  // namespace
 

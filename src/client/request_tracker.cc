@@ -157,6 +157,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   } else if (header.status == ReplyStatus::kExpired) {
     handle_expiry(lane, header, now_ns);
   } else {
+    if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(lane);
     schedule_transmission(lane, retry_policy_.get_backoff_deadline(lane.start_ns, now_ns));
   }
 }
@@ -169,9 +170,14 @@ void RequestTracker::handle_expiry(Lane& lane, const ReplyHeader& header, Nanose
     return;
   }
   mark_trace_point("client.reissue");
+  discard_attempt(lane);
+  schedule_transmission(lane, now_ns);
+}
+
+// The only attempt was refused, so the next one counts as the first and does not retire the lane.
+void RequestTracker::discard_attempt(Lane& lane) {
   lane.state = LaneState::kUnsent;
   ++lane.message.id.request.sequence;
-  schedule_transmission(lane, now_ns);
 }
 
 void RequestTracker::complete_request(Lane& lane, Response&& response) {

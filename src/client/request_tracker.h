@@ -73,6 +73,7 @@ class RequestTracker {
   void schedule_transmission(Lane& lane, Nanoseconds transmit_ns);
   void complete_request(Lane& lane, Response&& response);
   void handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns);
+  static void discard_attempt(Lane& lane);
   void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);

@@ -1,7 +1,8 @@
 #include "io/certificates.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -30,15 +31,33 @@ struct Extension {
   const char* value;
 };
 
+struct KeyDescription {
+  std::vector<std::pair<int, std::string>> subject;  // The fields after the organization.
+  std::vector<Extension> extensions;
+  int validity_days = kValidityDays;
+};
+
+KeyDescription describe_leaf_key(std::string_view unit, std::vector<Extension> extensions = {}) {
+  extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
+  extensions.push_back({NID_ext_key_usage, "serverAuth,clientAuth"});
+  return {{{NID_organizationalUnitName, std::string(unit)}}, std::move(extensions)};
+}
+
 void check_openssl_call(bool is_success) {
   if (!is_success) throw std::runtime_error("cannot generate a key: " + take_openssl_error());
 }
 
+std::string get_string_bytes(const ASN1_STRING* value) {
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
 std::string read_subject_field(const X509& certificate, int field_id) {
-  std::array<char, 65> text{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), field_id, text.data(),
-                            text.size());
-  return text.data();
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  return index < 0
+             ? ""
+             : get_string_bytes(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
 }
 
 void add_subject_field(X509* certificate, int field_id, std::string_view text) {
@@ -56,54 +75,47 @@ void write_pem_file(const std::filesystem::path& file, const Encode& encode_pem)
   write_private_file(file, {data, size});
 }
 
+template <typename T>
+std::shared_ptr<T> read_pem_file(const std::filesystem::path& file,
+                                 T* (*decode_pem)(BIO*, T**, pem_password_cb*, void*),
+                                 void (*free_value)(T*)) {
+  const std::shared_ptr<BIO> input(BIO_new_file(file.c_str(), "r"), BIO_free);
+  T* value = input ? decode_pem(input.get(), nullptr, nullptr, nullptr) : nullptr;
+  if (value == nullptr) {
+    throw ConfigurationError(
+        fmt::format("cannot load {} (PEM): {}", file.string(), take_openssl_error()));
+  }
+  return {value, free_value};
+}
+
 class CertificateAuthority {
  public:
-  explicit CertificateAuthority(std::filesystem::path directory)
-      : directory_(std::move(directory)) {
-    std::filesystem::create_directories(directory_);
-    std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
-    root_ = write_key_pair("ca", {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                  {NID_subject_key_identifier, "hash"},
-                                  {NID_key_usage, "critical,keyCertSign,cRLSign"}});
+  static CertificateAuthority generate_authority(const std::filesystem::path& directory) {
+    std::filesystem::create_directories(directory);
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+    CertificateAuthority authority;
+    authority.organization_ = fmt::format("{:016x}", generate_random_id());
+    authority.root_ = authority.issue_key(get_key_files(directory, "ca"),
+                                          {{{NID_organizationalUnitName, "ca"}},
+                                           {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                            {NID_subject_key_identifier, "hash"},
+                                            {NID_key_usage, "critical,keyCertSign,cRLSign"}}});
+    return authority;
   }
 
-  void issue_key(std::string_view name, std::vector<Extension> extensions = {}) const {
-    extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
-    extensions.push_back({NID_ext_key_usage, "serverAuth,clientAuth"});
-    write_key_pair(name, extensions);
+  static CertificateAuthority load_authority(const std::filesystem::path& directory) {
+    const TlsFiles files = get_key_files(directory, "ca");
+    CertificateAuthority authority;
+    KeyPair& root = authority.root_;
+    root.certificate = read_pem_file(files.certificate_file, PEM_read_bio_X509, X509_free);
+    root.key = read_pem_file(files.key_file, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+    check_openssl_call(X509_check_private_key(root.certificate.get(), root.key.get()));
+    authority.organization_ = read_subject_field(*root.certificate, NID_organizationName);
+    return authority;
   }
 
- private:
-  // The certificate is self-signed while `root_` is empty.
-  KeyPair generate_key_pair(std::string_view name, const std::vector<Extension>& extensions) const {
-    KeyPair pair{{EVP_EC_gen("P-256"), EVP_PKEY_free}, {X509_new(), X509_free}};
-    check_openssl_call(pair.key && pair.certificate);
-    const KeyPair& issuer = root_.key ? root_ : pair;
-    X509* certificate = pair.certificate.get();
-    add_subject_field(certificate, NID_organizationName, organization_);
-    add_subject_field(certificate, NID_organizationalUnitName, name);
-    check_openssl_call(X509_set_pubkey(certificate, pair.key.get()));
-    X509V3_CTX context{};
-    X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
-    for (const auto& [id, value] : extensions) {
-      const std::shared_ptr<X509_EXTENSION> extension(
-          X509V3_EXT_conf_nid(nullptr, &context, id, value), X509_EXTENSION_free);
-      check_openssl_call(extension && X509_add_ext(certificate, extension.get(), -1));
-    }
-    // Validity starts one day early, to tolerate clock skew.
-    check_openssl_call(
-        X509_set_version(certificate, X509_VERSION_3) &&
-        ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id()) &&
-        X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
-        X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
-        X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
-        X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
-    return pair;
-  }
-
-  KeyPair write_key_pair(std::string_view name, const std::vector<Extension>& extensions) const {
-    KeyPair pair = generate_key_pair(name, extensions);
-    const TlsFiles files = get_key_files(directory_, name);
+  KeyPair issue_key(const TlsFiles& files, const KeyDescription& description) const {
+    KeyPair pair = generate_key_pair(description);
     write_pem_file(files.key_file, [&](BIO* output) {
       return PEM_write_bio_PrivateKey(output, pair.key.get(), nullptr, nullptr, 0, nullptr,
                                       nullptr);
@@ -113,8 +125,35 @@ class CertificateAuthority {
     return pair;
   }
 
-  std::filesystem::path directory_;
-  std::string organization_ = fmt::format("{:016x}", generate_random_id());
+ private:
+  // The certificate is self-signed while `root_` is empty.
+  KeyPair generate_key_pair(const KeyDescription& description) const {
+    KeyPair pair{{EVP_EC_gen("P-256"), EVP_PKEY_free}, {X509_new(), X509_free}};
+    check_openssl_call(pair.key && pair.certificate);
+    const KeyPair& issuer = root_.key ? root_ : pair;
+    X509* certificate = pair.certificate.get();
+    add_subject_field(certificate, NID_organizationName, organization_);
+    for (const auto& [id, text] : description.subject) add_subject_field(certificate, id, text);
+    check_openssl_call(X509_set_pubkey(certificate, pair.key.get()));
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
+    for (const auto& [id, value] : description.extensions) {
+      const std::shared_ptr<X509_EXTENSION> extension(
+          X509V3_EXT_conf_nid(nullptr, &context, id, value), X509_EXTENSION_free);
+      check_openssl_call(extension && X509_add_ext(certificate, extension.get(), -1));
+    }
+    // Validity starts one day early, to tolerate clock skew.
+    check_openssl_call(
+        X509_set_version(certificate, X509_VERSION_3) &&
+        ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id()) &&
+        X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
+        X509_time_adj_ex(X509_getm_notAfter(certificate), description.validity_days, 0, nullptr) &&
+        X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
+        X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
+    return pair;
+  }
+
+  std::string organization_;
   KeyPair root_;
 };
 
@@ -131,7 +170,30 @@ Identity read_identity(const X509& certificate) {
     throw std::invalid_argument(
         "the certificate's subject is not O=<cluster id>, OU=<server, administrator or client>");
   }
-  return {cluster_id, static_cast<Role>(role - kRoleNames.begin())};
+  Identity identity{.cluster_id = cluster_id,
+                    .role = static_cast<Role>(role - kRoleNames.begin()),
+                    .root_path = read_subject_field(certificate, NID_name)};
+  for (const uint8_t byte : get_string_bytes(X509_get0_serialNumber(&certificate))) {
+    identity.key_id = identity.key_id << 8 | byte;
+  }
+  const std::string root_text = read_subject_field(certificate, NID_description);
+  identity.root = absl::HexStringToBytes(root_text);
+  if (absl::BytesToHexString(identity.root) != root_text ||
+      (!root_text.empty() && identity.role != Role::kClient)) {
+    throw std::invalid_argument("the certificate's description is not the subtree of a client key");
+  }
+  return identity;
+}
+
+CertificateSummary read_certificate_summary(const std::filesystem::path& file) {
+  const std::shared_ptr<X509> certificate = read_pem_file(file, PEM_read_bio_X509, X509_free);
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry);
+  try {
+    return {read_identity(*certificate), fmt::format("{:%F}", expiry)};
+  } catch (const std::invalid_argument& error) {
+    throw ConfigurationError(fmt::format("{}: {}", file.string(), error.what()));
+  }
 }
 
 TlsFiles get_key_files(const std::filesystem::path& directory, std::string_view name) {
@@ -140,8 +202,10 @@ TlsFiles get_key_files(const std::filesystem::path& directory, std::string_view 
 }
 
 void generate_cluster_keys(const std::filesystem::path& directory) {
-  const CertificateAuthority authority(directory);
-  for (const std::string_view role_name : kRoleNames) authority.issue_key(role_name);
+  const auto authority = CertificateAuthority::generate_authority(directory);
+  for (const std::string_view role_name : kRoleNames) {
+    authority.issue_key(get_key_files(directory, role_name), describe_leaf_key(role_name));
+  }
 }
 
 void generate_etcd_keys(const std::filesystem::path& directory,
@@ -152,9 +216,24 @@ void generate_etcd_keys(const std::filesystem::path& directory,
     names +=
         fmt::format("{}{}:{}", names.empty() ? "" : ",", is_ip_address(host) ? "IP" : "DNS", host);
   }
-  const CertificateAuthority authority(directory);
-  authority.issue_key("etcd", {{NID_subject_alt_name, names.c_str()}});
-  authority.issue_key("controller");
+  const auto authority = CertificateAuthority::generate_authority(directory);
+  authority.issue_key(get_key_files(directory, "etcd"),
+                      describe_leaf_key("etcd", {{NID_subject_alt_name, names.c_str()}}));
+  authority.issue_key(get_key_files(directory, "controller"), describe_leaf_key("controller"));
+}
+
+void issue_cluster_key(const std::filesystem::path& authority_directory,
+                       const std::filesystem::path& output_directory, std::string_view name,
+                       const Identity& identity, int validity_days) {
+  KeyDescription description = describe_leaf_key(get_role_name(identity.role));
+  description.validity_days = validity_days;
+  description.subject.emplace_back(NID_commonName, name);
+  if (!identity.root.empty()) {
+    description.subject.emplace_back(NID_description, absl::BytesToHexString(identity.root));
+    description.subject.emplace_back(NID_name, identity.root_path);
+  }
+  CertificateAuthority::load_authority(authority_directory)
+      .issue_key(get_key_files(output_directory, name), description);
 }
 
 std::string take_openssl_error() {

@@ -12,16 +12,27 @@
 
 namespace canopy {
 
-// A certificate's subject is "O=<cluster id in hexadecimal>, OU=<role name>".
+// A certificate's subject is "O=<cluster id in hexadecimal>, OU=<role name>". A confined key's also
+// has "description=<root in hexadecimal>, name=<root_path>".
 struct Identity {
   uint64_t cluster_id = 0;
   Role role = Role::kClient;
+  uint64_t key_id = 0;    // The low 64 bits of the serial number.
+  std::string root;       // The handle of the directory that a client key is confined to, or empty.
+  std::string root_path;  // Its path when the key was issued, in printable ASCII. Only for display.
 };
 
 // Returns "server", "administrator" or "client".
 std::string_view get_role_name(Role role);
 // Throws std::invalid_argument if the subject does not have the form above.
 Identity read_identity(const X509& certificate);
+
+struct CertificateSummary {
+  Identity identity;
+  std::string expiry_date;  // YYYY-MM-DD, in UTC.
+};
+// Throws ConfigurationError.
+CertificateSummary read_certificate_summary(const std::filesystem::path& file);
 
 // Returns the paths of ca.crt, <name>.crt and <name>.key in `directory`.
 TlsFiles get_key_files(const std::filesystem::path& directory, std::string_view name);
@@ -34,6 +45,13 @@ void generate_cluster_keys(const std::filesystem::path& directory);
 // Writes the keys "etcd" (valid for the hosts of `addresses`) and "controller".
 void generate_etcd_keys(const std::filesystem::path& directory,
                         const std::vector<std::string>& addresses);
+
+// Writes the key `name` with the role and root of `identity` to `output_directory`, which must
+// exist. `authority_directory` holds ca.crt and ca.key. Throws ConfigurationError for those files,
+// and otherwise std::runtime_error.
+void issue_cluster_key(const std::filesystem::path& authority_directory,
+                       const std::filesystem::path& output_directory, std::string_view name,
+                       const Identity& identity, int validity_days);
 
 // Describes the oldest error in the calling thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();

@@ -26,8 +26,9 @@ ConnectionSet::~ConnectionSet() {
 }
 
 TlsConnection& ConnectionSet::add_connection(SecureSocket socket) {
+  const std::string& root = *roots_.insert(socket.peer.root).first;
   TlsConnection& connection =
-      **connections_.insert(std::make_unique<TlsConnection>(std::move(socket))).first;
+      **connections_.insert(std::make_unique<TlsConnection>(std::move(socket), root)).first;
   loop_.watch_descriptor(connection.stream.get_descriptor(),
                          EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &connection);
   connection.is_readable_ = true;

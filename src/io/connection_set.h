@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_set.h>
 
 #include <array>
 #include <deque>
@@ -16,8 +17,9 @@ namespace canopy {
 
 class TlsConnection {
  public:
-  explicit TlsConnection(SecureSocket socket)
-      : peer{.role = socket.peer_role}, stream(std::move(socket)) {}
+  TlsConnection(SecureSocket socket, std::string_view root)
+      : peer{.role = socket.peer.role, .key_id = socket.peer.key_id, .root = root},
+        stream(std::move(socket)) {}
 
   bool is_closed() const { return is_closed_; }
 
@@ -75,6 +77,7 @@ class ConnectionSet {
   void destroy_closed_connections();
 
   EventLoop& loop_;
+  absl::node_hash_set<std::string> roots_;  // Peer::root outlives its connection.
   absl::flat_hash_set<std::unique_ptr<TlsConnection>> connections_;
   std::vector<TlsConnection*> closed_connections_;
   std::array<std::deque<TlsConnection*>, kTrafficClassCount> read_queues_;

@@ -25,7 +25,7 @@ size_t FrameStream::receive_input(std::span<char> buffer) {
 
 void FrameStream::consume_frames(FrameHandler handler) {
   const size_t max_message_size =
-      socket_.peer_role == Role::kServer ? kMaxServerMessageSize : kMaxClientMessageSize;
+      socket_.peer.role == Role::kServer ? kMaxServerMessageSize : kMaxClientMessageSize;
   std::string_view input = socket_.plaintext.get_bytes();
   while (const std::optional<Frame> frame = take_frame(input, max_message_size)) {
     handler(frame->is_control, frame->body);

@@ -196,7 +196,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
           FailureKind::kRejection);
     }
     report_result(SecureSocket{FileDescriptor(socket_.release()), std::move(*session_),
-                               std::move(plaintext_), peer.role, peer_address_});
+                               std::move(plaintext_), peer, peer_address_});
   }
 
   void report_failure(std::string_view cause, FailureKind kind) {

@@ -18,7 +18,7 @@ struct SecureSocket {
   FileDescriptor descriptor;
   TlsSession session;
   ByteQueue plaintext;  // Arrived together with the end of the handshake.
-  Role peer_role;
+  Identity peer;
   std::string peer_address;
 };
 

@@ -46,9 +46,7 @@ TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method(
   set_protocol_parameters(context_.get());
   load_tls_files(context_.get(), files);
   try {
-    const Identity identity = read_identity(*SSL_CTX_get0_certificate(context_.get()));
-    role_ = identity.role;
-    cluster_id_ = identity.cluster_id;
+    identity_ = read_identity(*SSL_CTX_get0_certificate(context_.get()));
   } catch (const std::invalid_argument& error) {
     throw ConfigurationError(fmt::format("{}: {}", files.certificate_file.string(), error.what()));
   }

@@ -5,8 +5,7 @@
 
 #include <memory>
 
-#include "io/configuration.h"
-#include "runtime/environment.h"
+#include "io/certificates.h"
 
 namespace canopy {
 
@@ -19,16 +18,16 @@ class TlsContext {
   // Throws ConfigurationError.
   explicit TlsContext(const TlsFiles& files);
 
-  // Both are read from the process's own certificate.
-  Role get_role() const { return role_; }
-  uint64_t get_cluster_id() const { return cluster_id_; }
+  // All are read from the process's own certificate.
+  const Identity& get_identity() const { return identity_; }
+  Role get_role() const { return identity_.role; }
+  uint64_t get_cluster_id() const { return identity_.cluster_id; }
 
   SSL_CTX* get_native_handle() const { return context_.get(); }
 
  private:
   std::shared_ptr<SSL_CTX> context_;
-  Role role_ = Role::kClient;
-  uint64_t cluster_id_ = 0;
+  Identity identity_;
 };
 
 }  // namespace canopy

@@ -12,6 +12,8 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kMinBacklogBytes = 32 << 10;
+
 // Makes a peer's text safe to print on one line.
 std::string replace_unprintable(std::string text) {
   std::replace_if(text.begin(), text.end(), std::not_fn(absl::ascii_isprint), '?');
@@ -70,6 +72,10 @@ void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::strin
     }
     append_frame(connection->stream.get_output(), message);
     connections_.schedule_write(*connection);
+    if (destination.kind == NodeKind::kClient &&
+        connection->stream.get_queued_bytes() > kMinBacklogBytes) {
+      record_client_backlog(message.size());
+    }
   } else if (destination == self_) {
     messages_to_self_.emplace_back(message);
   } else if (Attempt* attempt = request_attempt(link)) {
@@ -106,6 +112,8 @@ void TlsNetwork::deliver_input(std::span<const epoll_event> events, Process& pro
     timers_.extract(timers_.begin()).mapped()();
   }
   deliver_failures();
+  server_warnings_.finish_turn();
+  client_warnings_.finish_turn();
 }
 
 Nanoseconds TlsNetwork::flush_output() {
@@ -135,6 +143,7 @@ void TlsNetwork::handle_failure(TlsConnection& connection, const ConnectionError
       fmt::format("{}: {}", connection.stream.get_peer_address(), error.what()), error.get_kind());
   if (connection.peer_hello) {
     established_links_.erase({connection.peer.node, connection.traffic_class});
+    --link_counts_by_key_[connection.peer.key_id];
     failures_.emplace_back(connection.peer.node, failure);
   } else if (const auto link = pending_connections_.extract(&connection).mapped().link) {
     fail_attempt(*link, failure);
@@ -163,7 +172,10 @@ void TlsNetwork::close_with_notice(TlsConnection& connection, const ConnectionEr
   if (connection.is_closed()) return;
   const std::string cause = replace_unprintable(error.what()).substr(0, kMaxControlFrameSize / 2);
   if (self_.kind != NodeKind::kClient) {
-    spdlog::warn("closing the connection with {}: {}", connection.stream.get_peer_address(), cause);
+    (connection.peer.role == Role::kServer ? server_warnings_ : client_warnings_)
+        .log_warning(fmt::format("closing the connection with {} (key {:016x}): {}",
+                                 connection.stream.get_peer_address(), connection.peer.key_id,
+                                 cause));
   }
   append_frame(connection.stream.get_output(),
                encode(ControlFrame(CloseNotice{error.get_kind(), cause})), kControlFlag);

@@ -11,6 +11,7 @@
 #include "io/event_loop.h"
 #include "io/handshake_worker.h"
 #include "io/tls_context.h"
+#include "io/warning_limiter.h"
 #include "runtime/environment.h"
 
 namespace canopy {
@@ -22,14 +23,17 @@ NodeId make_client_node();
 size_t get_descriptor_limit();
 
 struct NetworkLimits {
-  // Clients are refused once connections use 3/4 of this. Handshakes may use 1/8, and the rest
-  // remains for files and for further connections with servers.
+  // Clients are refused once connections use 3/4 of this, or 13/16 if their key has few
+  // connections. Handshakes may use 1/8, and the rest remains for files and for further connections
+  // with servers.
   size_t descriptor_count = get_descriptor_limit();
   // Applies to the TLS handshake, and again to the exchange of Hello frames.
   Nanoseconds handshake_timeout_ns = 10 * kSecond;
   // Sending to a node for which more than this is queued resets the connection.
   size_t client_queue_bytes = 64 << 20;
   size_t server_queue_bytes = 256 << 20;
+  // While more is queued for all clients together, those with the longest queues are disconnected.
+  size_t total_client_queue_bytes = 128 << 20;
 };
 
 // Two nodes share one connection per class, whichever of them opened it. Each side uses at most one
@@ -55,6 +59,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   bool is_connected(NodeId node, TrafficClass traffic_class) const override;
   size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const override;
   void set_clients_paused(bool is_paused) override;
+  void set_revoked_keys(const std::vector<uint64_t>& key_ids) override;
 
  private:
   using Link = std::pair<NodeId, TrafficClass>;
@@ -87,6 +92,13 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   void close_with_notice(TlsConnection& connection, const ConnectionError& error);
   void deliver_failures();
 
+  // Limits on clients, in tls_network_clients.cc. The first two return whether they closed it.
+  bool close_if_revoked(TlsConnection& connection);
+  bool close_if_over_limit(TlsConnection& connection);
+  void record_client_backlog(size_t byte_count);
+  void close_longest_client_queues();
+  std::vector<TlsConnection*> list_client_connections() const;
+
   // Connection establishment, in tls_network_setup.cc.
   Attempt* request_attempt(const Link& link);
   Attempt* find_attempt(const Link& link, uint64_t id);
@@ -105,6 +117,13 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   const uint64_t incarnation_;
   uint64_t next_sequence_ = 0;  // For Hello frames and attempt ids.
   Process* process_ = nullptr;  // Set by deliver_input.
+
+  // Separate, so that clients and strangers cannot suppress the warnings about servers.
+  WarningLimiter server_warnings_{loop_.get_clock()};
+  WarningLimiter client_warnings_{loop_.get_clock()};
+  std::vector<uint64_t> revoked_key_ids_;
+  absl::flat_hash_map<uint64_t, size_t> link_counts_by_key_;
+  size_t unchecked_backlog_bytes_ = 0;  // Added since close_longest_client_queues.
 
   ConnectionSet connections_;
   absl::flat_hash_map<NodeId, std::string> addresses_;

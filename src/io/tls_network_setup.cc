@@ -18,7 +18,7 @@ uint16_t TlsNetwork::listen_on(const std::string& address) {
     if (auto* socket = std::get_if<SecureSocket>(&result)) {
       add_pending_connection(std::move(*socket), std::nullopt);
     } else if (const auto& error = std::get<ConnectionError>(result); error.is_rejection()) {
-      spdlog::warn("rejected a connection from {}", error.what());
+      client_warnings_.log_warning(fmt::format("rejected a connection from {}", error.what()));
     }
   };
   return handshake_worker_.listen_on(address, limits_.descriptor_count / 8, handle_result);
@@ -61,7 +61,8 @@ void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {
                                 has_cost_handshake ? kMaxHandshakeBackoffNs : kMaxBackoffNs);
   backoff.end_ns = get_now_ns() + backoff.delay_ns;
   if (error.is_rejection() && self_.kind != NodeKind::kClient) {
-    spdlog::warn("cannot connect to {} at {}", format_node(link.first), error.what());
+    server_warnings_.log_warning(
+        fmt::format("cannot connect to {} at {}", format_node(link.first), error.what()));
   }
   failures_.emplace_back(link.first, error);
 }
@@ -97,6 +98,7 @@ void TlsNetwork::send_hello(TlsConnection& connection, const Link& link) {
 
 void TlsNetwork::handle_hello(TlsConnection& connection, const Hello& hello) {
   if (connection.peer_hello) throw DecodeError("repeated hello");
+  if (close_if_revoked(connection)) return;
   validate_hello(hello, connection.peer.role, self_);
   const Link link(hello.source, hello.traffic_class);
   if (const std::optional<Link> requested_link = pending_connections_.at(&connection).link) {
@@ -113,22 +115,15 @@ void TlsNetwork::handle_hello(TlsConnection& connection, const Hello& hello) {
 bool TlsNetwork::admit_connection(TlsConnection& connection, const Hello& hello) {
   const Link link(hello.source, hello.traffic_class);
   if (TlsConnection* previous = find_connection(link)) {
-    // Role lists the most privileged role first.
-    if (connection.peer.role > previous->peer.role) {
-      throw DecodeError("the client id is in use by a connection with a higher role");
+    if (hello.source.kind == NodeKind::kClient && connection.peer.key_id != previous->peer.key_id) {
+      throw DecodeError("the client id is in use by a connection with another key");
     }
     const bool is_abandoned = hello.incarnation == previous->peer_hello->incarnation &&
                               hello.sequence < previous->peer_hello->sequence;
     if (!is_abandoned) handle_failure(*previous, ConnectionError("the peer reconnected"));
     return !is_abandoned;
   }
-  if (const size_t limit = limits_.descriptor_count / 4 * 3;
-      hello.source.kind == NodeKind::kClient && established_links_.size() >= limit) {
-    close_with_notice(connection,
-                      ConnectionError(fmt::format(
-                          "too many connections: the limit is {}, 3/4 of RLIMIT_NOFILE", limit)));
-    return false;
-  }
+  if (hello.source.kind == NodeKind::kClient && close_if_over_limit(connection)) return false;
   // If both sides have sent a Hello, the lower node's connection wins. The higher node closes its
   // own when it accepts that one, so neither reports a failure or loses a message.
   const auto attempt = attempts_.find(link);
@@ -143,6 +138,7 @@ void TlsNetwork::establish_link(TlsConnection& connection, const Hello& hello) {
   connection.peer_hello = hello;
   pending_connections_.erase(&connection);
   established_links_[link] = &connection;
+  ++link_counts_by_key_[connection.peer.key_id];
   backoffs_.erase(link);
   if (const auto entry = attempts_.extract(link)) {
     const Attempt& attempt = entry.mapped();

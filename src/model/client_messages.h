@@ -72,14 +72,16 @@ struct ClientRequest {
   // If not 0, asks for the ranges that have moved by heat since this logical time.
   uint64_t hints_after_ms = 0;
   Request request;
+  Handle root;  // The directory that is "/". The entry server overwrites it with Peer::root.
 };
 CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, is_region_unknown,
-              hints_after_ms, request)
+              hints_after_ms, request, root)
 
 enum class ReplyStatus : uint8_t {
   kExecuted,
   kNotPrimary,  // This attempt was not executed: the shard is failing over.
   kExpired,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
+  kOverLimit,   // This attempt was not executed: its client is over a limit (docs/security.md).
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted

@@ -16,7 +16,8 @@ enum InodeField : uint8_t {
   kHasDevice = 2,
   kHasXattrs = 4,
   kHasFileState = 8,
-  kAllInodeFields = 15
+  kHasEntryHint = 16,
+  kAllInodeFields = 31
 };
 
 Record decode_inode(uint8_t fields, Decoder& decoder) {
@@ -31,6 +32,7 @@ Record decode_inode(uint8_t fields, Decoder& decoder) {
   if ((fields & kHasDevice) != 0) read_all(attributes.device);
   if ((fields & kHasXattrs) != 0) read_all(inode.xattrs);
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
+  if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   return record;
@@ -40,13 +42,23 @@ struct HandleFields {
   uint64_t inode_number = 0;
   std::string_view key;
   std::string_view placement;
+  std::string_view entry;  // The rest of the handle: nothing, or an encoded EntryAddress.
 };
-CANOPY_FIELDS(HandleFields, inode_number, key, placement)
+
+// Throws DecodeError.
+HandleFields split_handle(std::string_view handle) {
+  Decoder decoder(handle);
+  return {decoder.read_varint(), decoder.read<std::string_view>(), decoder.read<std::string_view>(),
+          decoder.get_remainder()};
+}
 
 std::optional<HandleFields> parse_handle(std::string_view handle) {
   if (handle.empty()) return HandleFields{kRootInodeNumber, get_root_inode_key(), {}};
   try {
-    const auto fields = decode<HandleFields>(handle);
+    const HandleFields fields = split_handle(handle);
+    if (!fields.entry.empty() && !is_record_key(decode<EntryAddress>(fields.entry).directory.key)) {
+      return std::nullopt;
+    }
     if (!is_record_key(fields.key) || fields.placement.size() > kMaxPlacementSize ||
         get_placement(fields.placement) != fields.placement) {
       return std::nullopt;
@@ -65,7 +77,8 @@ std::string encode_record(const Inode& inode) {
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const int fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
                      (inode.xattrs.empty() ? 0 : kHasXattrs) |
-                     (inode.file_state ? kHasFileState : 0);
+                     (inode.file_state ? kHasFileState : 0) |
+                     (inode.entry_hint.empty() ? 0 : kHasEntryHint);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -73,6 +86,7 @@ std::string encode_record(const Inode& inode) {
   if (attributes.device != 0) append_encoded(value, attributes.device);
   if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
   if (inode.file_state) append_encoded(value, *inode.file_state);
+  if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);
@@ -102,7 +116,7 @@ Handle encode_handle(const InodeAddress& address) {
 }
 
 Handle encode_directory_handle(const InodeAddressView& address, std::string_view placement) {
-  return encode(HandleFields{address.inode_number, address.key, placement});
+  return encode(address.inode_number, address.key, placement);
 }
 
 std::optional<InodeAddress> decode_handle(std::string_view handle) {
@@ -114,10 +128,15 @@ std::optional<InodeAddress> decode_handle(std::string_view handle) {
 bool is_inline_file_handle(std::string_view handle, uint64_t inode_number,
                            std::string_view placement, std::string_view name) {
   if (handle.empty()) return false;
-  const auto fields = decode<HandleFields>(handle);
+  const auto fields = split_handle(handle);
   const KeyParts parts = split_record_key(fields.key);
-  return fields.inode_number == inode_number && fields.placement.empty() &&
+  return fields.inode_number == inode_number && fields.placement.empty() && fields.entry.empty() &&
          parts.kind == KeyKind::kEntry && parts.placement == placement && parts.suffix == name;
+}
+
+std::optional<EntryAddress> decode_handle_entry(std::string_view handle) {
+  const std::string_view entry = parse_handle(handle).value_or(HandleFields{}).entry;
+  return entry.empty() ? std::nullopt : std::optional(decode<EntryAddress>(entry));
 }
 
 std::string_view get_handle_placement(std::string_view handle) {

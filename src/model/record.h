@@ -32,6 +32,13 @@ struct InodeAddressView {
   std::string_view key;
 };
 
+// A name in a directory.
+struct EntryAddress {
+  InodeAddress directory;
+  std::string name;
+};
+CANOPY_FIELDS(EntryAddress, directory, name)
+
 struct Xattr {
   std::string name;
   std::string value;
@@ -42,6 +49,9 @@ struct Inode {
   Attributes attributes;  // Every change of the attributes raises ctime_ns.
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
+  // Non-directories only: the last name that a confined key gave the inode, if any. May be
+  // outdated. A vector, because an empty one is smaller than a std::optional.
+  std::vector<EntryAddress> entry_hint;
   // Directories only.
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
@@ -93,5 +103,10 @@ bool is_inline_file_handle(std::string_view handle, uint64_t inode_number,
                            std::string_view placement, std::string_view name);
 // Returns the empty placement if `handle` is not the handle of a directory.
 std::string_view get_handle_placement(std::string_view handle);
+// For a confined key, a non-directory's handle also holds an entry that named the inode.
+inline void append_handle_entry(Handle& handle, const EntryAddress& entry) {
+  append_encoded(handle, entry);
+}
+std::optional<EntryAddress> decode_handle_entry(std::string_view handle);
 
 }  // namespace canopy

@@ -4,28 +4,10 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
 
-Namespace::Namespace(Participant& participant)
-    : participant_(participant),
-      inode_sweeper_(participant.transport.context.store, Table::kInode) {
-  ShardTransport& transport = participant.transport;
-  const std::string& key = get_root_inode_key();
-  if (!transport.ownership.owns_key(key) || !participant.records.find_value(key).empty()) return;
-  const ShardSettings& settings = transport.context.settings;
-  const Nanoseconds now_ns = transport.clocks.issue_hybrid_time();
-  const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings.root_uid,
-                                  settings.root_gid, 0, 0, now_ns, now_ns, now_ns},
-                   .parent = {kRootInodeNumber, key},
-                   .mtime_set_ns = now_ns};
-  participant.records.write_record(key, {encode_record(root)});
-}
-
-Status Namespace::execute_request(const Request& request, Execution& execution,
-                                  Response& response) {
-  if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
-  OperationContext context{request, request.credentials, execution,
-                           PathResolver(request, execution, path_cache_), response};
-  switch (request.operation) {
+Status execute_operation(OperationContext& context) {
+  switch (context.request.operation) {
     case Operation::kStat:
       return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:
@@ -66,6 +48,44 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
       return execute_mount_call(context);
   }
   return {ENOSYS};
+}
+
+}  // namespace
+
+Namespace::Namespace(Participant& participant)
+    : participant_(participant),
+      inode_sweeper_(participant.transport.context.store, Table::kInode) {
+  ShardTransport& transport = participant.transport;
+  const std::string& key = get_root_inode_key();
+  if (!transport.ownership.owns_key(key) || !participant.records.find_value(key).empty()) return;
+  const ShardSettings& settings = transport.context.settings;
+  const Nanoseconds now_ns = transport.clocks.issue_hybrid_time();
+  const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings.root_uid,
+                                  settings.root_gid, 0, 0, now_ns, now_ns, now_ns},
+                   .parent = {kRootInodeNumber, key},
+                   .mtime_set_ns = now_ns};
+  participant.records.write_record(key, {encode_record(root)});
+}
+
+Status Namespace::execute_request(const Request& request, Execution& execution,
+                                  Response& response) {
+  if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
+  std::unique_ptr<Confinement> confinement;
+  if (!execution.get_root_handle().empty()) {
+    // Mounts share the session table, the orphans and the data directory of the whole cluster.
+    if (request.operation == Operation::kMountCall || (request.flags & (kEachName | kWithContents)) != 0) {
+      return {EPERM};
+    }
+    std::optional<InodeAddress> root = decode_handle(execution.get_root_handle());
+    if (!root) return {EBADF};
+    confinement = std::make_unique<Confinement>(execution, std::move(*root));
+  }
+  OperationContext context{request, request.credentials, execution,
+                           PathResolver(request, execution, path_cache_, confinement.get()),
+                           response};
+  RETURN_IF_ERROR(execute_operation(context));
+  if (confinement) confinement->extend_target_handle(response);
+  return {};
 }
 
 Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {

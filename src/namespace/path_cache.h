@@ -15,9 +15,11 @@ struct PathKey {
   std::string_view base;
   std::string_view path;
   const Credentials& user;
+  uint64_t root_inode_number = kRootInodeNumber;
 
   uint64_t compute_hash() const {
-    return hash_name(path) + (base.empty() ? 0 : hash_name(base)) + user.uid;
+    return hash_name(path) + (base.empty() ? 0 : hash_name(base)) + user.uid +
+           (root_inode_number * 0x9e3779b97f4a7c15 >> 32);
   }
 };
 
@@ -28,13 +30,15 @@ class PathCache {
     Handle base;
     std::string path;
     Credentials user;
+    uint64_t root_inode_number = 0;
     int symlink_count = 0;
     ReadStamp stamp;
     Node directory;
 
     bool matches(const PathKey& key) const {
       return path == key.path && base == key.base && user.uid == key.user.uid &&
-             user.gid == key.user.gid && user.groups == key.user.groups;
+             user.gid == key.user.gid && user.groups == key.user.groups &&
+             root_inode_number == key.root_inode_number;
     }
   };
 

@@ -1,7 +1,5 @@
 #include "namespace/path_resolver.h"
 
-#include <bit>
-
 #include "namespace/permissions.h"
 
 namespace canopy {
@@ -37,7 +35,8 @@ Result<Parent> PathResolver::resolve_parent(const Location& location) {
   if (path.empty()) return Status{ENOENT};
   if (path.size() >= kMaxPathSize) return Status{ENAMETOOLONG};
   if (path.find('\0') != std::string_view::npos) return Status{EINVAL};
-  const PathKey key = make_parent_key(location, request_.credentials);
+  PathKey key = make_parent_key(location, request_.credentials);
+  key.root_inode_number = get_root_inode_number();
   const size_t name_offset = key.path.size();
   parent_path_ = key.path;
   ASSIGN_OR_RETURN(resolution, resolve_directory(key, kCachedPrefixCount));
@@ -88,25 +87,9 @@ Result<Node> PathResolver::resolve_node(const Location& location, bool follows_s
     parent = std::move(next);
   }
   const Node& directory = *parent.directory;
-  return read_addressed_node(execution_,
-                             parent.name == ".." ? directory.inode.parent : directory.get_address(),
-                             directory_mode);
-}
-
-Result<bool> PathResolver::is_within(const Node& directory, uint64_t inode_number) {
-  if (directory.get_inode_number() == inode_number) return true;
-  InodeAddress ancestor = directory.inode.parent;
-  // A deposed primary can combine its outdated records with current grants into a cycle. Its
-  // result is discarded, but the walk must end, so it applies Brent's cycle detection.
-  uint64_t marked_inode_number = 0;
-  for (uint64_t depth = 1; ancestor.inode_number != inode_number; ++depth) {
-    if (ancestor.inode_number == kRootInodeNumber) return false;
-    if (ancestor.inode_number == marked_inode_number) return Status{EIO};
-    if (std::has_single_bit(depth)) marked_inode_number = ancestor.inode_number;
-    ASSIGN_OR_RETURN(node, read_addressed_node(execution_, ancestor, ReadMode::kShared));
-    ancestor = std::move(node.inode.parent);
-  }
-  return true;
+  return read_addressed_node(
+      execution_, parent.name == ".." ? get_parent_address(directory) : directory.get_address(),
+      directory_mode);
 }
 
 Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& key,
@@ -121,9 +104,9 @@ Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& 
   Resolution prefix;
   if (const size_t prefix_size = find_last_component(key.path);
       prefix_count > 0 && prefix_size < key.path.size()) {
-    ASSIGN_OR_RETURN(
-        resolved,
-        resolve_directory({key.base, key.path.substr(0, prefix_size), key.user}, prefix_count - 1));
+    ASSIGN_OR_RETURN(resolved, resolve_directory({key.base, key.path.substr(0, prefix_size),
+                                                  key.user, key.root_inode_number},
+                                                 prefix_count - 1));
     prefix = std::move(resolved);
   }
   auto resolution = std::make_shared<PathCache::Resolution>();
@@ -138,6 +121,7 @@ Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& 
   resolution->base = key.base;
   resolution->path = key.path;
   resolution->user = key.user;
+  resolution->root_inode_number = key.root_inode_number;
   resolution->symlink_count = symlink_count_;
   resolution->directory = std::move(directory.get_value());
   if (is_reusable) cache_.store_entry(hash, resolution);
@@ -154,10 +138,19 @@ Result<Parent> PathResolver::make_parent(DirectoryNode directory,
                                          std::string_view last_component) const {
   const std::string_view name = take_component(last_component);
   if (!name.empty()) RETURN_IF_ERROR(check_access(request_.credentials, directory->inode, X_OK));
+  if (confinement_ != nullptr) {
+    confinement_->set_target_entry({directory->get_address(), std::string(name)});
+  }
   return Parent{std::move(directory), name, !last_component.empty()};
 }
 
+InodeAddress PathResolver::get_parent_address(const Node& directory) const {
+  const bool is_root = directory.get_inode_number() == get_root_inode_number();
+  return is_root ? directory.get_address() : directory.inode.parent;
+}
+
 Result<Node> PathResolver::read_handle_node(std::string_view handle, ReadMode mode) {
+  if (confinement_ != nullptr) return confinement_->read_handle_node(handle, mode);
   std::optional<InodeAddress> address = decode_handle(handle);
   if (!address) return Status{EBADF};
   return read_addressed_node(execution_, std::move(*address), mode);
@@ -175,7 +168,10 @@ Result<Node> PathResolver::walk_path(const Node& start, std::string_view path) {
     const std::string_view name = take_component(path);
     if (name.empty()) break;
     RETURN_IF_ERROR(check_access(request_.credentials, directory->inode, X_OK));
-    if (name == ".") continue;
+    if (name == ".") {
+      execution_.count_read();
+      continue;
+    }
     Result<Node> child = walk_component(*directory, name);
     if (execution_.has_started_fetch()) prefetch_path(directory->inode.placement, unresolved);
     RETURN_IF_ERROR(child.get_status());
@@ -188,7 +184,7 @@ Result<Node> PathResolver::walk_path(const Node& start, std::string_view path) {
 
 Result<Node> PathResolver::walk_component(const Node& directory, std::string_view name) {
   if (name == "..")
-    return read_addressed_node(execution_, directory.inode.parent, ReadMode::kShared);
+    return read_addressed_node(execution_, get_parent_address(directory), ReadMode::kShared);
   ASSIGN_OR_RETURN(entry, read_entry(execution_, directory, name, ReadMode::kShared));
   ASSIGN_OR_RETURN(node, read_entry_node(execution_, entry, ReadMode::kShared, ReadMode::kShared));
   if (!S_ISLNK(node.inode.attributes.mode)) return std::move(node);

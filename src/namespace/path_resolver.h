@@ -1,6 +1,7 @@
 // Path resolution as in path_resolution(7).
 #pragma once
 
+#include "namespace/confinement.h"
 #include "namespace/path_cache.h"
 #include "namespace/record_reader.h"
 
@@ -21,8 +22,10 @@ PathKey make_parent_key(const Location& location, const Credentials& user);
 // Resolves the paths of one request during one execution.
 class PathResolver {
  public:
-  PathResolver(const Request& request, Execution& execution, PathCache& cache)
-      : request_(request), execution_(execution), cache_(cache) {}
+  // `confinement` is null unless the request's key is confined to a subtree.
+  PathResolver(const Request& request, Execution& execution, PathCache& cache,
+               Confinement* confinement)
+      : request_(request), execution_(execution), cache_(cache), confinement_(confinement) {}
 
   // `location` is a member of the request.
   Result<Parent> resolve_parent(const Location& location);
@@ -35,12 +38,15 @@ class PathResolver {
   Result<Node> resolve_target() {
     return resolve_node(request_.location, (request_.flags & kFollowSymlink) != 0);
   }
-  // Whether `directory` is `inode_number` or lies below it.
-  Result<bool> is_within(const Node& directory, uint64_t inode_number);
+  bool is_confined() const { return confinement_ != nullptr; }
 
  private:
   using Resolution = std::shared_ptr<const PathCache::Resolution>;
 
+  uint64_t get_root_inode_number() const {
+    return is_confined() ? confinement_->get_root_inode_number() : kRootInodeNumber;
+  }
+  InodeAddress get_parent_address(const Node& directory) const;
   // On a cache miss, continues from the resolution of a path that is one component shorter, up to
   // `prefix_count` times.
   Result<Resolution> resolve_directory(const PathKey& key, int prefix_count);
@@ -54,6 +60,7 @@ class PathResolver {
   const Request& request_;
   Execution& execution_;
   PathCache& cache_;
+  Confinement* confinement_;
   std::string_view parent_path_;  // What resolve_parent is resolving.
   int symlink_count_ = 0;
   std::string symlink_target_;

@@ -1,5 +1,7 @@
 #include "namespace/record_reader.h"
 
+#include <bit>
+
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -53,6 +55,22 @@ Result<Node> read_addressed_node(Execution& execution, InodeAddress address, Rea
     key = make_inode_key(key, address.inode_number);
   }
   return Status{ESTALE};
+}
+
+Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number) {
+  if (directory.get_inode_number() == inode_number) return true;
+  InodeAddress ancestor = directory.inode.parent;
+  // A deposed primary can combine its outdated records with current grants into a cycle. Its
+  // result is discarded, but the walk must end, so it applies Brent's cycle detection.
+  uint64_t marked_inode_number = 0;
+  for (uint64_t depth = 1; ancestor.inode_number != inode_number; ++depth) {
+    if (ancestor.inode_number == kRootInodeNumber) return false;
+    if (ancestor.inode_number == marked_inode_number) return Status{EIO};
+    if (std::has_single_bit(depth)) marked_inode_number = ancestor.inode_number;
+    ASSIGN_OR_RETURN(node, read_addressed_node(execution, ancestor, ReadMode::kShared));
+    ancestor = std::move(node.inode.parent);
+  }
+  return true;
 }
 
 }  // namespace canopy

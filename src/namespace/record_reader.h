@@ -30,5 +30,7 @@ inline Result<Node> read_entry_node(Execution& execution, const Entry& entry) {
 }
 // Fails with ESTALE.
 Result<Node> read_addressed_node(Execution& execution, InodeAddress address, ReadMode mode);
+// Whether `directory` is `inode_number` or lies below it.
+Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number);
 
 }  // namespace canopy

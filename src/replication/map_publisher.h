@@ -14,7 +14,11 @@ class MapPublisher {
   MapPublisher(const ClusterMap& map, Network& network) : map_(map), network_(network) {}
 
   void add_subscriber(NodeId client) {
-    subscribers_.insert(client);
+    // A repeated subscription adds nothing to a client's backlog: the current map has been sent.
+    if (!subscribers_.insert(client).second &&
+        network_.get_queued_bytes(client, TrafficClass::kClient) > kMaxClientMessageSize) {
+      return;
+    }
     if (map_.version > 0) network_.send(client, TrafficClass::kClient, encode_map());
   }
   void remove_subscriber(NodeId client) { subscribers_.erase(client); }

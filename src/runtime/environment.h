@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -26,6 +27,10 @@ enum class Role : uint8_t { kServer, kAdministrator, kClient };
 struct Peer {
   NodeId node;  // Only Role::kServer can present a kind other than NodeKind::kClient.
   Role role = Role::kClient;
+  uint64_t key_id = 0;
+  // The handle of the directory that the key is confined to, or empty. Lives as long as the
+  // Network.
+  std::string_view root;
 };
 
 // Each class has its own connection between two servers; a turn reads them in this order.
@@ -54,6 +59,8 @@ class Network {
   virtual size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const = 0;
   // While paused, messages from clients stay in their sockets (TCP backpressure).
   virtual void set_clients_paused(bool is_paused) = 0;
+  // Closes and refuses the connections of the client and administrator keys in sorted `key_ids`.
+  virtual void set_revoked_keys(const std::vector<uint64_t>& /*key_ids*/) {}
 };
 
 // A server, controller or client. Its event loop runs in turns: it delivers a bounded amount of

@@ -7,6 +7,11 @@ namespace {
 
 constexpr uint64_t kMaxSpareBytes = 4 << 20;
 constexpr size_t kMaxSpareCount = 256;
+// Smaller replies are not counted, which saves their hash table updates.
+constexpr size_t kLargeReplySize = 2 << 10;
+constexpr uint64_t kMaxClientBacklogBytes = 2 << 20;
+// While more is held for all clients together, each gets one large reply at a time.
+constexpr uint64_t kMaxTotalBacklogBytes = 16 << 20;
 
 }  // namespace
 
@@ -20,6 +25,22 @@ void OutputQueue::send_to_client(const ClientRoute& route, std::string_view mess
   ++held_reply_count_;
   current_.bytes.append(message);
   current_.messages.push_back({route, current_.bytes.size()});
+  if (message.size() >= kLargeReplySize) large_reply_bytes_[route.client] += message.size();
+}
+
+bool OutputQueue::has_reply_backlog(NodeId client) const {
+  uint64_t byte_count = network_.get_queued_bytes(client, TrafficClass::kClient);
+  if (const auto entry = large_reply_bytes_.find(client); entry != large_reply_bytes_.end()) {
+    if (held_bytes_ + current_.bytes.size() > kMaxTotalBacklogBytes) return true;
+    byte_count += entry->second;
+  }
+  return byte_count > kMaxClientBacklogBytes;
+}
+
+void OutputQueue::subtract_large_reply(NodeId client, size_t size) {
+  const auto entry = large_reply_bytes_.find(client);
+  entry->second -= size;
+  if (entry->second == 0) large_reply_bytes_.erase(entry);
 }
 
 void OutputQueue::finish_turn(const OutputBarrier& barrier) {
@@ -44,6 +65,7 @@ void OutputQueue::release_messages(const Primary& primary, MessageRouter& router
       if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
         --held_reply_count_;
         router.send_to_client(*route, bytes);
+        if (bytes.size() >= kLargeReplySize) subtract_large_reply(route->client, bytes.size());
       } else {
         router.send_to_shard(std::get<ShardId>(message.destination), bytes);
       }

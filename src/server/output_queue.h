@@ -1,6 +1,8 @@
 // Output commit for one epoch of one shard.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -15,8 +17,11 @@ namespace canopy {
 // what it holds.
 class OutputQueue : public ShardOutput {
  public:
+  explicit OutputQueue(const Network& network) : network_(network) {}
+
   void send_to_shard(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
+  bool has_reply_backlog(NodeId client) const override;
 
   bool has_turn_output() const { return !current_.messages.empty(); }
   // Of the finished turns.
@@ -39,8 +44,11 @@ class OutputQueue : public ShardOutput {
     std::string bytes;
   };
 
+  void subtract_large_reply(NodeId client, size_t size);
   void recycle_buffers(TurnOutput turn);
 
+  const Network& network_;
+  absl::flat_hash_map<NodeId, uint64_t> large_reply_bytes_;  // Not yet released, by client.
   TurnOutput current_;
   std::deque<TurnOutput> held_turns_;
   uint64_t held_bytes_ = 0;

@@ -38,9 +38,8 @@ struct ServerSettings {
   // Time for which input waits for a replica that is becoming primary.
   Nanoseconds hold_timeout_ns = 500 * kMillisecond;
   // Clients are paused while a shard's uncommitted entries and output, or the unsynced log, exceed
-  // `max_pending_bytes`, or its waiting requests exceed `max_waiting_count`.
+  // `max_pending_bytes`.
   uint64_t max_pending_bytes = 64 << 20;
-  uint64_t max_waiting_count = 200'000;
 
   EventLogger log_event = [](std::string_view) {};
   // Called at each heartbeat. Must not block.

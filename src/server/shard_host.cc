@@ -14,6 +14,7 @@ namespace canopy {
 struct ShardHost::Execution {
   Execution(const HostContext& context, ShardId shard_id, Replica& replica)
       : store(replica.get_state()),
+        output(context.process.network),
         shard({.shard = shard_id,
                .epoch = replica.get_epoch(),
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
@@ -47,8 +48,7 @@ uint64_t ShardHost::get_pending_bytes() const {
 // A shard without a majority refuses requests instead, so that the server stays reachable.
 bool ShardHost::is_overloaded() const {
   return execution_ && is_primary_with_majority() &&
-         (get_pending_bytes() > context_.settings.max_pending_bytes ||
-          execution_->shard.get_waiting_count() > context_.settings.max_waiting_count);
+         get_pending_bytes() > context_.settings.max_pending_bytes;
 }
 
 size_t ShardHost::get_held_reply_count() const {
@@ -58,7 +58,7 @@ size_t ShardHost::get_held_reply_count() const {
 void ShardHost::execute_input(const ShardInput& input) {
   const ClientRoute route{input.sender.node, context_.settings.server};
   if (input.type == MessageType::kClientRequest) {
-    execution_->shard.handle_client_request(route, input.sender.role, input.payload);
+    execution_->shard.handle_client_request(route, input.sender, input.payload);
   } else if (input.type == MessageType::kAdminRequest) {
     execution_->shard.handle_admin_request(route, input.payload);
   } else {
@@ -102,6 +102,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
       }
     } catch (const DecodeError& error) {
       // The transport reports this to the sender when it repeats the message.
+      if (held.input.sender.node.kind == NodeKind::kClient) continue;
       context_.settings.log_event(
           fmt::format("shard {}: dropped a malformed message: {}", shard_, error.what()));
     }

@@ -13,6 +13,8 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kMaxHeldRequestBytes = 4 << 20;
+
 struct BalancerMessage {
   static constexpr PeerMessageType kType = PeerMessageType::kBalancer;
   std::string_view payload;
@@ -33,14 +35,16 @@ class Shard::Components : public BalancerHost {
       : transport_(context, [this](const KeyedMessage& message) { handle_keyed_message(message); }),
         balancer_(transport_.context, balancer_settings, *this) {}
 
-  void handle_client_request(const ClientRoute& route, Role role, std::string_view payload) {
+  void handle_client_request(const ClientRoute& route, const Peer& sender,
+                             std::string_view payload) {
     Decoder decoder(payload);
     const auto generation = decoder.read<uint64_t>();
     std::unique_ptr<Task> task = driver_.allocate_task();
     ClientRequest& request = task->transaction.client_request;
     decode_into(decoder.get_remainder(), request);
     if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
-    if (role == Role::kClient) squash_root(request.request.credentials);
+    if (sender.role == Role::kClient) squash_root(request.request.credentials);
+    if (request.root != sender.root) request.root = sender.root;
 
     if (transport_.ownership.owns_key(request.anchor)) {
       task->transaction.route = route;
@@ -49,8 +53,11 @@ class Shard::Components : public BalancerHost {
     } else {
       forward_buffer_.clear();
       append_encoded(forward_buffer_, route, request);
-      transport_.router.route_message(
-          {KeyedType::kClientRequest, generation, 0, request.anchor, forward_buffer_});
+      // A generation above ours makes the router hold the request; with 0, it is forwarded.
+      const bool may_hold =
+          transport_.router.get_held_count() * forward_buffer_.size() < kMaxHeldRequestBytes;
+      transport_.router.route_message({KeyedType::kClientRequest, may_hold ? generation : 0, 0,
+                                       request.anchor, forward_buffer_});
       driver_.release_task(std::move(task));
     }
     if (batch_.is_full()) batch_.run_tasks();
@@ -107,6 +114,7 @@ class Shard::Components : public BalancerHost {
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
     lower_deadline(snapshots_.finish_turn(now_ns));
+    participant_.limiter.finish_turn(now_ns);
 
     // These emit what the steps above have queued.
     lower_deadline(participant_.grant_cache.finish_turn(now_ns));
@@ -116,10 +124,6 @@ class Shard::Components : public BalancerHost {
     transport_.messenger.flush_messages();
     transport_.clocks.log_values(now_ns);
     return deadline_ns;
-  }
-
-  size_t get_waiting_count() const {
-    return driver_.get_waiting_count() + transport_.router.get_held_count();
   }
 
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
@@ -268,8 +272,9 @@ Shard::Shard(const ShardContext& context, const BalancerSettings& balancer_setti
 
 Shard::~Shard() = default;
 
-void Shard::handle_client_request(const ClientRoute& route, Role role, std::string_view payload) {
-  components_->handle_client_request(route, role, payload);
+void Shard::handle_client_request(const ClientRoute& route, const Peer& sender,
+                                  std::string_view payload) {
+  components_->handle_client_request(route, sender, payload);
 }
 
 void Shard::handle_admin_request(const ClientRoute& route, std::string_view payload) {
@@ -287,7 +292,5 @@ void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_clus
 void Shard::set_capacity_level(CapacityLevel level) { components_->set_capacity_level(level); }
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
-
-size_t Shard::get_waiting_count() const { return components_->get_waiting_count(); }
 
 }  // namespace canopy

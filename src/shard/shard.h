@@ -19,7 +19,8 @@ class Shard {
   ~Shard();
 
   // `payload` is a kClientRequest message after its ShardId. Throws DecodeError, with no effect.
-  void handle_client_request(const ClientRoute& route, Role role, std::string_view payload);
+  void handle_client_request(const ClientRoute& route, const Peer& sender,
+                             std::string_view payload);
   // `payload` is a kAdminRequest message after its ShardId. The caller has checked the role.
   // Throws DecodeError, with no effect.
   void handle_admin_request(const ClientRoute& route, std::string_view payload);
@@ -35,9 +36,6 @@ class Shard {
   // LoggedStore::take_changes to the log as one entry; it must take changes at no other time.
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
-
-  // Requests held in memory. The server pauses its clients while this is too high.
-  size_t get_waiting_count() const;
 
  private:
   class Components;

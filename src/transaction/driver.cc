@@ -31,7 +31,7 @@ TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate
         mark_trace_point("transaction.recovered");
         auto task = std::make_unique<Task>(Task{decode<Transaction>(value), /*is_parked=*/true});
         participant_.scheduler.make_ready(make_waiter(*task));
-        waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+        suspend_task(std::move(task));
         return true;
       });
 }
@@ -66,7 +66,7 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
   }
   update_parked_record(*task, step == Step::kWait && task->transaction.is_durable());
   if (step == Step::kWait) {
-    waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+    suspend_task(std::move(task));
   } else {
     release_task(std::move(task));
   }
@@ -78,7 +78,9 @@ void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
   absl::erase_if(waiting_tasks_, [&](const auto& entry) {
     Task& task = *entry.second;
     if (task.expiry_ns == 0) task.expiry_ns = now_ns + kWaitTimeoutNs;
-    return task.expiry_ns <= now_ns && !task.transaction.is_durable();
+    if (task.expiry_ns > now_ns || task.transaction.is_durable()) return false;
+    participant_.limiter.remove_waiting_task(task);
+    return true;
   });
 }
 
@@ -88,6 +90,7 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
   Execution execution(participant_, task);
   Response response;
   const Status status = execute_(task.transaction.client_request.request, execution, response);
+  participant_.limiter.record_run(task.transaction.route.client, execution.get_read_count());
   const Blocker& blocker = execution.get_blocker();
   CHECK_INVARIANT((status.error == kBlocked) == (blocker.kind != Blocker::Kind::kNone),
                   "operation={} returned error={} with blocker kind={}",
@@ -104,6 +107,11 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
     case Blocker::Kind::kNeedsLocks:
       return lock_accesses(task, execution);
     case Blocker::Kind::kRemoteRecord: {
+      if (task.transaction.is_mutation() && !task.transaction.is_durable() &&
+          is_outbox_full(blocker.key)) {
+        gate_.refuse_transaction(task.transaction);
+        return Step::kDone;
+      }
       const Step step = lock_accesses(task, execution);
       if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
       return move_transaction(task, blocker.key);
@@ -260,9 +268,22 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   return Step::kDone;
 }
 
+void TransactionDriver::suspend_task(std::unique_ptr<Task> task) {
+  participant_.limiter.add_waiting_task(*task);
+  waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+}
+
+bool TransactionDriver::is_outbox_full(std::string_view key) const {
+  const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
+  return transport_.channels.get_unacknowledged_bytes(owner) > context_.settings.max_outbox_bytes;
+}
+
 Waiter TransactionDriver::make_waiter(const Task& task) {
   return {task.transaction.id, [this, wait_id = next_wait_id_] {
-            if (auto node = waiting_tasks_.extract(wait_id)) run_task(std::move(node.mapped()));
+            auto node = waiting_tasks_.extract(wait_id);
+            if (!node) return;
+            participant_.limiter.remove_waiting_task(*node.mapped());
+            run_task(std::move(node.mapped()));
           }};
 }
 

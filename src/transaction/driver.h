@@ -45,6 +45,8 @@ class TransactionDriver {
   Step lock_accesses(Task& task, Execution& execution);
   Step move_transaction(Task& task, std::string_view key);
   Step decide_transaction(Task& task, Execution& execution, Response& response);
+  void suspend_task(std::unique_ptr<Task> task);
+  bool is_outbox_full(std::string_view key) const;
   // Resumes the running task once it waits, unless another waiter has resumed it first.
   Waiter make_waiter(const Task& task);
   void update_parked_record(Task& task, bool is_parked);

@@ -165,6 +165,7 @@ Status Execution::block_execution(Blocker blocker) {
 }
 
 std::string_view Execution::record_read(std::string_view key, std::string_view value) {
+  ++read_count_;
   if (value.empty()) return value;
   const uint64_t hash = hash_name(value);
   read_digest_ += hash;

@@ -64,6 +64,8 @@ class Execution {
   Result<std::string> scan_inode_table(
       std::string_view begin, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+  // Counts a step that reads no record against the client's limit on long path walks.
+  void count_read() { ++read_count_; }
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
   // Whether `key` is local and this shard has CapacityLevel::kFull.
@@ -88,6 +90,7 @@ class Execution {
   // Promises that this run will write nothing, so that its remote reads need no locks.
   void declare_read_only() { is_read_only_ = true; }
 
+  const Handle& get_root_handle() const { return transaction_.client_request.root; }
   // The timestamp of the operation's writes.
   Nanoseconds get_time_ns();
   uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }
@@ -96,6 +99,7 @@ class Execution {
   void report_placement(size_t path_size, std::string_view placement);
 
   // For the driver.
+  uint32_t get_read_count() const { return read_count_; }
   const Blocker& get_blocker() const { return blocker_; }
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
   const std::optional<std::string>& get_removed_placement() const { return removed_placement_; }
@@ -121,6 +125,7 @@ class Execution {
   bool is_read_only_;
   bool has_used_probe_ = false;
   bool has_shared_locked_record_ = false;  // A shared read was of a record to be locked.
+  uint32_t read_count_ = 0;
   uint64_t read_digest_ = 0;
   ReadStamp* stamp_ = nullptr;
   Nanoseconds time_ns_ = 0;

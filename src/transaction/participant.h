@@ -1,6 +1,7 @@
 // The components through which a shard takes part in transactions, wired together.
 #pragma once
 
+#include "transaction/client_limiter.h"
 #include "transaction/gatherer.h"
 #include "transaction/grant_cache.h"
 #include "transaction/grant_issuer.h"
@@ -21,6 +22,7 @@ struct Participant {
   ProbeResponder probe_responder{transport, scheduler, records, write_pauses};
   Gatherer gatherer{transport, scheduler};
   RetryTable retries{transport};
+  ClientLimiter limiter{transport.context};
 };
 
 }  // namespace canopy

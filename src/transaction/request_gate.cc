@@ -14,6 +14,10 @@ constexpr size_t kColdHintRadius = 64;
 }  // namespace
 
 Admission RequestGate::admit_transaction(const Transaction& transaction) {
+  if (!transaction.is_durable() && !participant_.limiter.may_run(transaction)) {
+    refuse_transaction(transaction);
+    return Admission::kHandled;
+  }
   if (!transaction.is_mutation() || transaction.is_registered) return Admission::kExecute;
   const ClientRequest& request = transaction.client_request;
   if (!transport_.ownership.owns_key(request.anchor)) {
@@ -41,13 +45,22 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     send_reply(transaction, ReplyStatus::kExpired, {});
     return Admission::kHandled;
   }
+  if (!record && !participant_.limiter.may_add_lane(transaction.route.client)) {
+    refuse_transaction(transaction);
+    return Admission::kHandled;
+  }
   return Admission::kExecute;
+}
+
+void RequestGate::refuse_transaction(const Transaction& transaction) {
+  mark_trace_point("transaction.refused_over_limit");
+  send_reply(transaction, ReplyStatus::kOverLimit, {});
 }
 
 void RequestGate::register_transaction(Transaction& transaction) {
   if (!transaction.is_mutation() || transaction.is_registered) return;
   transaction.is_registered = true;
-  log_response(transaction.client_request, {});
+  log_response(transaction, {});
 }
 
 void RequestGate::finish_transaction(const Transaction& transaction, Response& response,
@@ -66,7 +79,7 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
   if (transaction.is_registered) {
     transport_.router.send_to_key(request.anchor, Completion{request.id.request, stored});
   } else {
-    log_response(request, stored);
+    log_response(transaction, stored);
   }
 }
 
@@ -82,9 +95,15 @@ void RequestGate::handle_completion(std::string_view anchor, const Completion& c
   participant_.scheduler.notify_event(KeyEvent::kCompleted, anchor);
 }
 
-void RequestGate::log_response(const ClientRequest& request, std::string_view response) {
+void RequestGate::log_response(const Transaction& transaction, std::string_view response) {
+  const ClientRequest& request = transaction.client_request;
+  const StateStore& state = transport_.context.get_state();
+  const uint64_t record_count = state.get_record_count(Table::kRetry);
   participant_.retries.put_record(request.id.request, {request.anchor, request.id.request.sequence,
                                                        request.logical_time_ms, response});
+  if (state.get_record_count(Table::kRetry) > record_count) {
+    participant_.limiter.record_added_lane(transaction.route.client);
+  }
 }
 
 void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,

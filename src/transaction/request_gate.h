@@ -16,7 +16,7 @@ CANOPY_FIELDS(Completion, request, response)
 enum class Admission : uint8_t {
   kExecute,
   kWaitForCompletion,  // An earlier attempt is pending.
-  kHandled,            // Answered, forwarded or obsolete.
+  kHandled,            // Answered, refused, forwarded or obsolete.
 };
 
 class RequestGate {
@@ -27,6 +27,8 @@ class RequestGate {
   // Call before each run of a transaction: while an unregistered mutation waited, its anchor may
   // have moved or another attempt may have executed.
   Admission admit_transaction(const Transaction& transaction);
+  // Replies with kOverLimit. The caller drops the transaction, which must not be durable.
+  void refuse_transaction(const Transaction& transaction);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
   // Logs the result where a retransmission needs it, and replies. Consumes `response`.
@@ -35,7 +37,7 @@ class RequestGate {
   void handle_completion(std::string_view anchor, const Completion& completion);
 
  private:
-  void log_response(const ClientRequest& request, std::string_view response);
+  void log_response(const Transaction& transaction, std::string_view response);
   void send_reply(const Transaction& transaction, ReplyStatus status, const Response& response,
                   const std::optional<PlacementHint>& placement_hint = {});
 

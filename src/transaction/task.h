@@ -20,6 +20,12 @@ struct OptimisticRead {
   std::shared_ptr<Gather> previous_gather;  // An equal one confirms a listing that spans shards.
 };
 
+// What a waiting task counts against the limits of its client.
+struct WaitCharge {
+  uint64_t byte_count = 0;
+  bool has_page_gather = false;
+};
+
 struct Task {
   Transaction transaction;
   // The rest is volatile, and is reset when the transaction moves on.
@@ -29,6 +35,7 @@ struct Task {
   Nanoseconds next_revocation_ns = 0;
   OptimisticRead optimistic_read;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
+  WaitCharge charge;                         // Valid while the task waits.
 
   // Resets all but the transaction's id, request and route.
   void reset_progress() {

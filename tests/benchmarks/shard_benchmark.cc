@@ -93,7 +93,7 @@ class ShardPair : public ShardOutput {
   // Not inlined, so that a profiler can select them.
   [[gnu::noinline]] void run_primaries() {
     for (const auto& [shard, payload] : requests_)
-      shards_[shard].handle_client_request({}, Role::kAdministrator, payload);
+      shards_[shard].handle_client_request({}, {.role = Role::kAdministrator}, payload);
     do {
       for (const auto& [shard, payload] : std::exchange(messages_, {}))
         shards_[shard].handle_shard_messages(payload);

@@ -70,7 +70,7 @@ void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server)
   VARY_SETTING(server.log.segment_bytes, 16 << 10, 64 << 10);
   VARY_SETTING(server.hold_timeout_ns, kMillisecond);
   VARY_SETTING(server.max_pending_bytes, 500);
-  VARY_SETTING(server.max_waiting_count, 2);
+  VARY_SETTING(server.shard.max_client_waiting_bytes, 3000);
 }
 
 void vary_environment(SettingRandomizer& randomizer, ClusterOptions& options) {

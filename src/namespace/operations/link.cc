@@ -33,6 +33,7 @@ Status execute_link(OperationContext& context) {
 
   RETURN_IF_ERROR(separate_node(context.execution, node));
   ++node.inode.attributes.link_count;
+  context.update_entry_hint(node.inode, *name.get_value().directory, name.get_value().key);
   update_node(context.execution, node);
   context.execution.write_entry(name.get_value().key, make_reference(context.execution, node));
   describe_node(node, context.response);

@@ -42,6 +42,9 @@ Status execute_readdir(OperationContext& context) {
   for (ScannedEntry& scanned : scan.entries) {
     context.response.entries.push_back(describe_entry(context, placement, scanned));
   }
+  if (context.resolver.is_confined()) {
+    Confinement::extend_page_handles(directory, context.response.entries);
+  }
   context.response.next_cookie = scan.next_hash;
   return {};
 }

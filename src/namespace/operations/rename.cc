@@ -20,12 +20,12 @@ Status read_inode_key(Execution& execution, const Node& node, std::string_view e
 }
 
 // Whether the directory that `side` names contains the parent of `other`.
-Result<bool> is_ancestor(PathResolver& resolver, const Side& side, const Side& other) {
+Result<bool> is_ancestor(Execution& execution, const Side& side, const Side& other) {
   if (!side.is_directory() ||
       side.get_directory().get_inode_number() == other.get_directory().get_inode_number()) {
     return false;
   }
-  return resolver.is_within(other.get_directory(), side.node->get_inode_number());
+  return is_within(execution, other.get_directory(), side.node->get_inode_number());
 }
 
 Status check_trailing_slashes(const OperationContext& context, const Side& source,
@@ -120,7 +120,7 @@ Status execute_rename(OperationContext& context) {
   RETURN_IF_ERROR(read_inode_key(execution, source_node, source_entry.key));
   Side source{std::move(from), std::move(source_entry), std::move(source_node)};
   Side destination{std::move(to)};
-  ASSIGN_OR_RETURN(closes_cycle, is_ancestor(context.resolver, source, destination));
+  ASSIGN_OR_RETURN(closes_cycle, is_ancestor(execution, source, destination));
   if (closes_cycle) execution.declare_read_only();
 
   ASSIGN_OR_RETURN(entry, read_entry(execution, destination.get_directory(),
@@ -133,7 +133,7 @@ Status execute_rename(OperationContext& context) {
   }
   if (is_exchange && !destination.node) return {ENOENT};
   if (closes_cycle) return {EINVAL};
-  ASSIGN_OR_RETURN(replaces_ancestor, is_ancestor(context.resolver, destination, source));
+  ASSIGN_OR_RETURN(replaces_ancestor, is_ancestor(execution, destination, source));
   if (replaces_ancestor) return {is_exchange ? EINVAL : ENOTEMPTY};
   RETURN_IF_ERROR(check_trailing_slashes(context, source, destination));
   if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
@@ -145,8 +145,10 @@ Status execute_rename(OperationContext& context) {
   }
 
   RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
-  return is_exchange ? exchange_nodes(execution, source, destination)
-                     : replace_destination(execution, source, destination);
+  context.update_entry_hint(source.node->inode, destination.get_directory(), destination.entry.key);
+  if (!is_exchange) return replace_destination(execution, source, destination);
+  context.update_entry_hint(destination.node->inode, source.get_directory(), source.entry.key);
+  return exchange_nodes(execution, source, destination);
 }
 
 }  // namespace canopy

@@ -99,7 +99,7 @@ TEST_F(NetworkRejectionTest, ClientRejectsListenerWithClientKey) {
 TEST_F(NetworkRejectionTest, ClientCannotReplaceAdministratorConnection) {
   const auto administrator = connect_node(Role::kAdministrator);
   EXPECT_THAT(get_rejection(*make_node(get_keys(Role::kClient), administrator->id)),
-              HasSubstr("higher role"));
+              HasSubstr("another key"));
   expect_delivery(*administrator);
   EXPECT_THAT(administrator->disconnects, IsEmpty());
 }

@@ -25,7 +25,7 @@ class SingleShard : private ShardOutput, private Clock {
     const ClientRequest message{
         .id = {{.sequence = ++sequence_}}, .anchor = make_slot("", 0), .request = request};
     response_.reset();
-    shard_->handle_client_request({}, Role::kAdministrator, encode(uint64_t{0}, message));
+    shard_->handle_client_request({}, {.role = Role::kAdministrator}, encode(uint64_t{0}, message));
     for (shard_->finish_turn(); !messages_.empty(); shard_->finish_turn()) {
       shard_->handle_shard_messages(messages_.front());
       messages_.pop_front();

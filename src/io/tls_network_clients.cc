@@ -1,0 +1,79 @@
+// TlsNetwork: revoked keys, and the limits that apply to all clients together.
+#include <absl/algorithm/container.h>
+
+#include "io/tls_network.h"
+
+namespace canopy {
+namespace {
+
+// A key with fewer connections may use a reserve, so that one key cannot lock the others out.
+constexpr size_t kReservedLinkCountPerKey = 4;
+
+size_t get_queue_size(const TlsConnection* connection) {
+  return connection->stream.get_queued_bytes();
+}
+
+}  // namespace
+
+void TlsNetwork::set_revoked_keys(const std::vector<uint64_t>& key_ids) {
+  if (key_ids == revoked_key_ids_) return;
+  revoked_key_ids_ = key_ids;
+  for (TlsConnection* connection : list_client_connections()) close_if_revoked(*connection);
+}
+
+bool TlsNetwork::close_if_revoked(TlsConnection& connection) {
+  const Peer& peer = connection.peer;
+  if (peer.role == Role::kServer || !absl::c_binary_search(revoked_key_ids_, peer.key_id)) {
+    return false;
+  }
+  close_with_notice(connection, ConnectionError(fmt::format("key {:016x} is revoked", peer.key_id),
+                                                FailureKind::kRejection));
+  return true;
+}
+
+bool TlsNetwork::close_if_over_limit(TlsConnection& connection) {
+  const size_t limit = limits_.descriptor_count / 4 * 3;
+  const bool has_reserve = link_counts_by_key_[connection.peer.key_id] < kReservedLinkCountPerKey;
+  if (established_links_.size() < limit + (has_reserve ? limits_.descriptor_count / 16 : 0)) {
+    return false;
+  }
+  close_with_notice(connection,
+                    ConnectionError(fmt::format(
+                        "too many connections: the limit is {}, 3/4 of RLIMIT_NOFILE", limit)));
+  return true;
+}
+
+// The total is computed only now and then, because a running sum would cost every write.
+void TlsNetwork::record_client_backlog(size_t byte_count) {
+  unchecked_backlog_bytes_ += byte_count;
+  if (unchecked_backlog_bytes_ < limits_.total_client_queue_bytes / 8) return;
+  unchecked_backlog_bytes_ = 0;
+  close_longest_client_queues();
+}
+
+void TlsNetwork::close_longest_client_queues() {
+  std::vector<TlsConnection*> connections = list_client_connections();
+  size_t total_bytes = 0;
+  for (const TlsConnection* connection : connections) total_bytes += get_queue_size(connection);
+  if (total_bytes <= limits_.total_client_queue_bytes) return;
+  absl::c_sort(connections, [](const TlsConnection* left, const TlsConnection* right) {
+    return get_queue_size(left) < get_queue_size(right);
+  });
+  const ConnectionError error(
+      fmt::format("the peer is not reading, and over {} bytes are queued for all clients",
+                  limits_.total_client_queue_bytes));
+  for (; total_bytes > limits_.total_client_queue_bytes; connections.pop_back()) {
+    total_bytes -= get_queue_size(connections.back());
+    close_with_notice(*connections.back(), error);
+  }
+}
+
+std::vector<TlsConnection*> TlsNetwork::list_client_connections() const {
+  std::vector<TlsConnection*> connections;
+  for (const auto& [link, connection] : established_links_) {
+    if (link.first.kind == NodeKind::kClient) connections.push_back(connection);
+  }
+  return connections;
+}
+
+}  // namespace canopy

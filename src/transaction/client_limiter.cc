@@ -1,0 +1,80 @@
+#include "transaction/client_limiter.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint64_t kMaxPageGatherCount = 64;
+constexpr uint64_t kMaxLongWalkReadCount = 8192;
+// Against a client that evades its limit by reconnecting under new ids.
+constexpr uint64_t kFullRetryTableRecordCount = 4 << 20;
+constexpr uint64_t kMaxAddedLaneCountIfFull = 64;
+
+uint64_t get_usage(const auto& usage, NodeId client) {
+  if (usage.empty()) return 0;
+  const auto entry = usage.find(client);
+  return entry == usage.end() ? 0 : entry->second;
+}
+
+void subtract_usage(auto& usage, NodeId client, uint64_t amount) {
+  const auto entry = usage.find(client);
+  entry->second -= amount;
+  if (entry->second == 0) usage.erase(entry);
+}
+
+bool may_have_large_reply(Operation operation) {
+  return operation == Operation::kReaddir || operation == Operation::kGetXattr ||
+         operation == Operation::kListXattr;
+}
+
+// Readers of one page share a gather, which counts against the first of them.
+bool is_first_in_page_gather(const Task& task) {
+  const std::shared_ptr<Gather>& gather = task.optimistic_read.gather;
+  return gather && gather->query.kind == QueryKind::kPage && gather->wait.others.size() == 1;
+}
+
+}  // namespace
+
+bool ClientLimiter::may_run(const Transaction& transaction) const {
+  const NodeId client = transaction.route.client;
+  if (const uint64_t limit = context_.settings.max_client_waiting_bytes;
+      total_waiting_bytes_ > limit &&
+      get_usage(waiting_bytes_, client) > (total_waiting_bytes_ > 4 * limit ? 0 : limit)) {
+    return false;
+  }
+  if (get_usage(long_walk_read_counts_, client) > kMaxLongWalkReadCount) return false;
+  return !may_have_large_reply(transaction.client_request.request.operation) ||
+         (get_usage(page_gather_counts_, client) < kMaxPageGatherCount &&
+          !context_.output.has_reply_backlog(client));
+}
+
+void ClientLimiter::add_waiting_task(Task& task) {
+  const auto bound = emit_value(SizeBoundSink{sizeof(Task)}, task.transaction.client_request);
+  task.charge = {bound.size, is_first_in_page_gather(task)};
+  const NodeId client = task.transaction.route.client;
+  total_waiting_bytes_ += task.charge.byte_count;
+  waiting_bytes_[client] += task.charge.byte_count;
+  if (task.charge.has_page_gather) ++page_gather_counts_[client];
+}
+
+void ClientLimiter::remove_waiting_task(const Task& task) {
+  const NodeId client = task.transaction.route.client;
+  total_waiting_bytes_ -= task.charge.byte_count;
+  subtract_usage(waiting_bytes_, client, task.charge.byte_count);
+  if (task.charge.has_page_gather) subtract_usage(page_gather_counts_, client, 1);
+}
+
+bool ClientLimiter::may_add_lane(NodeId client) const {
+  const bool is_full =
+      context_.get_state().get_record_count(Table::kRetry) >= kFullRetryTableRecordCount;
+  return get_usage(added_lane_counts_, client) <
+         (is_full ? kMaxAddedLaneCountIfFull : context_.settings.max_client_lane_count);
+}
+
+void ClientLimiter::finish_turn(Nanoseconds now_ns) {
+  long_walk_read_counts_.clear();
+  if (now_ns < lane_period_end_ns_) return;
+  lane_period_end_ns_ = now_ns + context_.settings.retry_retention_ns;
+  added_lane_counts_.clear();
+}
+
+}  // namespace canopy

@@ -1,0 +1,48 @@
+// Bounds the memory and time that one client process takes from a shard. See docs/security.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "transaction/task.h"
+
+namespace canopy {
+
+// All of its state is volatile. While no client is near a limit, no request causes a lookup.
+class ClientLimiter {
+ public:
+  explicit ClientLimiter(const ShardContext& context) : context_(context) {}
+
+  // Whether a transaction that is not durable may run; otherwise it is refused.
+  bool may_run(const Transaction& transaction) const;
+
+  // `task` must not change between the two calls.
+  void add_waiting_task(Task& task);
+  void remove_waiting_task(const Task& task);
+
+  // Call after each run of an operation, with the number of records that it read.
+  void record_run(NodeId client, uint32_t read_count) {
+    if (read_count > kMaxOrdinaryReadCount) long_walk_read_counts_[client] += read_count;
+  }
+
+  // Whether a mutation of `client` may use a lane that has no retry record.
+  bool may_add_lane(NodeId client) const;
+  void record_added_lane(NodeId client) { ++added_lane_counts_[client]; }
+
+  void finish_turn(Nanoseconds now_ns);
+
+ private:
+  static constexpr uint32_t kMaxOrdinaryReadCount = 128;
+
+  // A client without an entry has the value 0.
+  using Usage = absl::flat_hash_map<NodeId, uint64_t>;
+
+  const ShardContext& context_;
+  Usage waiting_bytes_;
+  uint64_t total_waiting_bytes_ = 0;
+  Usage page_gather_counts_;
+  Usage long_walk_read_counts_;  // In this turn.
+  Usage added_lane_counts_;      // In the period that ends at `lane_period_end_ns_`.
+  Nanoseconds lane_period_end_ns_ = 0;
+};
+
+}  // namespace canopy

@@ -14,7 +14,9 @@ std::string check_absolute_path(const std::string& path) {
 
 ClientSession::ClientSession(const ClientConfiguration& configuration,
                              const TlsContext& tls_context)
-    : runtime_(configuration, tls_context),
+    : configuration_(configuration),
+      identity_(tls_context.get_identity()),
+      runtime_(configuration, tls_context),
       client_(runtime_.get_core(), runtime_.get_clock(),
               std::bind_front(&ClientSession::run_with_progress, this)),
       credentials_(get_process_credentials()) {

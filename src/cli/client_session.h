@@ -20,6 +20,8 @@ class ClientSession {
 
   ClientRuntime& get_runtime() { return runtime_; }
   BlockingClient& get_client() { return client_; }
+  const ClientConfiguration& get_configuration() const { return configuration_; }
+  const Identity& get_identity() const { return identity_; }
   const Credentials& get_credentials() const { return credentials_; }
 
   // Uses the credentials of the process.
@@ -38,6 +40,8 @@ class ClientSession {
   ClientSession(const ClientConfiguration& configuration, const TlsContext& tls_context);
   void run_with_progress(const std::function<bool()>& is_done, Nanoseconds deadline_ns);
 
+  const ClientConfiguration& configuration_;
+  const Identity& identity_;
   ClientRuntime runtime_;
   BlockingClient client_;
   Credentials credentials_;

@@ -7,8 +7,8 @@
 #include "cli/command.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
-#include "io/tls_context.h"
 #include "io/files.h"
+#include "io/tls_context.h"
 
 namespace canopy {
 namespace {

@@ -52,8 +52,7 @@ class Controller::Components {
     } else if (type == MessageType::kSubscribeClusterMap && sender.node.kind == NodeKind::kClient) {
       publisher_.add_subscriber(sender.node);
     } else if (type == MessageType::kControllerRequest && sender.node.kind == NodeKind::kClient) {
-      handle_call({sender.node, decoder.read<uint64_t>(), decoder.read<ControllerRequest>()},
-                  sender.role);
+      handle_call({sender, decoder.read<uint64_t>(), decoder.read<ControllerRequest>()});
     } else {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
                                     static_cast<int>(type)));
@@ -89,18 +88,18 @@ class Controller::Components {
   using Completion = std::function<void(bool is_success)>;
 
   struct Call {
-    NodeId client;
+    Peer client;
     uint64_t id = 0;
     ControllerRequest request;
   };
 
   void send_reply(const Call& call, const std::optional<AdminError>& error) {
-    network_.send(call.client, TrafficClass::kClient,
+    network_.send(call.client.node, TrafficClass::kClient,
                   encode(MessageType::kControllerReply, call.id, error));
   }
 
-  void handle_call(Call call, Role role) {
-    if (role == Role::kClient) {
+  void handle_call(Call call) {
+    if (call.client.role == Role::kClient) {
       send_reply(call, AdminError{false, "this request needs an administrator key"});
     } else if (call_ || (std::holds_alternative<RebuildMap>(call.request) &&
                          !monitor_.has_waited_for_reports())) {
@@ -114,6 +113,9 @@ class Controller::Components {
     if (const auto* rebuild = std::get_if<RebuildMap>(&request)) {
       return plan_map_rebuild(*rebuild, map_, monitor_, clock_.get_wall_ns());
     }
+    if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
+      return plan_key_revocation(*revocation, map_);
+    }
     return plan_server_mode(std::get<SetServerMode>(request), map_);
   }
 
@@ -126,6 +128,8 @@ class Controller::Components {
     const bool is_rebuild = std::holds_alternative<RebuildMap>(call.request);
     read_map(is_rebuild ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
       if (!is_read) return request_retry();
+      // The call may have arrived before the map that revokes its key and closed its connection.
+      if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
       try {
         write_map(plan_request(call.request), [=, this](bool is_written) {
           is_written ? send_reply(call, std::nullopt) : request_retry();
@@ -272,6 +276,7 @@ class Controller::Components {
     map_ = current.revision == 0 ? ClusterMap{} : decode<ClusterMap>(current.value);
     revision_ = current.revision;
     if (map_.version <= previous_version) return;
+    network_.set_revoked_keys(map_.revoked_key_ids);
     const ControllerMessage update = make_map_update(map_, previous_version);
     for (const auto& [server, report] : monitor_.get_reports()) {
       if (report.map_version < map_.version) send_to_server(server, update);

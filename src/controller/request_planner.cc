@@ -107,6 +107,17 @@ Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map) {
   return plan;
 }
 
+Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map) {
+  if (map.version == 0) refuse_request("etcd has no cluster map; see `canopy status`");
+  Plan plan{map, {fmt::format("key {:016x}: revoked by request", request.key_id)}};
+  ++plan.map.version;
+  std::vector<uint64_t>& key_ids = plan.map.revoked_key_ids;
+  if (!absl::c_binary_search(key_ids, request.key_id)) {
+    key_ids.insert(absl::c_lower_bound(key_ids, request.key_id), request.key_id);
+  }
+  return plan;
+}
+
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns) {
   if (map.version != 0) refuse_request("etcd already has a cluster map (version {})", map.version);

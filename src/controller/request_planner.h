@@ -14,8 +14,9 @@ class RequestRefusal : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Both throw RequestRefusal. `map` was just read from etcd.
+// All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
+Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns);
 

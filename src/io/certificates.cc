@@ -60,6 +60,13 @@ std::string read_subject_field(const X509& certificate, int field_id) {
              : get_string_bytes(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
 }
 
+// Returns 0 if the organization is not a cluster id.
+uint64_t parse_cluster_id(const X509& certificate) {
+  uint64_t cluster_id = 0;
+  const std::string text = read_subject_field(certificate, NID_organizationName);
+  return absl::SimpleHexAtoi(text, &cluster_id) ? cluster_id : 0;
+}
+
 void add_subject_field(X509* certificate, int field_id, std::string_view text) {
   check_openssl_call(X509_NAME_add_entry_by_NID(
       X509_get_subject_name(certificate), field_id, MBSTRING_ASC,
@@ -164,9 +171,8 @@ std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<siz
 Identity read_identity(const X509& certificate) {
   const auto* role = std::find(kRoleNames.begin(), kRoleNames.end(),
                                read_subject_field(certificate, NID_organizationalUnitName));
-  uint64_t cluster_id = 0;
-  if (role == kRoleNames.end() ||
-      !absl::SimpleHexAtoi(read_subject_field(certificate, NID_organizationName), &cluster_id)) {
+  const uint64_t cluster_id = parse_cluster_id(certificate);
+  if (role == kRoleNames.end() || cluster_id == 0) {
     throw std::invalid_argument(
         "the certificate's subject is not O=<cluster id>, OU=<server, administrator or client>");
   }
@@ -183,6 +189,10 @@ Identity read_identity(const X509& certificate) {
     throw std::invalid_argument("the certificate's description is not the subtree of a client key");
   }
   return identity;
+}
+
+uint64_t read_cluster_id(const std::filesystem::path& ca_file) {
+  return parse_cluster_id(*read_pem_file(ca_file, PEM_read_bio_X509, X509_free));
 }
 
 CertificateSummary read_certificate_summary(const std::filesystem::path& file) {

@@ -31,7 +31,8 @@ struct CertificateSummary {
   Identity identity;
   std::string expiry_date;  // YYYY-MM-DD, in UTC.
 };
-// Throws ConfigurationError.
+// Both throw ConfigurationError.
+uint64_t read_cluster_id(const std::filesystem::path& ca_file);  // 0 if it names no cluster.
 CertificateSummary read_certificate_summary(const std::filesystem::path& file);
 
 // Returns the paths of ca.crt, <name>.crt and <name>.key in `directory`.

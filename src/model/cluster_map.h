@@ -64,11 +64,12 @@ CANOPY_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation, preferre
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {
-  uint64_t version = 0;              // Rises with each change.
-  std::vector<ServerEntry> servers;  // Indexed by ServerId.
-  std::vector<ShardEntry> shards;    // Indexed by ShardId.
-  uint32_t active_controller = 0;    // The index of the controller that wrote this version.
+  uint64_t version = 0;                   // Rises with each change.
+  std::vector<ServerEntry> servers;       // Indexed by ServerId.
+  std::vector<ShardEntry> shards;         // Indexed by ShardId.
+  uint32_t active_controller = 0;         // The index of the controller that wrote this version.
+  std::vector<uint64_t> revoked_key_ids;  // Sorted.
 };
-CANOPY_FIELDS(ClusterMap, version, servers, shards, active_controller)
+CANOPY_FIELDS(ClusterMap, version, servers, shards, active_controller, revoked_key_ids)
 
 }  // namespace canopy

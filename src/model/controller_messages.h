@@ -21,6 +21,11 @@ struct RebuildMap {
 };
 CANOPY_FIELDS(RebuildMap, server_count, absent_servers)
 
-using ControllerRequest = std::variant<SetServerMode, RebuildMap>;
+struct RevokeKey {
+  uint64_t key_id = 0;
+};
+CANOPY_FIELDS(RevokeKey, key_id)
+
+using ControllerRequest = std::variant<SetServerMode, RebuildMap, RevokeKey>;
 
 }  // namespace canopy

@@ -47,8 +47,9 @@ struct ServerStatus {
   uint64_t sync_count = 0;
   std::string problem;  // Why the server cannot join the cluster and what to do, or empty.
   Capacity capacity;
+  uint64_t map_version = 0;
 };
 CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count,
-              problem, capacity)
+              problem, capacity, map_version)
 
 }  // namespace canopy

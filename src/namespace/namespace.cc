@@ -73,7 +73,8 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
   std::unique_ptr<Confinement> confinement;
   if (!execution.get_root_handle().empty()) {
     // Mounts share the session table, the orphans and the data directory of the whole cluster.
-    if (request.operation == Operation::kMountCall || (request.flags & (kEachName | kWithContents)) != 0) {
+    if (request.operation == Operation::kMountCall ||
+        (request.flags & (kEachName | kWithContents)) != 0) {
       return {EPERM};
     }
     std::optional<InodeAddress> root = decode_handle(execution.get_root_handle());

@@ -29,7 +29,8 @@ MapUpdate make_map_update(const ClusterMap& map, uint64_t base_version) {
           .version = map.version,
           .active_controller = map.active_controller,
           .servers = list_changed_entries<ServerUpdate>(map.servers, base_version),
-          .shards = list_changed_entries<ShardUpdate>(map.shards, base_version)};
+          .shards = list_changed_entries<ShardUpdate>(map.shards, base_version),
+          .revoked_key_ids = map.revoked_key_ids};
 }
 
 void apply_map_update(ClusterMap& map, const MapUpdate& update) {
@@ -38,6 +39,7 @@ void apply_map_update(ClusterMap& map, const MapUpdate& update) {
                   update.version);
   map.version = update.version;
   map.active_controller = update.active_controller;
+  map.revoked_key_ids = update.revoked_key_ids;
   assign_entries(map.servers, update.servers);
   assign_entries(map.shards, update.shards);
 }

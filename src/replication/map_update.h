@@ -26,8 +26,9 @@ struct MapUpdate {
   uint32_t active_controller = 0;
   std::vector<ServerUpdate> servers;
   std::vector<ShardUpdate> shards;
+  std::vector<uint64_t> revoked_key_ids;  // All of them.
 };
-CANOPY_FIELDS(MapUpdate, base_version, version, active_controller, servers, shards)
+CANOPY_FIELDS(MapUpdate, base_version, version, active_controller, servers, shards, revoked_key_ids)
 
 MapUpdate make_map_update(const ClusterMap& map, uint64_t base_version);
 

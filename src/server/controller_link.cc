@@ -46,6 +46,7 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
     }
   }
   apply_map_update(map_, update);
+  network_.set_revoked_keys(map_.revoked_key_ids);
   if (!is_registered_ && has_own_incarnation()) {
     mark_trace_point("server.complete_registration");
     is_registered_ = true;

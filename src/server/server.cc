@@ -64,6 +64,7 @@ class Server::Components {
       status.replicas.push_back(host->get_replica().get_status());
     }
     status.capacity = process_.capacity;
+    status.map_version = get_map().version;
     settings_.add_process_usage(status);
     return status;
   }

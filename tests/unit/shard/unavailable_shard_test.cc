@@ -24,7 +24,9 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
 
   void send_request(NodeId client, Request request) {
     request.value.resize(kPayloadSize);
-    const ClientRequest message{.id = {{client.index, next_lane_++, 1}}, .anchor = make_slot("", 0), .request = std::move(request)};
+    const ClientRequest message{.id = {{client.index, next_lane_++, 1}},
+                                .anchor = make_slot("", 0),
+                                .request = std::move(request)};
     shard_.handle_client_request({client}, {client, Role::kAdministrator}, encode(0, message));
     shard_.finish_turn();
     store_.take_changes();
@@ -37,7 +39,8 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
   }
 
   uint64_t get_unanswered_bytes() {
-    return kPayloadSize * (next_lane_ - reply_counts_[ReplyStatus::kExecuted] - reply_counts_[ReplyStatus::kOverLimit]);
+    return kPayloadSize * (next_lane_ - reply_counts_[ReplyStatus::kExecuted] -
+                           reply_counts_[ReplyStatus::kOverLimit]);
   }
 
  private:
@@ -55,7 +58,14 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
   std::map<ReplyStatus, uint64_t> reply_counts_;
   StateStore state_;
   LoggedStore store_{state_};
-  Shard shard_{{.epoch = 1, .shard_count = 2, .settings = {.max_client_waiting_bytes = kLimitBytes, .max_outbox_bytes = kLimitBytes}, .clock = *this, .store = store_, .output = *this}, {}};
+  Shard shard_{
+      {.epoch = 1,
+       .shard_count = 2,
+       .settings = {.max_client_waiting_bytes = kLimitBytes, .max_outbox_bytes = kLimitBytes},
+       .clock = *this,
+       .store = store_,
+       .output = *this},
+      {}};
 };
 
 TEST_F(UnavailableShardTest, LimitsWaitingRequestsPerClient) {
@@ -70,7 +80,8 @@ TEST_F(UnavailableShardTest, LimitsWaitingRequestsPerClient) {
 
 TEST_F(UnavailableShardTest, LimitsWaitingRequestsOfAllClients) {
   for (uint64_t index = 0; index < 2000; ++index) {
-    send_request({NodeKind::kClient, 100 + index % 20}, {Operation::kStat, {.path = "/remote/file"}});
+    send_request({NodeKind::kClient, 100 + index % 20},
+                 {Operation::kStat, {.path = "/remote/file"}});
   }
   EXPECT_NEAR(get_unanswered_bytes(), 4 * kLimitBytes, kLimitBytes);
   EXPECT_TRUE(is_executed_at_once(kOtherClient, {Operation::kCreate, {.path = "/local"}}));

@@ -1,0 +1,141 @@
+// Clients that exceed a limit, against servers with a cap on their address space.
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "channel/shard_context.h"
+#include "cluster/access_fixture.h"
+
+namespace canopy {
+namespace {
+
+// Allowed growth of each server.
+constexpr uint64_t kMemoryHeadroomBytes = 512 << 20;
+constexpr NodeId kServer = make_server_node(0);
+
+class ClientLimitsTest : public AccessFixture {
+ protected:
+  void SetUp() override {
+    AccessFixture::SetUp();
+    ASSERT_EQ(root_->set_mode("/", 0777).error, 0);
+    key_ = issue_key("greedy");
+    for (const char* server : {"server-0", "server-1", "server-2"})
+      limit_address_space(get_pid(server));
+  }
+
+  static void limit_address_space(pid_t pid) {
+    uint64_t page_count = 0;
+    ASSERT_TRUE(std::ifstream(fmt::format("/proc/{}/statm", pid)) >> page_count);
+    const rlim_t byte_count = page_count * sysconf(_SC_PAGESIZE) + kMemoryHeadroomBytes;
+    const rlimit limit{byte_count, byte_count};
+    ASSERT_EQ(prlimit(pid, RLIMIT_AS, &limit, nullptr), 0);
+  }
+
+  // The node counts its replies in `reply_counts_`.
+  std::unique_ptr<NetworkNode> connect_node() {
+    auto node = make_node(key_);
+    node->message_handler = [this](std::string_view message) {
+      Decoder decoder(message);
+      decoder.read<MessageType>();
+      ++reply_counts_[decoder.read<ReplyHeader>().status];
+    };
+    node->network.open_connection(kServer, TrafficClass::kClient);
+    EXPECT_TRUE(run_nodes_until(
+        {node.get()}, [&] { return node->network.is_connected(kServer, TrafficClass::kClient); }));
+    return node;
+  }
+
+  // Each copy is a retransmission on a new lane. Returns once the socket has accepted all.
+  void send_copies(NetworkNode& node, const Request& request, size_t count) {
+    ClientRequest message{.anchor = make_slot("", 0), .request = request};
+    for (size_t index = 0; index < count; ++index) {
+      message.id = {{node.id.index, sent_count_++, 1}, 1};
+      node.network.send(kServer, TrafficClass::kClient,
+                        encode(MessageType::kClientRequest, 0, 1, message));
+    }
+    ASSERT_TRUE(run_nodes_until({&node}, [&] {
+      return node.network.get_queued_bytes(kServer, TrafficClass::kClient) == 0;
+    }));
+  }
+
+  void wait_for_all_replies(NetworkNode& node) {
+    ASSERT_TRUE(run_nodes_until({&node}, [&] {
+      return reply_counts_[ReplyStatus::kExecuted] + reply_counts_[ReplyStatus::kOverLimit] ==
+             sent_count_;
+    }));
+  }
+
+  // The reply to the result has over 500 KiB.
+  Request prepare_large_listing() {
+    Batch batch;
+    for (uint32_t index = 0; index < kMaxPageEntryCount; ++index)
+      batch.create_file(fmt::format("/{:0255}", index));
+    EXPECT_THAT(root_->execute_batch(batch), testing::Each(testing::Field(&Response::error, 0)));
+    return {.operation = Operation::kReaddir, .location = {{}, "/"}, .flags = kWithAttributes};
+  }
+
+  void expect_service() {
+    ASSERT_THAT(
+        exchange_message(*make_node(key_), kServer, encode(MessageType::kServerStatusRequest, 1)),
+        testing::HasSubstr("needs an administrator key"));
+    EXPECT_EQ(root_->create_file("/probe", 0644, 0).error, 0);
+  }
+
+  std::filesystem::path key_;
+  uint32_t sent_count_ = 0;
+  std::map<ReplyStatus, uint64_t> reply_counts_;
+};
+
+TEST_F(ClientLimitsTest, RefusesOversizedMessage) {
+  EXPECT_THAT(
+      exchange_message(*make_node(key_), kServer, std::string(kMaxClientMessageSize + 1, 'x')),
+      testing::HasSubstr("exceeds the limit"));
+  expect_service();
+}
+
+TEST_F(ClientLimitsTest, RefusesListingsBeyondReplyBacklog) {
+  const Request listing = prepare_large_listing();
+  const auto node = connect_node();
+  send_copies(*node, listing, 4000);
+  expect_service();
+  wait_for_all_replies(*node);
+  EXPECT_GT(reply_counts_[ReplyStatus::kOverLimit], 0U);
+
+  Batch batch;  // The library repeats refused requests.
+  for (int index = 0; index < 100; ++index) batch.issue_request(listing);
+  for (const Response& page : root_->execute_batch(batch))
+    EXPECT_EQ(page.entries.size(), kMaxPageEntryCount);
+}
+
+TEST_F(ClientLimitsTest, ServesOthersWhileManyClientsDoNotRead) {
+  const Request listing = prepare_large_listing();
+  std::vector<std::unique_ptr<NetworkNode>> nodes(150);
+  for (auto& node : nodes) node = connect_node();
+  for (auto& node : nodes) send_copies(*node, listing, 1000);
+  for (int round = 0; round < 100; ++round) ASSERT_NO_FATAL_FAILURE(expect_service());
+  wait_until_healthy();
+}
+
+TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
+  const uint64_t limit = ShardSettings().max_client_lane_count;
+  const auto node = connect_node();
+  send_copies(*node, {Operation::kUnlink, {{}, "/absent"}}, limit + 1000);
+  wait_for_all_replies(*node);
+  EXPECT_EQ(reply_counts_[ReplyStatus::kExecuted], limit);
+  expect_service();
+}
+
+TEST_F(ClientLimitsTest, RefusesRepeatedLongPathWalks) {
+  ASSERT_EQ(root_->make_directory("/d").error, 0);
+  std::string target;
+  while (target.size() < 4000) target += "d/../";
+  ASSERT_EQ(root_->make_symlink(target + "loop", "/loop").error, 0);
+  const auto node = connect_node();
+  send_copies(*node, {.location = {{}, "/loop"}, .flags = kFollowSymlink}, 3000);
+  expect_service();
+  wait_for_all_replies(*node);
+  EXPECT_GT(reply_counts_[ReplyStatus::kOverLimit], reply_counts_[ReplyStatus::kExecuted]);
+}
+
+}  // namespace
+}  // namespace canopy

@@ -38,6 +38,10 @@ Reading the request path showed five ways in which one client could stop a serve
 | A new lane for each mutation | One retry record each, for 11 minutes | New records per client |
 | 40 symlinks of 1,600 components | 64,000 reads per request, 300 requests in a turn | Steps per client and turn |
 
+The limit on steps per turn was not enough: its test failed in an unoptimized build, where a single walk outlasted the
+400 ms failure timeout. Long targets now count as several of the 40 symlinks, which cuts the longest walk through
+symlinks from 82,000 components to about 5,000. A cap on reads would have made the result depend on the path cache.
+
 Queueing such requests in the server would need memory and would be duplicated by retransmissions, so they are refused.
 Not reading the socket does not help either, because a request can arrive through any other server. A refused first
 attempt is sent again as a first attempt: as a retransmission it would retire its lane, and a client at the lane limit

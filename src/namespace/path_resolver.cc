@@ -1,11 +1,14 @@
 #include "namespace/path_resolver.h"
 
+#include <algorithm>
+
 #include "namespace/permissions.h"
 
 namespace canopy {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
+constexpr int kComponentCountPerSymlink = 128;
 constexpr int kCachedPrefixCount = 4;
 
 // The length of the part of `path` before its last component; all of it if it has none.
@@ -54,7 +57,7 @@ Result<Parent> PathResolver::resolve_parent(const Location& location) {
 }
 
 Result<Parent> PathResolver::follow_symlink(const Parent& parent, Inode symlink) {
-  if (++symlink_count_ > kMaxSymlinkCount) return Status{ELOOP};
+  RETURN_IF_ERROR(count_symlink(symlink));
   symlink_target_ = std::move(symlink.symlink_target);
   const std::string_view path = symlink_target_;
   const size_t name_offset = find_last_component(path);
@@ -144,6 +147,15 @@ Result<Parent> PathResolver::make_parent(DirectoryNode directory,
   return Parent{std::move(directory), name, !last_component.empty()};
 }
 
+// A target with very many components counts as several symlinks, which bounds the time of one walk.
+Status PathResolver::count_symlink(const Inode& symlink) {
+  int component_count = 0;
+  std::string_view target = symlink.symlink_target;
+  while (!take_component(target).empty()) ++component_count;
+  symlink_count_ += 1 + component_count / kComponentCountPerSymlink;
+  return {symlink_count_ > kMaxSymlinkCount ? ELOOP : 0};
+}
+
 InodeAddress PathResolver::get_parent_address(const Node& directory) const {
   const bool is_root = directory.get_inode_number() == get_root_inode_number();
   return is_root ? directory.get_address() : directory.inode.parent;
@@ -188,7 +200,7 @@ Result<Node> PathResolver::walk_component(const Node& directory, std::string_vie
   ASSIGN_OR_RETURN(entry, read_entry(execution_, directory, name, ReadMode::kShared));
   ASSIGN_OR_RETURN(node, read_entry_node(execution_, entry, ReadMode::kShared, ReadMode::kShared));
   if (!S_ISLNK(node.inode.attributes.mode)) return std::move(node);
-  if (++symlink_count_ > kMaxSymlinkCount) return Status{ELOOP};
+  RETURN_IF_ERROR(count_symlink(node.inode));
   return walk_path(directory, node.inode.symlink_target);
 }
 

@@ -46,6 +46,7 @@ class PathResolver {
   uint64_t get_root_inode_number() const {
     return is_confined() ? confinement_->get_root_inode_number() : kRootInodeNumber;
   }
+  Status count_symlink(const Inode& symlink);
   InodeAddress get_parent_address(const Node& directory) const;
   // On a cache miss, continues from the resolution of a path that is one component shorter, up to
   // `prefix_count` times.

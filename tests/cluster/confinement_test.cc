@@ -56,6 +56,8 @@ class ConfinementTest : public AccessFixture {
 };
 
 TEST_F(ConfinementTest, PathsAndSymlinksStayInside) {
+  ASSERT_EQ(unconfined_->create_file("/file").error, 0);
+  ASSERT_EQ(unconfined_->make_directory("/a").error, 0);
   for (const char* path : {"/", ".", "..", "/../..", "a/deep/../../.."})
     expect_same_inode(path, "/lab");
   for (const char* path : {"/file", "file", "../file", "/a/../../file"}) {

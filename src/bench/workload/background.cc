@@ -15,8 +15,8 @@ std::string get_sample_file(const std::string& directory, uint64_t index) {
   return fmt::format("{}/reads-lane-{:04}.fastq.gz", directory, index);
 }
 
-Task make_write_task(const std::string& input, const std::string& output, const std::string& result,
-                     RandomEngine& random) {
+WorkloadTask make_write_task(const std::string& input, const std::string& output,
+                             const std::string& result, RandomEngine& random) {
   const std::string size = std::to_string(draw_index(random, 1 << 30));
   switch (draw_index(random, 8)) {
     case 0:
@@ -96,7 +96,7 @@ void ProjectTraffic::write_setup(WorkloadWriter& writer) const {
   }
 }
 
-Task ProjectTraffic::make_task(uint64_t task_index, RandomEngine& random) const {
+WorkloadTask ProjectTraffic::make_task(uint64_t task_index, RandomEngine& random) const {
   const uint64_t project = project_distribution_.draw_rank(random);
   const std::string directory =
       get_sample_directory(project, sample_distribution_.draw_rank(random));
@@ -122,7 +122,7 @@ void write_race_setup(const std::string& root, WorkloadWriter& writer) {
   }
 }
 
-Task make_race_task(const std::string& root, RandomEngine& random) {
+WorkloadTask make_race_task(const std::string& root, RandomEngine& random) {
   constexpr std::string_view kLookupResults = "OK|ENOENT|ENOTDIR|ELOOP";
   constexpr std::string_view kCreationResults = "OK|ENOENT|ENOTDIR|ELOOP|EEXIST";
   constexpr std::string_view kUnlinkResults = "OK|ENOENT|ENOTDIR|ELOOP|EISDIR";

@@ -23,7 +23,7 @@ class ProjectTraffic {
   explicit ProjectTraffic(const WorkloadOptions& options);
 
   void write_setup(WorkloadWriter& writer) const;
-  Task make_task(uint64_t task_index, RandomEngine& random) const;
+  WorkloadTask make_task(uint64_t task_index, RandomEngine& random) const;
 
  private:
   std::string get_sample_directory(uint64_t project, uint64_t sample) const;
@@ -36,6 +36,6 @@ class ProjectTraffic {
 
 // Every kind of call on a few names below `root`, so that clients race.
 void write_race_setup(const std::string& root, WorkloadWriter& writer);
-Task make_race_task(const std::string& root, RandomEngine& random);
+WorkloadTask make_race_task(const std::string& root, RandomEngine& random);
 
 }  // namespace canopy

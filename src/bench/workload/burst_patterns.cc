@@ -23,7 +23,7 @@ std::string draw_leaf_directory(const BurstTree& tree, RandomEngine& random) {
 }
 
 // Adds a create of `path`, at times followed by one of the calls that accompany creates.
-void add_output_steps(Task& task, const std::string& path, RandomEngine& random) {
+void add_output_steps(WorkloadTask& task, const std::string& path, RandomEngine& random) {
   task.steps.push_back({kCreate, path});
   const uint64_t percentile = draw_index(random, 100);
   if (percentile < 20) {
@@ -64,9 +64,9 @@ void write_reference_setup(const BurstTree& tree, WorkloadWriter& writer) {
   }
 }
 
-Task make_directory_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+WorkloadTask make_directory_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
   const std::string directory = get_task_directory(tree, task_index);
-  Task task{{{kMkdir, directory}}};
+  WorkloadTask task{{{kMkdir, directory}}};
   const uint64_t output_count = 1 + draw_index(random, 2 * kFilesPerDirectory - 1);
   for (uint64_t index = 0; index < output_count; ++index) {
     add_output_steps(task, make_output_path(directory, index), random);
@@ -75,8 +75,8 @@ Task make_directory_task(const BurstTree& tree, uint64_t task_index, RandomEngin
   return task;
 }
 
-Task make_populated_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
-  Task task;
+WorkloadTask make_populated_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+  WorkloadTask task;
   add_output_steps(task, make_output_path(draw_leaf_directory(tree, random), task_index), random);
   if (tree.file_count > 0 && draw_index(random, 5) == 0) {
     task.steps.push_back({kStat, get_input_file(tree, draw_index(random, tree.file_count))});
@@ -84,18 +84,19 @@ Task make_populated_task(const BurstTree& tree, uint64_t task_index, RandomEngin
   return task;
 }
 
-Task make_create_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+WorkloadTask make_create_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
   return {{{kCreate, make_output_path(draw_leaf_directory(tree, random), task_index)}}};
 }
 
-Task make_flat_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
-  Task task;
+WorkloadTask make_flat_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+  WorkloadTask task;
   add_output_steps(task, make_output_path(tree.root, task_index), random);
   return task;
 }
 
 // Publishes a file in its directory (70%), in another one (20%), or a whole directory (10%).
-Task make_write_rename_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+WorkloadTask make_write_rename_task(const BurstTree& tree, uint64_t task_index,
+                                    RandomEngine& random) {
   const std::string output = make_output_path(draw_leaf_directory(tree, random), task_index);
   const std::string other_output = make_output_path(draw_leaf_directory(tree, random), task_index);
   const uint64_t percentile = draw_index(random, 100);
@@ -108,18 +109,18 @@ Task make_write_rename_task(const BurstTree& tree, uint64_t task_index, RandomEn
            {kStat, output + "/part-0"}}};
 }
 
-Task make_hard_link_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+WorkloadTask make_hard_link_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
   const std::string reference = get_reference_file(tree, draw_index(random, kReferenceFileCount));
   const std::string output = make_output_path(draw_leaf_directory(tree, random), task_index);
   const std::string link = output + ".fa";
-  Task task{{{kLink, reference, link}, {kStat, link}, {kCreate, output}}};
+  WorkloadTask task{{{kLink, reference, link}, {kStat, link}, {kCreate, output}}};
   if (draw_index(random, 2) == 0) task.steps.push_back({kUnlink, link});
   return task;
 }
 
-Task make_purge_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
+WorkloadTask make_purge_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
   const std::string directory = get_task_directory(tree, task_index);
-  Task task{.steps = {{kReaddir, directory}}, .setup = {{'d', directory}}};
+  WorkloadTask task{.steps = {{kReaddir, directory}}, .setup = {{'d', directory}}};
   const uint64_t file_count = 1 + draw_index(random, 2 * kFilesPerDirectory - 1);
   for (uint64_t index = 0; index < file_count; ++index) {
     task.setup.push_back({'f', make_output_path(directory, index)});

@@ -13,7 +13,7 @@ struct BurstTree {
 struct BurstPattern {
   // Adds the entries below `tree.root` that the tasks share.
   void (*write_setup)(const BurstTree& tree, WorkloadWriter& writer);
-  Task (*make_task)(const BurstTree& tree, uint64_t task_index, RandomEngine& random);
+  WorkloadTask (*make_task)(const BurstTree& tree, uint64_t task_index, RandomEngine& random);
   std::vector<TraceCall> rated_calls = {TraceCall::kCreate};  // What the burst's rate counts.
   bool has_renamed_root = false;  // Another client keeps renaming `tree.root`.
 };

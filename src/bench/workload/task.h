@@ -32,7 +32,7 @@ struct SetupEntry {
 
 // Operations that one client runs in order. Their results are independent of timing if they use
 // only setup entries that nobody changes, and names that no other task uses.
-struct Task {
+struct WorkloadTask {
   std::vector<TaskStep> steps;
   std::vector<SetupEntry> setup;  // Entries that only this task uses.
 };

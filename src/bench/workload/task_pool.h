@@ -18,7 +18,7 @@ struct ClientStep {
 // An endless sequence of steps. A copy yields the same sequence.
 class TaskPool {
  public:
-  using MakeTask = std::function<Task(uint64_t task_index, RandomEngine& random)>;
+  using MakeTask = std::function<WorkloadTask(uint64_t task_index, RandomEngine& random)>;
 
   TaskPool(uint64_t seed, uint32_t client_count, MakeTask make_task)
       : random_(seed), client_count_(client_count), make_task_(std::move(make_task)) {}
@@ -28,7 +28,7 @@ class TaskPool {
     ClientStep next{.client = static_cast<uint32_t>(draw_index(random_, client_count_))};
     std::vector<TaskStep>& steps = reversed_steps_[next.client];
     if (steps.empty()) {
-      Task task = make_task_(task_count_++, random_);
+      WorkloadTask task = make_task_(task_count_++, random_);
       steps = std::move(task.steps);
       std::reverse(steps.begin(), steps.end());
       next.setup = std::move(task.setup);

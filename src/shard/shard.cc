@@ -129,7 +129,8 @@ class Shard::Components : public BalancerHost {
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
-    exporter_.start_export(range, importer, reason);
+    // The importer could be a new shard, which the restore has not fenced.
+    if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
   }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
     transport_.messenger.send_message(shard, BalancerMessage{payload});

@@ -44,7 +44,7 @@ class KeySampler {
   uint64_t stride_ = 1;
 };
 
-// Sends records to their owners, which the balancer may change meanwhile.
+// Sends records to their owners, which a move may change meanwhile.
 class RecordLoader {
  public:
   RecordLoader(BlockingClient& client, uint64_t backup_id)
@@ -136,13 +136,15 @@ std::vector<RestoreState> swap_states(BlockingClient& client, const SwapRestoreS
   return client.call_all_shards<RestoreState>(request);
 }
 
-// Returns once no shard is in an earlier phase than `request.desired`.
-void advance_phase(BlockingClient& client, const SwapRestoreState& request) {
-  for (const RestoreState& state : swap_states(client, request)) {
-    if (state.backup_id != request.desired.backup_id || state.phase < request.desired.phase) {
-      refuse_cluster("got another server or another restore during this one");
-    }
+// Takes every shard to `request.desired`, and returns their number.
+size_t advance_phase(BlockingClient& client, SwapRestoreState request) {
+  swap_states(client, request);
+  request.expected = {};  // For shards that were added during the restore.
+  const std::vector<RestoreState> states = swap_states(client, request);
+  for (const RestoreState& state : states) {
+    if (state != request.desired) refuse_cluster("is the target of another restore");
   }
+  return states.size();
 }
 
 // The latest phase that an earlier restore of the backup reached on any shard.
@@ -195,9 +197,10 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     fence_cluster(client, fenced, reached_phase == RestorePhase::kFenced);
   }
   if (reached_phase < RestorePhase::kFinished) {
-    advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
-                           summary.allocated_inode_count + kSkippedInodeCount});
-    const auto ranges = sampler.compute_ranges(client.wait_for_cluster_map().shards.size());
+    const size_t shard_count =
+        advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
+                               summary.allocated_inode_count + kSkippedInodeCount});
+    const auto ranges = sampler.compute_ranges(shard_count);
     for (ShardId shard = 0; shard < ranges.size(); ++shard) {
       if (is_valid_range(ranges[shard])) move_ranges(client, {ranges[shard]}, shard);
     }

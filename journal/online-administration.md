@@ -6,6 +6,8 @@ The balancer moves ranges and clients write while fsck reads. A plain scan then 
 
 ## fsck
 
+This first design was replaced by a [consistent snapshot](consistent-snapshot.md).
+
 Rejected without being built: pausing the balancer (a killed fsck would leave it paused, and writes still interfere), restarting the scan after
 any move (it may never finish), and a snapshot across shards (multi-version state on the critical path).
 

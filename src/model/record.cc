@@ -101,6 +101,8 @@ std::string encode_record(const Forwarding& forwarding) {
 
 std::string encode_record(const SessionRecord& record) { return encode(kSessionTag, record); }
 
+bool is_reference(std::string_view value) { return value.starts_with(kReferenceTag); }
+
 Record decode_record(std::string_view value) {
   Decoder decoder(value);
   const auto tag = decoder.read<uint8_t>();

@@ -91,6 +91,8 @@ std::string encode_record(const Forwarding& forwarding);
 std::string encode_record(const SessionRecord& record);
 // Throws DecodeError.
 Record decode_record(std::string_view value);
+// Whether `value` is a Reference. Much cheaper than decoding it.
+bool is_reference(std::string_view value);
 
 Handle encode_handle(const InodeAddress& address);
 // Returns std::nullopt for bytes that are not a handle.

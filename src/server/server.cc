@@ -17,6 +17,8 @@ namespace {
 // The load counts as concurrent for this long after a shard has held this many replies.
 constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
+constexpr size_t kMaxEagerPeerCount = 32;
+constexpr size_t kConnectionsPerHeartbeat = 4;
 
 [[noreturn]] void reject_message_type(MessageType type, std::string_view sender) {
   throw DecodeError(fmt::format("a server does not accept message type {} from {}",
@@ -94,6 +96,7 @@ class Server::Components {
     process_.is_heartbeat_due = now_ns >= heartbeat_deadline_ns_;
     if (process_.is_heartbeat_due) {
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
+      connect_to_next_peers();
       process_.capacity = settings_.measure_capacity();
       log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
       controller_link_.check_not_superseded();
@@ -223,6 +226,19 @@ class Server::Components {
     }
   }
 
+  // Keeps handshakes out of the first burst. A link serves both directions, so half of the ring is
+  // enough; a larger cluster opens its remaining links on demand.
+  void connect_to_next_peers() {
+    const std::vector<ServerEntry>& servers = get_map().servers;
+    const size_t peer_count = std::min(servers.size() / 2, kMaxEagerPeerCount);
+    for (size_t step = 0; step < std::min(peer_count, kConnectionsPerHeartbeat); ++step) {
+      const ServerId peer =
+          (settings_.server + 1 + next_peer_offset_++ % peer_count) % servers.size();
+      if (servers[peer].is_up)
+        network_.open_connection(make_server_node(peer), TrafficClass::kShard);
+    }
+  }
+
   void deliver_local_messages() {
     const std::string messages = router_.take_local_messages();
     for (Decoder decoder(messages); !decoder.is_at_end();) {
@@ -258,6 +274,7 @@ class Server::Components {
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
+  size_t next_peer_offset_ = 0;
   bool are_clients_paused_ = false;
 };
 

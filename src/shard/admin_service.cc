@@ -17,6 +17,7 @@ AdminError make_range_error(const KeyRange& range) {
 }
 
 bool is_renamed_directory(Table table, std::string_view value) {
+  if (table == Table::kEntry && !is_reference(value)) return false;
   const Record record = decode_record(value);
   if (const auto* reference = std::get_if<Reference>(&record)) return S_ISDIR(reference->file_type);
   const auto* inode = std::get_if<Inode>(&record);

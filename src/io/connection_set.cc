@@ -8,8 +8,8 @@ struct ReadBudget {
   size_t receive_size;
   Nanoseconds duration_ns;
 };
-constexpr ReadBudget kServerBudget = {64 << 10, kMillisecond};
-constexpr ReadBudget kClientBudget = {17 << 10, 500 * kMicrosecond};  // Fits a full TLS record.
+constexpr ReadBudget kServerBudget = {256 << 10, kMillisecond};
+constexpr ReadBudget kClientBudget = {17 << 10, 1500 * kMicrosecond};  // Fits a full TLS record.
 
 // A client's requests stay unread while more than this is queued for it.
 constexpr size_t kClientBackpressureBytes = 1 << 20;

@@ -63,6 +63,10 @@ through `CANOPY_FIELDS` and encodes it again, and the log target computes valid 
 | `server` | An attempt with a pending request's id and another anchor waited forever | The attempt is dropped |
 | `log` | A malformed record with a valid checksum escaped recovery as a `DecodeError` | A `DiskError` that names the directory; indexes are validated too |
 | Undefined-behavior sanitizer, 6 of 20 seeds | A prefetch added an offset to a null pointer | Integer arithmetic |
+| A cluster test of the thread sanitizer's build | Two classes were named `canopy::Task`, and a server ran the workload generator's destructor | Renamed in 6c13d5f |
+
+After the first two fixes libFuzzer found nothing, in short runs on a busy machine: `server` 1,149 inputs, `log` 38,138, `batch`
+100,503, `record` 50,413, `trace` 10,475 and `frame` 208,710. The coverage of `server` was still growing.
 
 Treating a malformed record as damage was rejected: the cause is a bug that all replicas may share, and each would discard its data.
 

@@ -76,7 +76,9 @@ void RequestTracker::transmit_request(Lane& lane, Nanoseconds now_ns) {
 
 void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   ClientRequest& message = lane.message;
-  schedule_transmission(lane, retry_policy_.get_reply_deadline(lane.start_ns, now_ns));
+  schedule_transmission(lane,
+                        std::max(retry_policy_.get_reply_deadline(lane.start_ns, now_ns),
+                                 RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
   const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
   const Ownership owner = lane.cache->find_owner(message.anchor);
   const auto target = router_.choose_target(owner, attempt);
@@ -158,7 +160,9 @@ void RequestTracker::handle_reply(Decoder& decoder) {
     handle_expiry(lane, header, now_ns);
   } else {
     if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(lane);
-    schedule_transmission(lane, retry_policy_.get_backoff_deadline(lane.start_ns, now_ns));
+    schedule_transmission(lane,
+                          std::max(retry_policy_.get_backoff_deadline(lane.start_ns, now_ns),
+                                   RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
   }
 }
 

@@ -29,6 +29,12 @@ class RetryPolicy {
     return now_ns + std::clamp(elapsed_ns / 3, 4 * kMillisecond, 250 * kMillisecond);
   }
 
+  // The earliest repetition that keeps a process below 100,000 timer-driven retransmissions per
+  // second. Without it, the backlog after an outage delays replies and so multiplies itself.
+  static Nanoseconds get_paced_deadline(size_t outstanding_count, Nanoseconds now_ns) {
+    return now_ns + static_cast<Nanoseconds>(outstanding_count) * 10 * kMicrosecond;
+  }
+
  private:
   Nanoseconds failover_ns_ = std::numeric_limits<Nanoseconds>::min() / 2;
 };

@@ -21,6 +21,8 @@ PACKAGES += clang libclang-rt-dev llvm
 endif
 # For the tests of the C API and the Python package.
 PACKAGES += python3-pytest
+# For metrics and the dashboard.
+PACKAGES += libcivetweb-dev prometheus-cpp-dev
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find python tests -name '*.py')
@@ -34,6 +36,7 @@ build: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) canopy
 
 test: configure
+	@scripts/install-packages.sh chromium prometheus
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
 

@@ -98,6 +98,7 @@ run_failover() {
 
 print_heading "Starting $server_count servers, the controllers and etcd"
 "$canopy" cluster up "$cluster" --servers "$server_count"
+echo "Dashboard, while the demo runs: $("$canopy" cluster dashboard "$cluster")"
 
 print_heading "Three bursts of $burst_rate creates/s, at 1, 4 and 7 s, each into another project," \
   "over $background_rate operations/s from $client_count clients"

@@ -24,8 +24,10 @@ run_as_root apt-get update -qq
 run_as_root env DEBIAN_FRONTEND=noninteractive \
   apt-get install -qq -y --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
 
-# The package starts a system service without authentication. Canopy needs only the program.
-if [[ " ${missing_packages[*]} " == *' etcd-server '* ]]; then
-  run_as_root invoke-rc.d etcd stop
-  run_as_root update-rc.d etcd disable
-fi
+# These packages start a system service without authentication. Canopy needs only the programs.
+for package in "${missing_packages[@]}"; do
+  if [[ $package == etcd-server || $package == prometheus ]]; then
+    run_as_root invoke-rc.d "${package%-server}" stop
+    run_as_root update-rc.d "${package%-server}" disable
+  fi
+done

@@ -20,6 +20,8 @@ inline constexpr uint32_t kMaxPageEntryCount = 1024;
 inline constexpr uint64_t kRootInodeNumber = 1;
 // The client gave up. A mutation with this error may or may not take effect.
 inline constexpr int kOutcomeUnknown = ETIMEDOUT;
+// An administrator has evicted this client. The request had no effect.
+inline constexpr int kClientEvicted = ESHUTDOWN;
 
 // Opaque reference to an inode, valid on every client. The empty handle is the root directory.
 // A handle follows its inode through migrations and renames, and yields ESTALE once the last link

@@ -34,6 +34,7 @@ struct BalancerContext {
 
   const ShardId shard;
   const BalancerSettings settings;
+  const bool& is_paused;
   const Clock& clock;
   const StateStore& state;
   const CapacityLevel& capacity_level;

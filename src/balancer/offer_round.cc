@@ -27,6 +27,7 @@ Nanoseconds OfferRound::advance_round(Nanoseconds now_ns) {
 }
 
 void OfferRound::start_round(Nanoseconds now_ns) {
+  if (context_.is_paused) return;
   std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
   if (proposals.empty()) return;
   ++round_id_;
@@ -43,6 +44,7 @@ void OfferRound::finish_round(Nanoseconds now_ns) {
   for (const ShardId shard : std::exchange(pending_shards_, {})) {
     context_.loads.record_timeout(shard, now_ns);
   }
+  if (context_.is_paused) admitting_shards_.clear();
   if (!admitting_shards_.empty())
     policy_.start_exports(std::exchange(admitting_shards_, {}), now_ns);
 }

@@ -25,6 +25,10 @@ class ShardOutput {
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
   // Whether so many bytes are waiting for `client` that it should get no further large reply.
   virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
+
+  // These call the Network at once.
+  virtual std::string get_client_address(NodeId /*client*/) const { return {}; }
+  virtual void disconnect_client(NodeId /*client*/, const std::string& /*cause*/) {}
 };
 
 // The simulator randomizes these; any positive values are safe.
@@ -59,6 +63,7 @@ struct ShardContext {
   ShardOutput& output;
   ShardCounters counters;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
+  bool is_balancer_paused = false;
 
   const StateStore& get_state() const { return store.get_state(); }
 };

@@ -53,6 +53,11 @@ void ClientSession::run_with_progress(const std::function<bool()>& is_done,
   }
 }
 
+ClusterSample ClientSession::take_sample(const std::vector<AdminRequest>& requests) {
+  runtime_.wait_for_cluster_map(kClusterMapTimeout);
+  return take_cluster_sample(client_, requests);
+}
+
 Response ClientSession::execute_request(Request request) {
   request.credentials = credentials_;
   return client_.execute_request(std::move(request));

@@ -6,11 +6,14 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/monitoring/cluster_sample.h"
 #include "cli/report_output.h"
 #include "client/blocking_client.h"
 #include "client/client_runtime.h"
 
 namespace canopy {
+
+inline constexpr Nanoseconds kClusterMapTimeout = 10 * kSecond;  // For diagnostic commands.
 
 class ClientSession {
  public:
@@ -23,6 +26,9 @@ class ClientSession {
   const ClientConfiguration& get_configuration() const { return configuration_; }
   const Identity& get_identity() const { return identity_; }
   const Credentials& get_credentials() const { return credentials_; }
+
+  // See take_cluster_sample.
+  ClusterSample take_sample(const std::vector<AdminRequest>& requests);
 
   // Uses the credentials of the process.
   Response execute_request(Request request);

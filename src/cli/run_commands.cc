@@ -6,6 +6,8 @@
 #include <fstream>
 
 #include "cli/lifecycle_commands.h"
+#include "cli/monitoring/dashboard.h"
+#include "cli/monitoring/metrics.h"
 #include "cli/server_heap.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
@@ -94,6 +96,7 @@ void run_server(const ServerConfiguration& configuration) {
   Server server(settings, loop.get_clock(), network, disk);
   // Turns that are much more frequent than syncs complete no write sooner.
   loop.set_coalescing_interval(settings.log.sync_interval_ns / 2);
+  const auto metrics = serve_metrics(configuration.metrics_address, loop, server);
   // Only after recovery: until then, peers get a refusal at once instead of a timeout.
   network.listen_on(configuration.listen_address);
   spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,
@@ -113,6 +116,8 @@ void run_controller(const ControllerConfiguration& configuration) {
   Controller controller(make_controller_settings(configuration, context.get_cluster_id()),
                         loop.get_clock(), network, store);
   network.listen_on(configuration.listen_address);
+  const auto metrics = serve_metrics(configuration.metrics_address, loop, controller);
+  const auto dashboard = serve_dashboard(configuration, context, loop, controller);
   spdlog::info("controller {} of cluster {:016x} is listening on {}", configuration.id,
                context.get_cluster_id(), configuration.listen_address);
   loop.run(controller);

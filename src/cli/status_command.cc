@@ -2,29 +2,19 @@
 #include <fmt/format.h>
 
 #include "cli/client_session.h"
-#include "client/admin/cluster_health.h"
+#include "cli/monitoring/activity_report.h"
 #include "client/admin/replica_checker.h"
 
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kClusterMapTimeout = 10 * kSecond;
-constexpr Nanoseconds kServerStatusTimeout = 2 * kSecond;
-
 struct StatusArguments {
   bool is_json = false;
 };
 
-struct ClusterStatus {
-  std::vector<std::optional<ServerStatus>> servers;
-  ClusterMap map;
+struct ClusterStatus : ClusterSample {
   std::vector<HealthFinding> findings;
 };
-
-const char* get_health_name(const ClusterStatus& status) {
-  const Health health = status.findings.empty() ? Health::kHealthy : status.findings[0].severity;
-  return std::array{"healthy", "degraded", "unavailable"}.at(static_cast<size_t>(health));
-}
 
 const char* get_state_name(const ReplicaStatus* replica) {
   if (replica == nullptr) return "unreachable";
@@ -64,13 +54,18 @@ ReportJson make_server_json(const ClusterStatus& cluster, ServerId server) {
   return object;
 }
 
-ReportJson make_status_json(const ClusterStatus& status) {
-  ReportJson report = {{"health", get_health_name(status)},
-                       {"findings", ReportJson::array()},
-                       {"map_version", status.map.version}};
-  for (const HealthFinding& finding : status.findings) {
-    report["findings"].push_back({{"cause", finding.cause}, {"next_step", finding.next_step}});
+void add_shard_fields(ReportJson& object, const ShardStatus& status) {
+  object.update({{"is_balancer_paused", status.is_balancer_paused},
+                 {"move_count", status.exports.size()},
+                 {"waiting_count", status.waiting_count}});
+  for (size_t table = 0; table < kTableCount; ++table) {
+    object["record_counts"][kTableNames[table]] = status.record_counts.at(table);
   }
+}
+
+ReportJson make_status_json(const ClusterStatus& status) {
+  ReportJson report = make_health_json(status.findings);
+  report["map_version"] = status.map.version;
   for (ServerId server = 0; server < status.servers.size(); ++server) {
     report["servers"].push_back(make_server_json(status, server));
   }
@@ -82,16 +77,40 @@ ReportJson make_status_json(const ClusterStatus& status) {
                                 {"epoch", entry.epoch},
                                 {"primary", entry.primary},
                                 {"members", entry.members}});
+    if (status.shards[shard].has_answered)
+      add_shard_fields(report["shards"].back(), status.shards[shard].status);
   }
   return report;
 }
 
+void print_activity(ClientSession& session, const std::vector<ShardSample>& shards) {
+  size_t paused_count = 0;
+  size_t move_count = 0;
+  size_t waiting_count = 0;
+  for (const ShardSample& shard : shards) {
+    paused_count += shard.status.is_balancer_paused;
+    move_count += shard.status.exports.size();
+    waiting_count += shard.status.waiting_count;
+  }
+  if (paused_count > 0) {
+    session.print_line(fmt::format("balancer: paused on {} of {} shards (canopy balancer resume)",
+                                   paused_count, shards.size()));
+  }
+  if (move_count > 0) {
+    session.print_line(fmt::format("moves in flight: {} (canopy subtree history)", move_count));
+  }
+  if (waiting_count > 0) {
+    session.print_line(fmt::format("waiting requests: {} (canopy blocked)", waiting_count));
+  }
+}
+
 void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
-  session.print_line(fmt::format("health: {}", get_health_name(cluster)));
+  session.print_line(fmt::format("health: {}", get_health_name(cluster.findings)));
   for (const HealthFinding& finding : cluster.findings) {
     session.print_line(
         fmt::format("  {}\n    next step: {}", format_name(finding.cause), finding.next_step));
   }
+  print_activity(session, cluster.shards);
   static constexpr std::string_view kRowFormat = "{:>6}  {:10}  {:21}  {:>11}  {:>10}  {:10}  {}";
   session.print_line("\n" + fmt::format(kRowFormat, "SERVER", "STATE", "ADDRESS", "ENTRIES",
                                         "MEMORY MiB", "PRIMARY OF", "BACKUP OF"));
@@ -113,10 +132,7 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
 }
 
 void run_status(ClientSession& session, const StatusArguments& arguments) {
-  session.get_runtime().wait_for_cluster_map(kClusterMapTimeout);
-  BlockingClient& client = session.get_client();
-  ClusterStatus status{client.fetch_server_statuses(kServerStatusTimeout),
-                       client.wait_for_cluster_map()};
+  ClusterStatus status{session.take_sample({GetShardStatus{}})};
   status.findings = assess_health(status.map, status.servers);
   arguments.is_json ? session.print_json(make_status_json(status))
                     : print_status_text(session, status);

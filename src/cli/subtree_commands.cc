@@ -1,9 +1,11 @@
-// canopy subtree list | owner | move | pin | unpin.
+// canopy subtree list | owner | move | pin | unpin | history | cancel.
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "cli/client_session.h"
+#include "cli/monitoring/move_report.h"
 #include "client/admin/subtree.h"
-#include "client/admin/subtree_listing.h"
+#include "client/admin/subtree_ranges.h"
 
 namespace canopy {
 namespace {
@@ -11,6 +13,7 @@ namespace {
 struct SubtreeArguments {
   std::string path;
   std::optional<ShardId> shard;
+  size_t move_count = 50;
   bool is_json = false;
 };
 
@@ -66,25 +69,44 @@ void run_unpin(ClientSession& session, const SubtreeArguments& arguments) {
                was_pinned ? "unpinned" : "was not pinned");
 }
 
-ReportJson make_range_json(const KeyRange& range, const RangePath& location, ReportJson fields) {
-  set_bytes_field(fields, "path", location.path);
-  fields.update({{"is_whole_subtree", location.is_whole_subtree},
-                 {"begin", format_key(range.begin)},
-                 {"end", format_key(range.end)}});
-  return fields;
+void print_moves(ClientSession& session, const SubtreeArguments& arguments,
+                 const ClusterSample& sample, std::vector<Move> moves) {
+  std::vector<std::string> keys;
+  keys.reserve(moves.size());
+  for (const Move& move : moves) keys.push_back(move.state.range.begin);
+  const DirectoryNames names =
+      fetch_available_names(session.get_client(), sample, keys).value_or(DirectoryNames());
+  ReportJson report = {{"moves", ReportJson::array()},
+                       {"unavailable_shards", sample.list_silent_shards()}};
+  for (Move& move : moves) {
+    move.location = resolve_range(names, move.state.range);
+    report["moves"].push_back(make_move_json(move));
+  }
+  arguments.is_json ? session.print_json(report) : session.print_text(format_moves(moves));
+  warn_of_silent_shards(sample);
 }
 
-// A part of a directory is shown as its interval of the 32-bit name hashes.
-std::string format_range(const KeyRange& range, const RangePath& location) {
-  if (location.is_whole_subtree) return format_name(location.path);
-  return fmt::format("{} [{:08x}, {:08x})", format_name(location.path),
-                     find_first_slot(location.placement, range.begin),
-                     find_first_slot(location.placement, range.end));
+void run_history(ClientSession& session, const SubtreeArguments& arguments) {
+  const ClusterSample sample = session.take_sample({GetExportHistory{}, GetShardStatus{}});
+  print_moves(session, arguments, sample, list_recent_moves(sample, arguments.move_count));
 }
 
-const char* get_reason_name(MoveReason reason) {
-  return std::array{"operator", "heat", "size", "merge", "capacity"}.at(
-      static_cast<size_t>(reason));
+// Skips unavailable shards, because an unavailable importer is a common reason to cancel.
+void run_cancel(ClientSession& session, const SubtreeArguments& arguments) {
+  BlockingClient& client = session.get_client();
+  const std::string placement =
+      arguments.path == "/" ? "" : find_directory_placement(client, arguments.path);
+  const ClusterSample sample = session.take_sample({CancelMoves{get_prefix_range(placement)}});
+  std::vector<Move> moves = list_recent_moves(sample, SIZE_MAX);
+  if (!placement.empty() && sample.list_silent_shards().empty()) {
+    KeyRangeSet renamed_ranges = find_subtree_ranges(client, placement);
+    renamed_ranges.remove_range(get_prefix_range(placement));
+    for (const KeyRange& range : renamed_ranges.list_ranges()) {
+      absl::c_copy(list_recent_moves(session.take_sample({CancelMoves{range}}), SIZE_MAX),
+                   std::back_inserter(moves));
+    }
+  }
+  print_moves(session, arguments, sample, std::move(moves));
 }
 
 ReportJson make_listing_json(const SubtreeListing& listing, const ClusterMap& map) {
@@ -95,13 +117,7 @@ ReportJson make_listing_json(const SubtreeListing& listing, const ClusterMap& ma
     report["ranges"].push_back(make_range_json(
         row.range, location, {{"shard", shard}, {"server", map.shards[shard].primary}}));
   }
-  for (const auto& [exporter, state, location] : listing.moves) {
-    report["moves"].push_back(make_range_json(state.range, location,
-                                              {{"exporter", exporter},
-                                               {"importer", state.importer},
-                                               {"reason", get_reason_name(state.reason)},
-                                               {"record_count", state.record_count}}));
-  }
+  for (const Move& move : listing.moves) report["moves"].push_back(make_move_json(move));
   for (const auto& [path, shards] : listing.pins) {
     set_bytes_field(report["pins"].emplace_back(ReportJson{{"shards", shards}}), "path", path);
   }
@@ -138,7 +154,13 @@ void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options
   CLI::App* move = commands.add_report("move", "Move a subtree and wait for completion", run_move);
   CLI::App* pin = commands.add_report("pin", "Stop the balancer from moving a subtree", run_pin);
   CLI::App* unpin = commands.add_report("unpin", "Remove a pin", run_unpin);
-  for (CLI::App* command : {owner, move, pin, unpin}) {
+  CLI::App* cancel =
+      commands.add_report("cancel", "Stop the moves in flight within a subtree", run_cancel);
+  commands.add_report("history", "List the most recent moves and their reasons", run_history)
+      ->add_option("-n,--count", arguments.move_count, "Number of moves")
+      ->check(CLI::PositiveNumber.description(""))
+      ->capture_default_str();
+  for (CLI::App* command : {owner, move, pin, unpin, cancel}) {
     command->add_option("PATH", arguments.path, "A directory")
         ->check(check_absolute_path)
         ->required();

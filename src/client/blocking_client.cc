@@ -69,6 +69,23 @@ std::vector<AdminReply> BlockingClient::call_shards(const std::vector<ShardCall>
   return std::move(results->values);
 }
 
+std::vector<AdminReply> BlockingClient::poll_shards(
+    const AdminRequest& request, Nanoseconds timeout_ns,
+    const std::function<bool(ShardId)>& is_skipped) {
+  const auto results = std::make_shared<PendingResults<AdminReply>>();
+  results->values.resize(wait_for_cluster_map().shards.size());
+  for (ShardId shard = 0; shard < results->values.size(); ++shard) {
+    if (is_skipped(shard)) continue;
+    ++results->outstanding_count;
+    core_.submit_admin_request(shard, request, [results, shard](AdminReply reply) {
+      results->values[shard] = std::move(reply);
+      --results->outstanding_count;
+    });
+  }
+  run_until_([&] { return results->outstanding_count == 0; }, get_monotonic_ns() + timeout_ns);
+  return results->values;
+}
+
 std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
     Nanoseconds timeout_ns) {
   const std::vector<ServerEntry>& servers = wait_for_cluster_map().servers;

@@ -55,6 +55,10 @@ class BlockingClient {
     for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
     return call_shards_for<Reply>(calls);
   }
+  // Sends `request` to every shard that is not `is_skipped`. The result is indexed by shard, with
+  // an AdminError for each one that is skipped, fails or does not answer within `timeout_ns`.
+  std::vector<AdminReply> poll_shards(const AdminRequest& request, Nanoseconds timeout_ns,
+                                      const std::function<bool(ShardId)>& is_skipped);
   // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
   std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.

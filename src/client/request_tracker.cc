@@ -158,6 +158,9 @@ void RequestTracker::handle_reply(Decoder& decoder) {
     complete_request(lane, std::move(response));
   } else if (header.status == ReplyStatus::kExpired) {
     handle_expiry(lane, header, now_ns);
+  } else if (header.status == ReplyStatus::kEvicted) {
+    const bool may_have_effect = lane.message.id.attempt > 0 && is_mutation(request.operation);
+    complete_request(lane, {.error = may_have_effect ? kOutcomeUnknown : kClientEvicted});
   } else {
     if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(lane);
     schedule_transmission(lane,

@@ -13,6 +13,8 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kPrimaryChangeCount = 32;
+
 // Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
 bool is_report_ahead(const ServerReport& report, const ClusterMap& map) {
   return report.map_version > map.version ||
@@ -42,6 +44,13 @@ class Controller::Components {
 
   const ClusterMap& get_map() const { return map_; }
   bool is_active() const { return map_.version > 0 && map_.active_controller == settings_.index; }
+
+  ControllerStatus get_status() const {
+    ControllerStatus status = status_;
+    status.problem = failure_cause_.empty() && map_.version == 0 ? "there is no cluster map yet"
+                                                                 : failure_cause_;
+    return status;
+  }
 
   void handle_message(const Peer& sender, std::string_view message) {
     Decoder decoder(message);
@@ -270,10 +279,25 @@ class Controller::Components {
     needs_plan_ = true;
   }
 
+  void record_primary_changes(const ClusterMap& next) {
+    for (ShardId shard = 0; shard < std::min(map_.shards.size(), next.shards.size()); ++shard) {
+      const ShardEntry& before = map_.shards[shard];
+      const ShardEntry& after = next.shards[shard];
+      const bool is_failover = after.failover_count > before.failover_count;
+      if (!is_failover && (before.epoch == 0 || before.primary == after.primary)) continue;
+      ++(is_failover ? status_.failover_count : status_.handover_count);
+      status_.primary_changes.push_front(
+          {clock_.get_wall_ns(), shard, before.primary, after.primary, is_failover});
+      if (status_.primary_changes.size() > kPrimaryChangeCount) status_.primary_changes.pop_back();
+    }
+  }
+
   // Every controller distributes what it learns, because the writer may have failed.
   void adopt_map(const VersionedValue& current) {
     const uint64_t previous_version = map_.version;
-    map_ = current.revision == 0 ? ClusterMap{} : decode<ClusterMap>(current.value);
+    ClusterMap next = current.revision == 0 ? ClusterMap{} : decode<ClusterMap>(current.value);
+    record_primary_changes(next);
+    map_ = std::move(next);
     revision_ = current.revision;
     if (map_.version <= previous_version) return;
     network_.set_revoked_keys(map_.revoked_key_ids);
@@ -292,6 +316,7 @@ class Controller::Components {
 
   ClusterMap map_;
   int64_t revision_ = 0;
+  ControllerStatus status_;
   ServerMonitor monitor_;
   MapPublisher publisher_;
 
@@ -322,6 +347,8 @@ void Controller::handle_disconnect(NodeId node, std::string_view /*cause*/) {
 Nanoseconds Controller::finish_turn() { return components_->finish_turn(); }
 
 const ClusterMap& Controller::get_cluster_map() const { return components_->get_map(); }
+
+ControllerStatus Controller::get_status() const { return components_->get_status(); }
 
 bool Controller::is_active() const { return components_->is_active(); }
 

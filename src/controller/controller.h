@@ -1,6 +1,7 @@
 // The core of a controller process.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -32,6 +33,22 @@ struct ControllerSettings {
   EventLogger log_event = [](std::string_view) {};
 };
 
+struct PrimaryChange {
+  Nanoseconds time_ns = 0;  // Wall time at which this controller learned of it.
+  ShardId shard = 0;
+  ServerId previous_primary = 0;
+  ServerId primary = 0;
+  bool is_failover = false;  // The previous primary was suspected or restarted; else a handover.
+};
+
+// The changes and counts are those that this process has seen.
+struct ControllerStatus {
+  std::string problem;  // Why this controller could not perform a failover, or empty.
+  uint64_t failover_count = 0;
+  uint64_t handover_count = 0;
+  std::deque<PrimaryChange> primary_changes;  // The most recent ones, newest first.
+};
+
 // The etcd key whose value is the encoded ClusterMap.
 std::string make_cluster_map_key(uint64_t cluster_id);
 
@@ -53,6 +70,7 @@ class Controller : public Process {
   const ClusterMap& get_cluster_map() const;
   // Whether this controller wrote that map.
   bool is_active() const;
+  ControllerStatus get_status() const;
 
  private:
   class Components;

@@ -99,6 +99,7 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   });
   if (accusers.size() >= get_majority(members.size())) {
     raise_epoch(entry, choose_primary(shard, accusers));
+    ++entry.failover_count;
     return fmt::format("failover from server {}", old_primary);
   }
 
@@ -106,6 +107,7 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   if (report == nullptr || report->incarnation == entry.primary_incarnation) return std::nullopt;
   const auto is_up = [&](ServerId member) { return monitor_.is_up(member); };
   raise_epoch(entry, choose_primary(shard, filter_servers(members, is_up)));
+  ++entry.failover_count;
   return fmt::format("server {} has restarted", old_primary);
 }
 

@@ -43,7 +43,7 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
-             "memory_limit_mib", "disk_limit_mib", "tls"});
+             "memory_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -63,13 +63,16 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
   result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");
   result.disk_limit_bytes = read_limit_bytes(table, "disk_limit_mib");
+  if (table.has_key("metrics_address"))
+    result.metrics_address = table.read_address("metrics_address");
   result.tls = read_tls_files(table);
   return result;
 }
 
 ControllerConfiguration load_controller_configuration(const std::filesystem::path& file) {
-  const TomlReader table(file, {"id", "controllers", "listen_address", "server_count",
-                                "replacement_delay_ms", "tls", "etcd"});
+  const TomlReader table(
+      file, {"id", "controllers", "listen_address", "server_count", "replacement_delay_ms",
+             "metrics_address", "dashboard", "tls", "etcd"});
   ControllerConfiguration result;
   result.controllers = table.read_addresses("controllers");
   result.id = table.read_integer("id", 0, result.controllers.size() - 1);
@@ -80,6 +83,12 @@ ControllerConfiguration load_controller_configuration(const std::filesystem::pat
   result.tls = read_tls_files(table);
   const TomlReader etcd = table.read_table("etcd", {"endpoints", "tls"});
   result.etcd = {etcd.read_addresses("endpoints"), read_tls_files(etcd)};
+  if (table.has_key("metrics_address"))
+    result.metrics_address = table.read_address("metrics_address");
+  if (table.has_key("dashboard")) {
+    const TomlReader dashboard = table.read_table("dashboard", {"address", "token_file"});
+    result.dashboard = {dashboard.read_address("address"), dashboard.read_path("token_file")};
+  }
   return result;
 }
 

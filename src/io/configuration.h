@@ -48,12 +48,18 @@ struct ServerConfiguration {
   std::optional<Nanoseconds> sync_interval_ns;
   uint64_t memory_limit_bytes = UINT64_MAX;
   uint64_t disk_limit_bytes = UINT64_MAX;
+  std::string metrics_address;  // Empty: no HTTP endpoint.
   TlsFiles tls;
 };
 
 struct EtcdConfiguration {
   std::vector<std::string> endpoints;  // Not empty.
   TlsFiles tls;
+};
+
+struct DashboardConfiguration {
+  std::string address;
+  std::filesystem::path token_file;
 };
 
 struct ControllerConfiguration {
@@ -64,6 +70,8 @@ struct ControllerConfiguration {
   std::optional<Nanoseconds> replacement_delay_ns;
   TlsFiles tls;
   EtcdConfiguration etcd;
+  std::string metrics_address;  // Empty: no HTTP endpoint.
+  std::optional<DashboardConfiguration> dashboard;
 };
 
 // These throw ConfigurationError. Paths in the result are absolute.

@@ -92,6 +92,17 @@ bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
   return established_links_.contains(make_link(node, traffic_class)) || node == self_;
 }
 
+std::string TlsNetwork::get_client_address(NodeId client) const {
+  const TlsConnection* connection = find_connection({client, TrafficClass::kClient});
+  return connection == nullptr ? "" : connection->stream.get_peer_address();
+}
+
+void TlsNetwork::disconnect_client(NodeId client, const std::string& cause) {
+  if (TlsConnection* connection = find_connection({client, TrafficClass::kClient})) {
+    close_with_notice(*connection, ConnectionError(cause));
+  }
+}
+
 size_t TlsNetwork::get_queued_bytes(NodeId node, TrafficClass traffic_class) const {
   const Link link = make_link(node, traffic_class);
   if (const auto* connection = find_connection(link)) return connection->stream.get_queued_bytes();

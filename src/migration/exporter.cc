@@ -14,7 +14,6 @@ constexpr size_t kHandoffsPerTurn = 4;
 constexpr uint64_t kHandoffOverheadRecordCount = 32;
 constexpr size_t kMaxActiveExportCount = 32;
 constexpr size_t kBackgroundWindowDivisor = 8;
-constexpr size_t kFinishedExportCount = 64;
 
 }  // namespace
 
@@ -28,25 +27,25 @@ Exporter::Exporter(Participant& participant)
                                   });
 }
 
-void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason reason) {
+void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason reason,
+                            uint64_t move_id) {
   const auto owned_part = transport_.ownership.find_owned_part(range.begin, range.end);
   const bool is_running = std::any_of(exports_.begin(), exports_.end(), [&](const Export& job) {
     return job.range == range && job.importer == importer &&
            (!owned_part || job.cursor <= owned_part->range.begin);
   });
   if (is_running) return;
-  cancel_exports(range);
-  if (exports_.empty()) update_retry_index();
+  stop_exports(range, ExportState::kReplaced);
   if (importer == context_.shard || !owned_part) return;
   mark_trace_point("migration.started");
-  add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns()});
+  add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns(), 0, move_id});
   is_retry_index_stale_ = true;
 }
 
 void Exporter::cancel_exports_to(ShardId importer) {
   for (const Export& job : std::vector(exports_)) {
     if (job.importer == importer && job.cursor < job.range.end)
-      cancel_exports({job.cursor, job.range.end});
+      stop_exports({job.cursor, job.range.end}, ExportState::kReplaced);
   }
 }
 
@@ -76,7 +75,8 @@ std::span<const Export> Exporter::get_active_exports() const {
   return std::span(exports_).last(std::min(exports_.size(), kMaxActiveExportCount));
 }
 
-void Exporter::cancel_exports(const KeyRange& range) {
+std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {
+  std::vector<Export> stopped_exports;
   for (Export& job : std::exchange(exports_, {})) {
     if (job.cursor < job.range.end && !range.overlaps({job.cursor, job.range.end})) {
       exports_.push_back(std::move(job));
@@ -85,16 +85,27 @@ void Exporter::cancel_exports(const KeyRange& range) {
     mark_trace_point("migration.cancelled");
     context_.store.erase_record(Table::kExport, job.range.end);
     transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
+    history_.add_export(job, job.cursor == job.range.end ? ExportState::kFinished : state);
     if (job.cursor == job.range.end) continue;
+    stopped_exports.push_back(get_history().back());
     if (range.end < job.range.end) {
-      add_export(
-          {{range.end, job.range.end}, range.end, job.importer, job.reason, 0, job.started_ns});
+      add_export({{range.end, job.range.end},
+                  range.end,
+                  job.importer,
+                  job.reason,
+                  0,
+                  job.started_ns,
+                  0,
+                  job.move_id});
     }
     if (job.cursor < range.begin) {
       job.range.end = range.begin;
+      job.record_count = 0;
       add_export(std::move(job));
     }
   }
+  if (exports_.empty()) update_retry_index();
+  return stopped_exports;
 }
 
 void Exporter::add_export(Export job) {
@@ -163,9 +174,7 @@ void Exporter::finish_export(size_t index) {
   if (exports_.empty()) update_retry_index();
 
   ++context_.counters.export_count;
-  job.finished_ns = context_.clock.get_wall_ns();
-  finished_exports_.push_back(std::move(job));
-  if (finished_exports_.size() > kFinishedExportCount) finished_exports_.pop_front();
+  history_.add_export(std::move(job), ExportState::kFinished);
 }
 
 void Exporter::update_retry_index() {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "migration/export_history.h"
 #include "transaction/participant.h"
 
 namespace canopy {
@@ -18,17 +19,19 @@ class Exporter {
 
   // Exports what this shard owns in `range`, replacing its other exports of that range. With this
   // shard as `importer`, only cancels those.
-  void start_export(const KeyRange& range, ShardId importer, MoveReason reason);
   void cancel_exports_to(ShardId importer);
+  void start_export(const KeyRange& range, ShardId importer, MoveReason reason,
+                    uint64_t move_id = 0);
+  // Stops exporting the keys in `range`. Returns the affected exports, and records them as `state`.
+  std::vector<Export> stop_exports(const KeyRange& range, ExportState state);
   // Sends a bounded number of handoffs. Returns whether more could be sent at once.
   bool send_handoffs();
 
   // The parts [cursor, range.end) are disjoint.
   const std::vector<Export>& get_exports() const { return exports_; }
-  const std::deque<Export>& get_finished_exports() const { return finished_exports_; }
+  const std::deque<Export>& get_history() const { return history_.get_exports(); }
 
  private:
-  void cancel_exports(const KeyRange& range);
   void add_export(Export job);
   void log_export(const Export& job);
   bool has_open_window(const Export& job) const;
@@ -43,7 +46,7 @@ class Exporter {
   ShardTransport& transport_;
   ShardContext& context_;
   std::vector<Export> exports_;
-  std::deque<Export> finished_exports_;
+  ExportHistory history_{context_};
   size_t next_index_ = 0;
   bool is_retry_index_stale_ = true;
 };

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "model/range_map.h"
+#include "model/shard_activity.h"
 #include "model/snapshot_messages.h"
 #include "model/table.h"
 
@@ -21,6 +22,9 @@ struct Pin {
 };
 CANOPY_FIELDS(Pin, range, path)
 
+// kReplaced: another export of the range took over, or the importer ran out of capacity.
+enum class ExportState : uint8_t { kRunning, kFinished, kReplaced, kCancelled };
+
 // One migration: everything that the exporter owns in [cursor, range.end) goes to `importer`.
 struct Export {
   KeyRange range;
@@ -30,8 +34,11 @@ struct Export {
   uint64_t record_count = 0;    // Entries and inodes handed off so far.
   Nanoseconds started_ns = 0;   // Wall time.
   Nanoseconds finished_ns = 0;  // Wall time; 0 while in progress.
+  uint64_t move_id = 0;         // MoveRange::move_id, or 0.
+  ExportState state = ExportState::kRunning;
 };
-CANOPY_FIELDS(Export, range, cursor, importer, reason, record_count, started_ns, finished_ns)
+CANOPY_FIELDS(Export, range, cursor, importer, reason, record_count, started_ns, finished_ns,
+              move_id, state)
 
 // Counted since this primary's epoch began.
 struct ShardCounters {
@@ -58,8 +65,33 @@ struct GetShardStatus {};  // Returns ShardStatus.
 struct MoveRange {
   KeyRange range;
   ShardId importer = 0;
+  // Unless 0, identifies the operator's command. Once CancelMoves has stopped an export with this
+  // id, the request starts nothing, and returns that export.
+  uint64_t move_id = 0;
 };
-CANOPY_FIELDS(MoveRange, range, importer)
+CANOPY_FIELDS(MoveRange, range, importer, move_id)
+
+// Stops the exports of keys in `range`. Returns a ShardStatus whose exports are the stopped ones.
+struct CancelMoves {
+  KeyRange range;
+};
+CANOPY_FIELDS(CancelMoves, range)
+
+struct GetExportHistory {};    // Returns std::vector<Export>, oldest first.
+struct GetShardActivity {};    // Returns ShardActivity.
+struct GetBlockedRequests {};  // Returns std::vector<BlockedRequest>, longest wait first.
+
+// A paused shard's balancer starts no export and admits no import. Returns ShardStatus.
+struct SetBalancerPaused {
+  bool is_paused = false;
+};
+CANOPY_FIELDS(SetBalancerPaused, is_paused)
+
+// Disconnects a client process, and refuses its later requests. Returns ShardStatus.
+struct EvictClient {
+  uint64_t client = 0;  // Its NodeId::index.
+};
+CANOPY_FIELDS(EvictClient, client)
 
 // Adds or removes a pin on the addressed shard. Returns what MoveRange does.
 struct SetPin {
@@ -77,8 +109,10 @@ struct DumpRecords {
 };
 CANOPY_FIELDS(DumpRecords, table, range, only_renamed_directories)
 
-using AdminRequest = std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords, OpenSnapshot,
-                                  ReadSnapshot, CloseSnapshot, SwapRestoreState, RestoreRecords>;
+using AdminRequest =
+    std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords, OpenSnapshot, ReadSnapshot,
+                 CloseSnapshot, SwapRestoreState, RestoreRecords, CancelMoves, GetExportHistory,
+                 GetShardActivity, GetBlockedRequests, SetBalancerPaused, EvictClient>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
@@ -89,16 +123,16 @@ CANOPY_FIELDS(AdminError, is_retryable, message)
 struct ShardStatus {
   Epoch epoch = 0;
   std::vector<RangeRow> owned_rows;
-  std::vector<Export> exports;           // In progress.
-  std::vector<Export> finished_exports;  // The most recent ones of this epoch.
+  std::vector<Export> exports;  // In progress.
   std::vector<Pin> pins;
   std::vector<uint64_t> record_counts;  // Indexed by Table.
   uint64_t waiting_count = 0;           // Requests, transactions and messages that wait.
   uint64_t cached_grant_count = 0;
   ShardCounters counters;
+  bool is_balancer_paused = false;
 };
-CANOPY_FIELDS(ShardStatus, epoch, owned_rows, exports, finished_exports, pins, record_counts,
-              waiting_count, cached_grant_count, counters)
+CANOPY_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts, waiting_count,
+              cached_grant_count, counters, is_balancer_paused)
 
 struct KeyValue {
   std::string key;
@@ -114,7 +148,8 @@ struct RecordPage {
 };
 CANOPY_FIELDS(RecordPage, records, next_key)
 
-using AdminReply = std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
-                                RestoreState, RestoreRecords>;
+using AdminReply =
+    std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost, RestoreState,
+                 RestoreRecords, std::vector<Export>, ShardActivity, std::vector<BlockedRequest>>;
 
 }  // namespace canopy

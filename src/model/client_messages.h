@@ -82,6 +82,7 @@ enum class ReplyStatus : uint8_t {
   kNotPrimary,  // This attempt was not executed: the shard is failing over.
   kExpired,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
   kOverLimit,   // This attempt was not executed: its client is over a limit (docs/security.md).
+  kEvicted,     // This attempt was not executed: an administrator has evicted the client process.
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted

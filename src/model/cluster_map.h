@@ -56,11 +56,12 @@ struct ShardEntry {
   std::vector<ServerId> preferred_members;
   std::optional<MemberChange> change;
   uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
+  uint64_t failover_count = 0;   // For monitoring.
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation, preferred_members, change,
-              changed_version)
+              changed_version, failover_count)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {

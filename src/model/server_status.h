@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/capacity.h"
+#include "model/duration_histogram.h"
 
 namespace canopy {
 
@@ -45,11 +46,12 @@ struct ServerStatus {
   uint64_t resident_bytes = 0;
   uint64_t log_bytes = 0;  // On disk.
   uint64_t sync_count = 0;
+  DurationHistogram commit_latency;  // Of each reply, from its creation to its release.
   std::string problem;  // Why the server cannot join the cluster and what to do, or empty.
   Capacity capacity;
   uint64_t map_version = 0;
 };
 CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count,
-              problem, capacity, map_version)
+              commit_latency, problem, capacity, map_version)
 
 }  // namespace canopy

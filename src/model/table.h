@@ -1,6 +1,7 @@
 // The tables of a shard's replicated state. Their numbers are part of the disk format.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -20,15 +21,20 @@ enum class Table : uint8_t {
   // Keyed by client and lane (12 bytes): the last mutation's result. Migrates with its anchor.
   kRetry,
   // Local to the shard.
-  kRange,     // The range map, keyed by each row's first key.
-  kOutbox,    // Unacknowledged channel batches.
-  kChannel,   // Sent and received sequence numbers of each channel.
-  kParked,    // Transactions and channel messages that wait.
-  kExport,    // Migrations in progress.
-  kPin,       // Pin, keyed by the first key of its range.
-  kCounters,  // Clocks, the inode number allocator and the retry watermark.
+  kRange,           // The range map, keyed by each row's first key.
+  kOutbox,          // Unacknowledged channel batches.
+  kChannel,         // Sent and received sequence numbers of each channel.
+  kParked,          // Transactions and channel messages that wait.
+  kExport,          // Migrations in progress.
+  kPin,             // Pin, keyed by the first key of its range.
+  kCounters,        // Clocks, the inode number allocator and the retry watermark.
+  kAdministration,  // The history of exports, evicted clients and the balancer's pause.
 };
-inline constexpr size_t kTableCount = static_cast<size_t>(Table::kCounters) + 1;
+inline constexpr size_t kTableCount = static_cast<size_t>(Table::kAdministration) + 1;
+inline constexpr std::array kTableNames{
+    "entry",   "inode",  "lock",   "sharers", "directory_time", "retry",         "range", "outbox",
+    "channel", "parked", "export", "pin",     "counters",       "administration"};
+static_assert(kTableNames.size() == kTableCount);
 
 // The first bytes of the keys of Table::kParked.
 inline constexpr std::string_view kParkedMessagePrefix = "m";

@@ -55,6 +55,10 @@ class Network {
   virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
+  // The "host:port" from which `client` is connected, or empty.
+  virtual std::string get_client_address(NodeId /*client*/) const { return {}; }
+  // Closes the connection, if any. The client may connect again.
+  virtual void disconnect_client(NodeId /*client*/, const std::string& /*cause*/) {}
   // Bytes passed to `send` that the transport has not yet written.
   virtual size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const = 0;
   // While paused, messages from clients stay in their sockets (TCP backpressure).

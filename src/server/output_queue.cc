@@ -23,6 +23,8 @@ void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
 
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
   ++held_reply_count_;
+  const bool is_reply = message.front() == static_cast<char>(MessageType::kClientReply);
+  if (is_reply && current_.reply_count++ == 0) current_.first_reply_ns = clock_.get_monotonic_ns();
   current_.bytes.append(message);
   current_.messages.push_back({route, current_.bytes.size()});
   if (message.size() >= kLargeReplySize) large_reply_bytes_[route.client] += message.size();
@@ -70,6 +72,9 @@ void OutputQueue::release_messages(const Primary& primary, MessageRouter& router
         router.send_to_shard(std::get<ShardId>(message.destination), bytes);
       }
     }
+    if (turn.reply_count > 0) {
+      commit_latency_.add_values(clock_.get_monotonic_ns() - turn.first_reply_ns, turn.reply_count);
+    }
     held_bytes_ -= turn.bytes.size();
     recycle_buffers(std::move(turn));
     held_turns_.pop_front();
@@ -83,6 +88,7 @@ void OutputQueue::recycle_buffers(TurnOutput turn) {
   }
   turn.messages.clear();
   turn.bytes.clear();
+  turn.reply_count = 0;
   spare_bytes_ += turn.bytes.capacity();
   spare_turns_.push_back(std::move(turn));
 }

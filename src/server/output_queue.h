@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "channel/shard_context.h"
+#include "model/duration_histogram.h"
 #include "replication/primary.h"
 #include "server/message_router.h"
 
@@ -17,11 +18,18 @@ namespace canopy {
 // what it holds.
 class OutputQueue : public ShardOutput {
  public:
-  explicit OutputQueue(const Network& network) : network_(network) {}
+  OutputQueue(const Clock& clock, Network& network, DurationHistogram& commit_latency)
+      : clock_(clock), network_(network), commit_latency_(commit_latency) {}
 
   void send_to_shard(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
   bool has_reply_backlog(NodeId client) const override;
+  std::string get_client_address(NodeId client) const override {
+    return network_.get_client_address(client);
+  }
+  void disconnect_client(NodeId client, const std::string& cause) override {
+    network_.disconnect_client(client, cause);
+  }
 
   bool has_turn_output() const { return !current_.messages.empty(); }
   // Of the finished turns.
@@ -42,13 +50,17 @@ class OutputQueue : public ShardOutput {
     OutputBarrier barrier;
     std::vector<HeldMessage> messages;
     std::string bytes;
+    uint64_t reply_count = 0;
+    Nanoseconds first_reply_ns = 0;
   };
 
   void subtract_large_reply(NodeId client, size_t size);
   void recycle_buffers(TurnOutput turn);
 
-  const Network& network_;
   absl::flat_hash_map<NodeId, uint64_t> large_reply_bytes_;  // Not yet released, by client.
+  const Clock& clock_;
+  Network& network_;
+  DurationHistogram& commit_latency_;
   TurnOutput current_;
   std::deque<TurnOutput> held_turns_;
   uint64_t held_bytes_ = 0;

@@ -61,6 +61,7 @@ class Server::Components {
     ServerStatus status{.busy_ns = process_.clock.get_busy_ns(),
                         .log_bytes = log_store_.get_log_bytes(),
                         .sync_count = log_store_.get_sync_count(),
+                        .commit_latency = commit_latency_,
                         .problem = controller_link_.describe_problem()};
     for (const auto& [shard, host] : hosts_) {
       status.replicas.push_back(host->get_replica().get_status());
@@ -69,6 +70,14 @@ class Server::Components {
     status.map_version = get_map().version;
     settings_.add_process_usage(status);
     return status;
+  }
+
+  std::vector<ShardMetrics> list_shard_metrics() const {
+    std::vector<ShardMetrics> shards;
+    for (const auto& [shard, host] : hosts_) {
+      if (auto metrics = host->get_metrics()) shards.push_back(std::move(*metrics));
+    }
+    return shards;
   }
 
   void handle_message(const Peer& sender, std::string_view message) {
@@ -128,8 +137,8 @@ class Server::Components {
  private:
   ShardHost* add_host(RecoveredReplica replica) {
     std::unique_ptr<ShardHost>& host = hosts_[replica.shard];
-    host = std::make_unique<ShardHost>(HostContext{settings_, get_map(), process_, router_},
-                                       std::move(replica));
+    host = std::make_unique<ShardHost>(
+        HostContext{settings_, get_map(), process_, router_, commit_latency_}, std::move(replica));
     return host.get();
   }
 
@@ -271,6 +280,7 @@ class Server::Components {
   ControllerLink controller_link_;
   MapPublisher publisher_;
   MessageRouter router_;
+  DurationHistogram commit_latency_;
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
@@ -296,6 +306,10 @@ Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
 bool Server::has_concurrent_load() const { return components_->has_concurrent_load(); }
 
 ServerStatus Server::get_status() const { return components_->get_status(); }
+
+std::vector<ShardMetrics> Server::list_shard_metrics() const {
+  return components_->list_shard_metrics();
+}
 
 const ClusterMap& Server::get_cluster_map() const { return components_->get_map(); }
 

@@ -13,6 +13,7 @@
 #include "replication/settings.h"
 #include "runtime/disk.h"
 #include "runtime/environment.h"
+#include "shard/shard.h"
 #include "storage/log_store.h"
 
 namespace canopy {
@@ -69,6 +70,8 @@ class Server : public Process {
   bool has_concurrent_load() const override;
 
   ServerStatus get_status() const;
+  // Of the shards whose primary this server is.
+  std::vector<ShardMetrics> list_shard_metrics() const;
   // Has version 0 until the first map arrives.
   const ClusterMap& get_cluster_map() const;
   // Null without a replica of `shard`. A primary's state includes its uncommitted entries. Valid

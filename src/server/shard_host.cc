@@ -14,7 +14,7 @@ namespace canopy {
 struct ShardHost::Execution {
   Execution(const HostContext& context, ShardId shard_id, Replica& replica)
       : store(replica.get_state()),
-        output(context.process.network),
+        output(context.process.clock, context.process.network, context.commit_latency),
         shard({.shard = shard_id,
                .epoch = replica.get_epoch(),
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
@@ -53,6 +53,10 @@ bool ShardHost::is_overloaded() const {
 
 size_t ShardHost::get_held_reply_count() const {
   return execution_ ? execution_->output.get_held_reply_count() : 0;
+}
+
+std::optional<ShardMetrics> ShardHost::get_metrics() const {
+  return execution_ ? std::optional(execution_->shard.get_metrics()) : std::nullopt;
 }
 
 void ShardHost::execute_input(const ShardInput& input) {

@@ -18,6 +18,7 @@ struct HostContext {
   const ClusterMap& map;
   ProcessContext& process;
   MessageRouter& router;
+  DurationHistogram& commit_latency;
 };
 
 class ShardHost {
@@ -41,6 +42,8 @@ class ShardHost {
   // Whether the server must pause its clients.
   bool is_overloaded() const;
   size_t get_held_reply_count() const;
+  // std::nullopt unless the replica runs the shard.
+  std::optional<ShardMetrics> get_metrics() const;
 
  private:
   struct Execution;

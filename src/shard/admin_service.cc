@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "model/record.h"
 
 namespace canopy {
@@ -10,6 +12,7 @@ namespace {
 // These keep one page well below a millisecond.
 constexpr size_t kDumpRecordCount = 4096;
 constexpr size_t kDumpByteCount = 1 << 20;
+constexpr size_t kBlockedRequestCount = 32;
 
 AdminError make_range_error(const KeyRange& range) {
   return {false, fmt::format("invalid key range [{}, {})", format_key(range.begin),
@@ -29,8 +32,6 @@ bool is_renamed_directory(Table table, std::string_view value) {
 AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) const {
   const StateStore& state = context_.get_state();
   ShardStatus status = describe_range(get_prefix_range({}));
-  status.finished_exports.assign(exporter_.get_finished_exports().begin(),
-                                 exporter_.get_finished_exports().end());
   state.scan_table(Table::kPin, {}, [&](std::string_view, std::string_view value) {
     status.pins.push_back(decode<Pin>(value));
     return true;
@@ -51,7 +52,13 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
             "shard {} accepts no import: one of its servers is near its memory or disk limit",
             context_.shard)};
   }
-  exporter_.start_export(request.range, request.importer, MoveReason::kOperator);
+  for (const Export& job : exporter_.get_history()) {
+    if (job.state == ExportState::kCancelled && job.move_id != 0 &&
+        job.move_id == request.move_id) {
+      return ShardStatus{.exports = {job}};
+    }
+  }
+  exporter_.start_export(request.range, request.importer, MoveReason::kOperator, request.move_id);
   balancer_.record_operator_move(request.range);
   return describe_range(request.range);
 }
@@ -96,12 +103,64 @@ AdminReply AdminService::execute_request(const DumpRecords& request) const {
   return page;
 }
 
-ShardStatus AdminService::describe_range(const KeyRange& range) const {
+AdminReply AdminService::execute_request(const CancelMoves& request) {
+  if (!is_valid_range(request.range)) return make_range_error(request.range);
+  ShardStatus status{.exports = exporter_.stop_exports(request.range, ExportState::kCancelled)};
+  // Otherwise the balancer would start the same export again.
+  for (const Export& job : status.exports) balancer_.record_operator_move(job.range);
+  return status;
+}
+
+AdminReply AdminService::execute_request(const GetExportHistory& /*request*/) const {
+  return std::vector(exporter_.get_history().begin(), exporter_.get_history().end());
+}
+
+AdminReply AdminService::execute_request(const GetShardActivity& /*request*/) const {
+  ShardActivity activity{sampler_.get_last_window()};
+  std::set<uint64_t> clients;
+  for (const RequestSample& sample : activity.window.samples) clients.insert(sample.client);
+  for (const uint64_t client : clients) {
+    std::string address = context_.output.get_client_address({NodeKind::kClient, client});
+    if (!address.empty()) activity.addresses.push_back({client, std::move(address)});
+  }
+  return activity;
+}
+
+AdminReply AdminService::execute_request(const GetBlockedRequests& /*request*/) const {
+  return driver_.list_blocked_requests(kBlockedRequestCount);
+}
+
+AdminReply AdminService::execute_request(const SetBalancerPaused& request) {
+  controls_.set_balancer_paused(request.is_paused);
+  return describe_counters();
+}
+
+AdminReply AdminService::execute_request(const EvictClient& request) {
+  controls_.evict_client(request.client);
+  return describe_counters();
+}
+
+ShardMetrics AdminService::get_metrics() const {
+  const std::vector<BlockedRequest> oldest = driver_.list_blocked_requests(1);
+  return {context_.shard, describe_counters(), oldest.empty() ? 0 : oldest.front().wait_ns};
+}
+
+ShardStatus AdminService::describe_counters() const {
   ShardStatus status{
       .epoch = context_.epoch,
       .waiting_count = driver_.get_waiting_count() + participant_.transport.router.get_held_count(),
       .cached_grant_count = participant_.grant_cache.get_grant_count(),
-      .counters = context_.counters};
+      .counters = context_.counters,
+      .is_balancer_paused = context_.is_balancer_paused};
+  for (size_t table = 0; table < kTableCount; ++table) {
+    status.record_counts.push_back(
+        context_.get_state().get_record_count(static_cast<Table>(table)));
+  }
+  return status;
+}
+
+ShardStatus AdminService::describe_range(const KeyRange& range) const {
+  ShardStatus status = describe_counters();
   participant_.transport.ownership.get_map().visit_rows(
       range.begin, range.end, [&](const RangeRowView& row) {
         if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
@@ -109,10 +168,6 @@ ShardStatus AdminService::describe_range(const KeyRange& range) const {
       });
   for (const Export& job : exporter_.get_exports()) {
     if (job.range.overlaps(range)) status.exports.push_back(job);
-  }
-  for (size_t table = 0; table < kTableCount; ++table) {
-    status.record_counts.push_back(
-        context_.get_state().get_record_count(static_cast<Table>(table)));
   }
   return status;
 }

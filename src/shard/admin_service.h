@@ -3,6 +3,9 @@
 
 #include "balancer/balancer.h"
 #include "migration/exporter.h"
+#include "shard/request_sampler.h"
+#include "shard/shard.h"
+#include "shard/shard_controls.h"
 #include "transaction/driver.h"
 
 namespace canopy {
@@ -10,19 +13,30 @@ namespace canopy {
 class AdminService {
  public:
   AdminService(Participant& participant, const TransactionDriver& driver, Exporter& exporter,
-               Balancer& balancer)
+               Balancer& balancer, ShardControls& controls, const RequestSampler& sampler)
       : participant_(participant),
         context_(participant.transport.context),
         driver_(driver),
         exporter_(exporter),
-        balancer_(balancer) {}
+        balancer_(balancer),
+        controls_(controls),
+        sampler_(sampler) {}
 
   AdminReply execute_request(const GetShardStatus& request) const;
   AdminReply execute_request(const MoveRange& request);
   AdminReply execute_request(const SetPin& request);
   AdminReply execute_request(const DumpRecords& request) const;
+  AdminReply execute_request(const CancelMoves& request);
+  AdminReply execute_request(const GetExportHistory& request) const;
+  AdminReply execute_request(const GetShardActivity& request) const;
+  AdminReply execute_request(const GetBlockedRequests& request) const;
+  AdminReply execute_request(const SetBalancerPaused& request);
+  AdminReply execute_request(const EvictClient& request);
+
+  ShardMetrics get_metrics() const;
 
  private:
+  ShardStatus describe_counters() const;
   ShardStatus describe_range(const KeyRange& range) const;
 
   Participant& participant_;
@@ -30,6 +44,8 @@ class AdminService {
   const TransactionDriver& driver_;
   Exporter& exporter_;
   Balancer& balancer_;
+  ShardControls& controls_;
+  const RequestSampler& sampler_;
 };
 
 }  // namespace canopy

@@ -46,7 +46,14 @@ class Shard::Components : public BalancerHost {
     if (sender.role == Role::kClient) squash_root(request.request.credentials);
     if (request.root != sender.root) request.root = sender.root;
 
-    if (transport_.ownership.owns_key(request.anchor)) {
+    if (controls_.is_evicted(route.client.index)) {
+      const ReplyHeader header{.id = request.id,
+                               .status = ReplyStatus::kEvicted,
+                               .shard = transport_.context.shard,
+                               .logical_time_ms = transport_.clocks.get_logical_time_ms()};
+      transport_.context.output.send_to_client(route, encode(MessageType::kClientReply, header));
+      driver_.release_task(std::move(task));
+    } else if (transport_.ownership.owns_key(request.anchor)) {
       task->transaction.route = route;
       task->transaction.needs_range_hints = generation == 0;
       start_task(std::move(task));
@@ -104,6 +111,7 @@ class Shard::Components : public BalancerHost {
     };
 
     transport_.clocks.advance_logical_time(now_ns);
+    sampler_.finish_turn(now_ns);
     lower_deadline(balancer_.finish_turn(now_ns));
     if (exporter_.send_handoffs()) lower_deadline(now_ns);
     participant_.scheduler.run_timers(now_ns);
@@ -125,6 +133,8 @@ class Shard::Components : public BalancerHost {
     transport_.clocks.log_values(now_ns);
     return deadline_ns;
   }
+
+  ShardMetrics get_metrics() const { return admin_service_.get_metrics(); }
 
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
@@ -159,6 +169,7 @@ class Shard::Components : public BalancerHost {
     transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
                       transport_.context.epoch};
     balancer_.record_access(transaction.client_request.anchor);
+    sampler_.record_request(transaction);
     batch_.add_task(std::move(task), transaction.client_request.anchor);
   }
 
@@ -262,9 +273,11 @@ class Shard::Components : public BalancerHost {
   TaskBatch batch_{participant_, driver_, namespace_};
   Exporter exporter_{participant_};
   Balancer balancer_;
-  AdminService admin_service_{participant_, driver_, exporter_, balancer_};
   SnapshotService snapshots_{transport_, batch_};
   RestoreService restore_{participant_};
+  ShardControls controls_{transport_.context};
+  RequestSampler sampler_{transport_.context.clock.get_monotonic_ns()};
+  AdminService admin_service_{participant_, driver_, exporter_, balancer_, controls_, sampler_};
   std::string forward_buffer_;
 };
 
@@ -293,5 +306,7 @@ void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_clus
 void Shard::set_capacity_level(CapacityLevel level) { components_->set_capacity_level(level); }
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
+
+ShardMetrics Shard::get_metrics() const { return components_->get_metrics(); }
 
 }  // namespace canopy

@@ -10,6 +10,12 @@
 
 namespace canopy {
 
+struct ShardMetrics {
+  ShardId shard = 0;
+  ShardStatus status;  // Without rows, exports and pins.
+  Nanoseconds longest_wait_ns = 0;
+};
+
 // Exists for one epoch: the server constructs it once the replica may serve, and destroys it before
 // it reverts or replaces the store. The constructor rebuilds all volatile state from the store, and
 // initializes an empty one. Performs no I/O. Not thread-safe.
@@ -36,6 +42,8 @@ class Shard {
   // LoggedStore::take_changes to the log as one entry; it must take changes at no other time.
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
+
+  ShardMetrics get_metrics() const;
 
  private:
   class Components;

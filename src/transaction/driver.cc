@@ -30,6 +30,7 @@ TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate
       Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
         mark_trace_point("transaction.recovered");
         auto task = std::make_unique<Task>(Task{decode<Transaction>(value), /*is_parked=*/true});
+        record_wait(*task, WaitCause::kRecovery, {});
         participant_.scheduler.make_ready(make_waiter(*task));
         suspend_task(std::move(task));
         return true;
@@ -56,6 +57,7 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
       while (step == Step::kContinue) step = run_step(*task);
       break;
     case Admission::kWaitForCompletion:
+      record_wait(*task, WaitCause::kEarlierAttempt, {});
       participant_.scheduler.wait_for_event(
           KeyEvent::kCompleted, task->transaction.client_request.anchor, make_waiter(*task));
       step = Step::kWait;
@@ -101,8 +103,10 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
       if (!status.is_ok()) response = {.error = status.error};
       return decide_transaction(task, execution, response);
     case Blocker::Kind::kLocked:
+      record_wait(task, WaitCause::kLock, blocker.key);
       return wait_for_lock(task, blocker);
     case Blocker::Kind::kRemoteReply:
+      record_wait(task, WaitCause::kRemoteRead, blocker.key);
       return wait_for_reply(task, *blocker.wait);
     case Blocker::Kind::kNeedsLocks:
       return lock_accesses(task, execution);
@@ -171,6 +175,7 @@ TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, RemoteWait
 
 TransactionDriver::Step TransactionDriver::wait_for_release(Task& task, std::string_view key,
                                                             Nanoseconds deadline_ns) {
+  record_wait(task, WaitCause::kGrantRelease, key);
   participant_.scheduler.wait_for_event(KeyEvent::kGrantReleased, key, make_waiter(task));
   participant_.scheduler.wait_until(deadline_ns, make_waiter(task));
   return Step::kWait;

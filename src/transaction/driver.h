@@ -31,6 +31,8 @@ class TransactionDriver {
   // another attempt or given up. They would accumulate while another shard is unavailable.
   void expire_waiting_tasks(Nanoseconds now_ns);
   size_t get_waiting_count() const { return waiting_tasks_.size(); }
+  // The `max_count` longest waits, in descending order, among a bounded and arbitrary subset.
+  std::vector<BlockedRequest> list_blocked_requests(size_t max_count) const;
 
  private:
   enum class Step : uint8_t { kContinue, kWait, kDone };
@@ -49,6 +51,8 @@ class TransactionDriver {
   bool is_outbox_full(std::string_view key) const;
   // Resumes the running task once it waits, unless another waiter has resumed it first.
   Waiter make_waiter(const Task& task);
+  void record_wait(Task& task, WaitCause cause, std::string_view key) const;
+  std::vector<ShardId> list_awaited_shards(const Task& task) const;
   void update_parked_record(Task& task, bool is_parked);
 
   Participant& participant_;

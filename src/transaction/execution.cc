@@ -211,7 +211,7 @@ Status Execution::wait_for_grant(std::string_view key) {
     return require_lock(key);
   }
   RemoteWait& wait = participant_.grant_cache.fetch_grant(key, /*is_prefetch=*/false);
-  return block_execution({Blocker::Kind::kRemoteReply, {}, {}, &wait});
+  return block_execution({Blocker::Kind::kRemoteReply, std::string(key), {}, &wait});
 }
 
 Status Execution::require_lock(std::string_view key) {

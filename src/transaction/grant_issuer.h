@@ -30,6 +30,7 @@ class GrantIssuer {
   bool has_sharers(std::string_view key) const {
     return transport_.context.get_state().find_value(Table::kSharers, key).has_value();
   }
+  std::vector<Sharer> load_sharers(std::string_view key) const;
   void revoke_grants(std::string_view key);
 
   // Marks the sharers of `key` as unresponsive until each releases any grant.
@@ -43,7 +44,6 @@ class GrantIssuer {
   Nanoseconds revoke_abandoned_grants(Nanoseconds now_ns);
 
  private:
-  std::vector<Sharer> load_sharers(std::string_view key) const;
   void add_sharer(std::string_view key, const Sharer& sharer);
 
   ShardTransport& transport_;

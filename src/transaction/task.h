@@ -36,6 +36,10 @@ struct Task {
   OptimisticRead optimistic_read;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
+  // For diagnostics only.
+  Nanoseconds first_wait_ns = 0;
+  WaitCause wait_cause = WaitCause::kRecovery;
+  std::string awaited_key;  // Empty if the task waits for no single record.
 
   // Resets all but the transaction's id, request and route.
   void reset_progress() {
@@ -45,7 +49,7 @@ struct Task {
     transaction.locks.clear();
     transaction.keys_to_lock.clear();
     is_parked = false;
-    expiry_ns = revocation_deadline_ns = next_revocation_ns = 0;
+    expiry_ns = revocation_deadline_ns = next_revocation_ns = first_wait_ns = 0;
     optimistic_read = {};
     fetched_key_hashes.clear();
   }

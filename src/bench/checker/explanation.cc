@@ -9,6 +9,7 @@
 
 #include "bench/checker/model.h"
 #include "bench/checker/path_walk.h"
+#include "model/operation_names.h"
 
 namespace canopy::checker {
 namespace {
@@ -16,12 +17,6 @@ namespace {
 constexpr size_t kMaxTextSize = 120;
 constexpr size_t kMaxEntryCount = 40;
 constexpr size_t kMaxRelatedCallCount = 30;
-
-constexpr std::array kOperationNames{
-    "stat",    "access",   "readlink",    "readdir",       "getxattr",  "listxattr", "mkdir",
-    "create",  "mknod",    "symlink",     "link",          "unlink",    "rmdir",     "rename",
-    "setattr", "setxattr", "removexattr", "retain_handle", "mount_call"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kMountCall) + 1);
 
 std::string quote_text(const std::string& text) {
   const std::string quoted = '"' + absl::CHexEscape(text.substr(0, kMaxTextSize)) + '"';
@@ -65,8 +60,8 @@ std::string format_flags(const Request& request) {
 
 std::string format_request(const Request& request) {
   const Operation operation = request.operation;
-  std::string text = fmt::format("{}({}", kOperationNames.at(static_cast<size_t>(operation)),
-                                 format_location(request.location));
+  std::string text =
+      fmt::format("{}({}", get_operation_name(operation), format_location(request.location));
   if (operation == Operation::kLink || operation == Operation::kRename) {
     text += ", " + format_location(request.destination);
   }

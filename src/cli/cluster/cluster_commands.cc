@@ -1,4 +1,4 @@
-// `canopy cluster up|start|down`: a whole cluster on this machine.
+// `canopy cluster up|start|dashboard|down`: a whole cluster on this machine.
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
@@ -9,6 +9,7 @@
 #include "cli/cluster/ports.h"
 #include "cli/cluster/readiness.h"
 #include "cli/command.h"
+#include "cli/monitoring/dashboard_token.h"
 #include "cli/report_output.h"
 #include "io/configuration.h"
 #include "io/files.h"
@@ -132,6 +133,12 @@ void run_cluster_down(const ClusterOptions& options) {
   Daemon::stop_all(layout.get_all_daemons());
 }
 
+void run_cluster_dashboard(const ClusterOptions& options) {
+  const ClusterLayout layout = ClusterLayout::load_from(options.get_directory());
+  fmt::print("http://{}/#token={}\n", format_loopback_address(layout.get_dashboard_port(0)),
+             load_dashboard_token(layout.directory / kDashboardTokenFile));
+}
+
 void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_options*/) {
   CLI::App* group = program.add_subcommand("cluster", "Initialize a cluster, or run one locally");
   group->require_subcommand(1);
@@ -154,6 +161,7 @@ void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_optio
   add_command("start", "Start a stopped server; does not wait for a quorum", run_cluster_start)
       ->add_option("--server", options->server, "Server ID")
       ->required();
+  add_command("dashboard", "Print the dashboard's address, with its token", run_cluster_dashboard);
   add_command("down", "Stop all processes and keep the data", run_cluster_down);
 }
 

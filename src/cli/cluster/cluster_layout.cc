@@ -6,6 +6,7 @@
 #include "cli/cluster/configuration_text.h"
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
+#include "cli/monitoring/dashboard_token.h"
 #include "io/certificates.h"
 #include "io/toml_reader.h"
 
@@ -49,6 +50,10 @@ std::string format_client_file(const ClusterLayout& layout, Role role) {
          format_tls_table("tls", "keys", get_role_name(role));
 }
 
+std::string format_metrics_address(const ClusterLayout& layout, uint16_t port) {
+  return format_loopback_address(layout.get_metrics_port(port));
+}
+
 std::string format_server_file(const ClusterLayout& layout, ServerId server) {
   // All servers share one disk, which completes a limited number of syncs per second.
   const uint32_t sync_interval_us = std::max(250U, 60 * layout.server_count);
@@ -63,12 +68,16 @@ std::string format_server_file(const ClusterLayout& layout, ServerId server) {
              "sync_interval_us = {5}\n",
              server, format_loopback_address(layout.get_server_port(server)),
              layout.is_balancer_enabled, geteuid(), getegid(), sync_interval_us) +
+         format_metrics_key(format_metrics_address(layout, layout.get_server_port(server))) +
          format_controller_array(layout) + format_tls_table("tls", "../keys", "server");
 }
 
 std::string format_controller_file(const ClusterLayout& layout, uint32_t index) {
   return fmt::format("id = {}\nserver_count = {}\n", index, layout.server_count) +
+         format_metrics_key(format_metrics_address(layout, layout.get_controller_port(index))) +
          format_controller_array(layout) + format_tls_table("tls", "../keys", "server") +
+         format_dashboard_table(format_loopback_address(layout.get_dashboard_port(index)),
+                                std::string("../") + kDashboardTokenFile) +
          "\n[etcd]\n" + format_loopback_array("endpoints", layout.first_port, 1) +
          format_tls_table("etcd.tls", "../etcd/keys", "controller");
 }
@@ -103,7 +112,9 @@ void ClusterLayout::create_directory() const {
   check_absent(get_client_configuration_file());
   check_absent(directory / kUnprivilegedClientName);
   check_absent(directory / "keys");
+  check_absent(directory / kPrometheusTargetsFile);
   generate_cluster_keys(directory / "keys");
+  generate_dashboard_token(directory / kDashboardTokenFile);
 }
 
 void ClusterLayout::write_configuration() const {
@@ -120,6 +131,11 @@ void ClusterLayout::write_configuration() const {
                            format_client_file(*this, Role::kAdministrator));
   write_configuration_file(directory / kUnprivilegedClientName,
                            format_client_file(*this, Role::kClient));
+  std::vector<std::string> targets(get_process_count());
+  for (uint32_t index = 0; index < targets.size(); ++index) {
+    targets[index] = format_metrics_address(*this, get_controller_port(0) + index);
+  }
+  write_prometheus_targets(directory, targets);
   write_configuration_file(directory / kManifestName,
                            fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
                                        "server_count = {}\nfirst_port = {}\nbalancer = {}\n",

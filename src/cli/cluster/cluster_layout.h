@@ -20,12 +20,18 @@ struct ClusterLayout {
 
   std::filesystem::path get_client_configuration_file() const { return directory / "client.toml"; }
 
+  uint32_t get_process_count() const { return kControllerCount + server_count; }
   // etcd has the first and the last port, so that the port of a killed server is never at the edge
   // of a free range, where another cluster could take it.
-  uint32_t get_port_count() const { return kControllerCount + server_count + 2; }
+  uint32_t get_port_count() const { return 2 * get_process_count() + kControllerCount + 2; }
   uint16_t get_controller_port(uint32_t index) const { return first_port + 1 + index; }
   uint16_t get_server_port(ServerId server) const {
     return get_controller_port(kControllerCount) + server;
+  }
+  // `port` is that of a controller or a server.
+  uint16_t get_metrics_port(uint16_t port) const { return port + get_process_count(); }
+  uint16_t get_dashboard_port(uint32_t index) const {
+    return get_controller_port(index) + 2 * get_process_count();
   }
 
   Daemon get_etcd() const;

@@ -19,6 +19,20 @@ std::string format_tls_table(std::string_view table, const char* key_directory,
                      files.key_file.string());
 }
 
+std::string format_metrics_key(const std::string& address) {
+  return address.empty() ? "" : fmt::format("metrics_address = {:?}\n", address);
+}
+
+std::string format_dashboard_table(const std::string& address, const std::string& token_file) {
+  return fmt::format("\n[dashboard]\naddress = {:?}\ntoken_file = {:?}\n", address, token_file);
+}
+
+void write_prometheus_targets(const std::filesystem::path& directory,
+                              const std::vector<std::string>& addresses) {
+  write_private_file(directory / kPrometheusTargetsFile,
+                     fmt::format("[{{\"targets\": {}}}]\n", addresses));
+}
+
 void write_configuration_file(const std::filesystem::path& file, std::string_view contents) {
   if (std::filesystem::create_directory(file.parent_path())) {
     std::filesystem::permissions(file.parent_path(), std::filesystem::perms::owner_all);

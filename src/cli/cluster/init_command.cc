@@ -5,8 +5,10 @@
 #include <set>
 
 #include "cli/cluster/configuration_text.h"
+#include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
 #include "cli/command.h"
+#include "cli/monitoring/dashboard_token.h"
 #include "io/address.h"
 #include "io/certificates.h"
 #include "io/etcd_store.h"
@@ -23,6 +25,8 @@ struct InitOptions {
   std::vector<std::string> controllers;
   EtcdConfiguration etcd;
   bool has_dedicated_etcd = false;
+  uint16_t metrics_port_offset = 0;  // 0: no metrics.
+  uint16_t dashboard_port = 0;       // 0: no dashboard.
   std::string data_root = "/var/lib/canopy";
 };
 
@@ -41,13 +45,29 @@ std::string get_failure_domain(const std::string& server) {
   return separator == std::string::npos ? parse_address(server).host : server.substr(separator + 1);
 }
 
+std::string add_to_port(const std::string& address, int offset) {
+  return fmt::format("{}:{}", address.substr(0, address.rfind(':')),
+                     parse_address(address).port + offset);
+}
+
+// Empty without metrics.
+std::string get_metrics_address(const InitOptions& options, const std::string& address) {
+  return options.metrics_port_offset == 0 ? "" : add_to_port(address, options.metrics_port_offset);
+}
+
+std::vector<std::string> list_metrics_addresses(const InitOptions& options) {
+  if (options.metrics_port_offset == 0) return {};
+  std::vector<std::string> addresses = list_server_addresses(options);
+  addresses.insert(addresses.end(), options.controllers.begin(), options.controllers.end());
+  for (std::string& address : addresses) address = get_metrics_address(options, address);
+  return addresses;
+}
+
 // The peer port of a member follows its client port.
 std::vector<EtcdMember> list_etcd_members(const InitOptions& options) {
   std::vector<EtcdMember> members;
   for (const std::string& endpoint : options.etcd.endpoints) {
-    members.push_back({fmt::format("etcd-{}", members.size()), endpoint,
-                       fmt::format("{}:{}", endpoint.substr(0, endpoint.rfind(':')),
-                                   parse_address(endpoint).port + 1)});
+    members.push_back({fmt::format("etcd-{}", members.size()), endpoint, add_to_port(endpoint, 1)});
   }
   return members;
 }
@@ -68,6 +88,9 @@ void check_addresses(const InitOptions& options) {
   for (const auto& address : list_server_addresses(options)) check_address("--servers", address);
   for (const auto& address : options.controllers) check_address("--controllers", address);
   for (const auto& address : options.etcd.endpoints) check_address("--etcd", address);
+  for (const auto& address : list_metrics_addresses(options)) {
+    check_address("--metrics-port-offset", address);
+  }
   if (!options.has_dedicated_etcd) return;
   for (const EtcdMember& member : list_etcd_members(options)) {
     check_address("--etcd (peer port)", member.peer_address);
@@ -131,7 +154,8 @@ void write_server_and_client_bundles(const InitOptions& options) {
         options, name / "server.toml", Role::kServer,
         fmt::format("id = {}\naddress = {:?}\nfailure_domain = {:?}\ndata_directory = {:?}\n",
                     server, addresses[server], get_failure_domain(options.servers[server]),
-                    (options.data_root / name).string()));
+                    (options.data_root / name).string()) +
+            format_metrics_key(get_metrics_address(options, addresses[server])));
   }
   for (const Role role : {Role::kAdministrator, Role::kClient}) {
     write_bundle(options, fmt::format("{0}/{0}.toml", get_role_name(role)), role,
@@ -142,12 +166,20 @@ void write_server_and_client_bundles(const InitOptions& options) {
 void write_controller_bundles(const InitOptions& options, const TlsFiles& etcd_key) {
   for (size_t index = 0; index < options.controllers.size(); ++index) {
     const Path name = fmt::format("controller-{}", index);
-    write_bundle(
-        options, name / "controller.toml", Role::kServer,
-        fmt::format("id = {}\nserver_count = {}\n\n[etcd]\n", index, options.servers.size()) +
-            format_address_array("endpoints", options.etcd.endpoints) +
-            format_tls_table("etcd.tls", "etcd-keys", "controller"));
+    std::string settings =
+        fmt::format("id = {}\nserver_count = {}\n", index, options.servers.size()) +
+        format_metrics_key(get_metrics_address(options, options.controllers[index]));
+    if (options.dashboard_port != 0) {
+      settings += format_dashboard_table(format_loopback_address(options.dashboard_port + index),
+                                         kDashboardTokenFile);
+    }
+    write_bundle(options, name / "controller.toml", Role::kServer,
+                 settings + "\n[etcd]\n" +
+                     format_address_array("endpoints", options.etcd.endpoints) +
+                     format_tls_table("etcd.tls", "etcd-keys", "controller"));
     copy_key(etcd_key, options.directory / name / "etcd-keys", "controller");
+    std::filesystem::copy_file(options.directory / kDashboardTokenFile,
+                               options.directory / name / kDashboardTokenFile);
   }
 }
 
@@ -189,6 +221,8 @@ void run_cluster_init(const InitOptions& options) {
   check_options(options);
   if (!options.has_dedicated_etcd) check_etcd_access(options.etcd);
   generate_cluster_keys(options.directory / "keys");
+  generate_dashboard_token(options.directory / kDashboardTokenFile);
+  write_prometheus_targets(options.directory, list_metrics_addresses(options));
   write_server_and_client_bundles(options);
   write_controller_bundles(
       options, options.has_dedicated_etcd ? write_etcd_bundles(options) : options.etcd.tls);
@@ -220,6 +254,12 @@ void add_init_command(CLI::App& cluster_group) {
   authority->needs(certificate->needs(key->needs(authority)));
   command->add_flag("--dedicated-etcd", options->has_dedicated_etcd,
                     "Also configure a new etcd at --etcd; its peers use the next port");
+  command->add_option("--metrics-port-offset", options->metrics_port_offset,
+                      "Serve /metrics and /health on each process's port plus this offset");
+  command
+      ->add_option("--dashboard-port", options->dashboard_port,
+                   "Controller N serves the dashboard on 127.0.0.1, on this port plus N")
+      ->check(CLI::Range(1, 65'000));
   command->add_option("--data-root", options->data_root, "Parent of the data directories")
       ->capture_default_str();
   command->callback([options] { run_cluster_init(*options); });

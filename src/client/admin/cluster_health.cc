@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "client/admin/replica_checker.h"
 
@@ -93,6 +94,11 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     assess_server(server, map.servers[server], statuses[server], findings);
   }
   return findings;
+}
+
+const char* get_health_name(const std::vector<HealthFinding>& findings) {
+  const Health health = findings.empty() ? Health::kHealthy : findings[0].severity;
+  return std::array{"healthy", "degraded", "unavailable"}.at(static_cast<size_t>(health));
 }
 
 }  // namespace canopy

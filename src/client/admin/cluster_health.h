@@ -26,5 +26,7 @@ struct HealthFinding {
 // healthy cluster.
 std::vector<HealthFinding> assess_health(const ClusterMap& map,
                                          const std::vector<std::optional<ServerStatus>>& statuses);
+// The name of the highest severity in the result of `assess_health`.
+const char* get_health_name(const std::vector<HealthFinding>& findings);
 
 }  // namespace canopy

@@ -20,13 +20,13 @@ struct MoveState {
 
 // MoveRange starts a move and also polls it. It must be repeated, because a handoff in flight can
 // bring keys to a shard whose export has finished.
-MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges,
-                        ShardId importer) {
+MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
+                        uint64_t move_id) {
   const size_t shard_count = client.wait_for_cluster_map().shards.size();
   std::vector<ShardCall> calls;
   for (const KeyRange& range : ranges) {
     for (ShardId shard = 0; shard < shard_count; ++shard)
-      calls.push_back({shard, MoveRange{range, importer}});
+      calls.push_back({shard, MoveRange{range, importer, move_id}});
   }
   const std::vector<AdminReply> replies = client.call_shards(calls);
   auto reply = replies.begin();
@@ -36,6 +36,9 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
         KeyRangeSet(std::get<ShardStatus>(reply[importer]).owned_rows).list_gaps(range);
     for (ShardId shard = 0; shard < shard_count; ++shard, ++reply) {
       for (const Export& running : std::get<ShardStatus>(*reply).exports) {
+        if (running.state == ExportState::kCancelled) {
+          throw std::runtime_error("an administrator cancelled the move");
+        }
         KeyRange remainder{running.cursor, running.range.end};
         if (!remainder.overlaps(range)) continue;
         parts.push_back(std::move(remainder));
@@ -50,13 +53,14 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
 
 }  // namespace
 
-void start_moving_ranges(BlockingClient& client, std::span<const KeyRange> ranges,
-                         ShardId importer) {
-  request_moves(client, ranges, importer);
+void start_moving_ranges(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
+                         uint64_t move_id) {
+  request_moves(client, ranges, importer, move_id);
 }
 
-void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer) {
-  MoveState state = request_moves(client, ranges, importer);
+void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer,
+                 uint64_t move_id) {
+  MoveState state = request_moves(client, ranges, importer, move_id);
   std::vector<KeyRange> remaining = state.unfinished_ranges;
   const Nanoseconds start_ns = client.get_monotonic_ns();
   Nanoseconds progress_ns = start_ns;
@@ -68,7 +72,7 @@ void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, Sh
                                        remaining.size(), importer, state.record_count));
     if (!state.unfinished_ranges.empty()) client.wait_poll_interval(start_ns);
     const size_t count = std::min(remaining.size(), kMaxPolledRangeCount);
-    MoveState polled = request_moves(client, std::span(remaining).last(count), importer);
+    MoveState polled = request_moves(client, std::span(remaining).last(count), importer, move_id);
     if (polled.unfinished_parts.empty() || polled.unfinished_parts != state.unfinished_parts) {
       progress_ns = client.get_monotonic_ns();
     }

@@ -74,7 +74,7 @@ std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::stri
 // Finding the directories renamed into a subtree reads all of its entries. The subtree's own range
 // can move meanwhile, unless a directory may have been renamed out of it.
 void start_moving_own_range(BlockingClient& client, const PinMap& pins,
-                            const std::string& placement, ShardId importer) {
+                            const std::string& placement, ShardId importer, uint64_t move_id) {
   const KeyRange range = get_prefix_range(placement);
   bool has_renamed_directory = false;
   scan_records(client, {{Table::kInode, range, true}},
@@ -83,7 +83,7 @@ void start_moving_own_range(BlockingClient& client, const PinMap& pins,
   KeyRangeSet keys;
   keys.add_range(range);
   exclude_nested_pins(pins, placement, keys);
-  start_moving_ranges(client, keys.list_ranges(), importer);
+  start_moving_ranges(client, keys.list_ranges(), importer, move_id);
 }
 
 }  // namespace
@@ -117,11 +117,12 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   check_shard_exists(client, importer);
   const std::string placement = find_directory_placement(client, path);
   const PinMap pins = fetch_pins(client);
-  start_moving_own_range(client, pins, placement, importer);
+  const uint64_t move_id = client.get_monotonic_ns();
+  start_moving_own_range(client, pins, placement, importer, move_id);
   KeyRangeSet subtree = find_subtree_ranges(client, placement);
   std::vector<std::string> skipped_pins = exclude_nested_pins(pins, placement, subtree);
   const std::vector<KeyRange> ranges = subtree.list_ranges();
-  move_ranges(client, ranges, importer);
+  move_ranges(client, ranges, importer, move_id);
   return {ranges.size(), std::move(skipped_pins)};
 }
 

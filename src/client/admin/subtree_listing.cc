@@ -9,22 +9,17 @@
 #include "model/record.h"
 
 namespace canopy {
-namespace {
-
-using DirectoryNames = std::map<std::string, std::string, std::less<>>;  // By placement.
 
 // A directory that was never renamed is inline, in the slot of its placement's last step.
-DirectoryNames fetch_enclosing_names(BlockingClient& client, const SubtreeListing& listing) {
+DirectoryNames fetch_enclosing_names(BlockingClient& client, const std::vector<std::string>& keys) {
   std::set<std::string> slots;
-  const auto add_slots = [&](const std::string& key) {
+  for (const std::string& key : keys) {
     auto parents = list_enclosing_placements(key);
     parents.pop_back();
     for (const std::string_view parent : parents) {
       slots.insert(make_slot(parent, load_big_endian32(&key[parent.size()])));
     }
-  };
-  for (const auto& range : listing.ranges) add_slots(range.row.range.begin);
-  for (const auto& move : listing.moves) add_slots(move.state.range.begin);
+  }
   std::vector<DumpRecords> queries;
   queries.reserve(slots.size());
   for (const std::string& slot : slots) queries.push_back({Table::kEntry, get_prefix_range(slot)});
@@ -52,6 +47,8 @@ RangePath resolve_range(const DirectoryNames& names, const KeyRange& range) {
   }
   return location;
 }
+
+namespace {
 
 std::vector<SubtreeListing::OwnedRange> join_owned_rows(const RangeMap& owners) {
   std::vector<SubtreeListing::OwnedRange> ranges;
@@ -86,7 +83,10 @@ SubtreeListing list_subtrees(BlockingClient& client) {
   for (const auto& [path, shards] : pin_owners) {
     listing.pins.push_back({path, {shards.begin(), shards.end()}});
   }
-  const DirectoryNames names = fetch_enclosing_names(client, listing);
+  std::vector<std::string> keys;
+  for (const auto& range : listing.ranges) keys.push_back(range.row.range.begin);
+  for (const auto& move : listing.moves) keys.push_back(move.state.range.begin);
+  const DirectoryNames names = fetch_enclosing_names(client, keys);
   for (auto& range : listing.ranges) range.location = resolve_range(names, range.row.range);
   for (auto& move : listing.moves) move.location = resolve_range(names, move.state.range);
   return listing;

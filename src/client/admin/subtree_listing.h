@@ -1,6 +1,7 @@
 // The partition of the namespace, as an operator sees it.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,12 @@ struct RangePath {
   std::string placement;
   bool is_whole_subtree = false;  // The range is exactly that directory's.
 };
+
+using DirectoryNames = std::map<std::string, std::string, std::less<>>;  // By placement.
+
+// The names of the directories that enclose `keys`. Throws UnavailableError.
+DirectoryNames fetch_enclosing_names(BlockingClient& client, const std::vector<std::string>& keys);
+RangePath resolve_range(const DirectoryNames& names, const KeyRange& range);
 
 struct SubtreeListing {
   struct OwnedRange {

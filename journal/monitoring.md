@@ -1,0 +1,42 @@
+# Monitoring without slowing the servers
+
+## Problem
+
+Operators need the heat by path and by client, the latency, and the reason that a request waits. A server runs one event loop,
+and a controller's loop performs failovers, so neither can afford per-request bookkeeping or a slow HTTP client.
+The options below were compared by inspection, not by measurement.
+
+## Heat by path and client
+
+| Option | Verdict |
+| --- | --- |
+| Counters per directory and per client | Two hash lookups per request, and unbounded tables. |
+| The balancer's key sample | Has no client, is off with the balancer, and a key does not name a renamed directory. |
+| A separate sample of at most 512 requests per second | Chosen. One increment and one comparison per request. |
+
+The stride follows the previous second's count. When a burst fills the sample, one of each pair is dropped and the stride doubles,
+so the sample stays uniform. Offsets within a stride are random, because a fixed one aliases with periodic requests.
+The reader, not the server, aggregates the samples into hierarchical heavy hitters.
+
+## Latency
+
+A timestamp per request costs two clock reads. All replies of a turn are released together, so the histogram gets one value per turn,
+weighted by its reply count. That omits the time spent blocked, which `canopy blocked` reports from one clock read per request that waits.
+
+## HTTP
+
+The first draft used cpp-httplib, which the etcd client already links. Its server queues accepted connections without a bound,
+and version 0.11 has no setting for the total size of the headers. An unauthenticated port must not be able to exhaust a server's
+descriptors or memory. CivetWeb, which Debian's prometheus-cpp depends on, bounds both.
+
+The dashboard is an ordinary administration client on the controller's HTTP threads. Adding the samples to the servers' reports was
+rejected: that would put them on the failover connection, even with no page open.
+
+## Wrong guesses
+
+- A failover was first recognized as "the old primary is marked down". A paused server is replaced after 400 ms but marked down after
+  2 s, so it would have shown as a handover. The planner now counts failovers in the shard's entry.
+- Stopping an export does not cancel a move, because `subtree move` polls by repeating its request. The request now has an id, which the
+  durable history records as cancelled.
+- Closing an evicted mount's session at once would release its locks while its lease still lets it write file contents. Eviction
+  refuses the renewals instead, and the session expires.

@@ -1,0 +1,30 @@
+// The report that `canopy top` and the dashboard show. See docs/monitoring.md.
+#pragma once
+
+#include "cli/monitoring/cluster_sample.h"
+#include "cli/report_output.h"
+#include "client/admin/cluster_health.h"
+
+namespace canopy {
+
+// Not thread-safe. The methods throw UnavailableError.
+class ActivityReporter {
+ public:
+  explicit ActivityReporter(BlockingClient& client) : client_(client) {}
+
+  // Begins the interval that the next report's utilization and latency cover.
+  void start_interval() { previous_ = take_cluster_sample(client_, {}); }
+  // Also begins the next interval.
+  ReportJson make_report();
+
+ private:
+  BlockingClient& client_;
+  ClusterSample previous_;
+  DirectoryNames names_;  // Kept while a shard is unavailable.
+};
+
+ReportJson make_health_json(const std::vector<HealthFinding>& findings);
+// The blocked requests of `sample`, longest wait first.
+ReportJson make_blocked_json(const ClusterSample& sample);
+
+}  // namespace canopy

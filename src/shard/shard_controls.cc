@@ -1,0 +1,40 @@
+#include "shard/shard_controls.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::string_view kPausedKey = "balancer_paused";
+constexpr std::string_view kEvictionsKey = "evictions";
+
+}  // namespace
+
+ShardControls::ShardControls(ShardContext& context) : context_(context) {
+  const auto is_paused = context.get_state().find_value(Table::kAdministration, kPausedKey);
+  context.is_balancer_paused = is_paused && decode<bool>(*is_paused);
+  for (const uint64_t client : load_evictions()) evicted_.insert(client);
+}
+
+void ShardControls::set_balancer_paused(bool is_paused) {
+  context_.is_balancer_paused = is_paused;
+  context_.store.put_record(Table::kAdministration, kPausedKey, encode(is_paused));
+}
+
+void ShardControls::evict_client(uint64_t client) {
+  if (!evicted_.insert(client).second) return;
+  std::vector<uint64_t> evictions = load_evictions();
+  evictions.push_back(client);
+  if (evictions.size() > kMaxEvictedCount) {
+    evicted_.erase(evictions.front());
+    evictions.erase(evictions.begin());
+  }
+  context_.store.put_record(Table::kAdministration, kEvictionsKey, encode(evictions));
+  context_.output.disconnect_client({NodeKind::kClient, client},
+                                    "an administrator evicted this client");
+}
+
+std::vector<uint64_t> ShardControls::load_evictions() const {
+  const auto value = context_.get_state().find_value(Table::kAdministration, kEvictionsKey);
+  return value ? decode<std::vector<uint64_t>>(*value) : std::vector<uint64_t>();
+}
+
+}  // namespace canopy

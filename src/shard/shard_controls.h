@@ -1,0 +1,28 @@
+// The durable switches that an administrator sets on every shard.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "channel/shard_context.h"
+
+namespace canopy {
+
+class ShardControls {
+ public:
+  static constexpr size_t kMaxEvictedCount = 4096;  // Beyond it, the oldest eviction ends.
+
+  explicit ShardControls(ShardContext& context);
+
+  void set_balancer_paused(bool is_paused);
+  void evict_client(uint64_t client);
+  // On the critical path.
+  bool is_evicted(uint64_t client) const { return !evicted_.empty() && evicted_.contains(client); }
+
+ private:
+  std::vector<uint64_t> load_evictions() const;
+
+  ShardContext& context_;
+  absl::flat_hash_set<uint64_t> evicted_;
+};
+
+}  // namespace canopy

@@ -1,0 +1,57 @@
+// The part of TransactionDriver that explains why requests wait.
+#include <algorithm>
+
+#include "transaction/driver.h"
+
+namespace canopy {
+namespace {
+
+constexpr size_t kMaxVisitedTaskCount = 2048;  // Each costs a cache miss.
+
+}  // namespace
+
+void TransactionDriver::record_wait(Task& task, WaitCause cause, std::string_view key) const {
+  if (task.first_wait_ns == 0) task.first_wait_ns = context_.clock.get_monotonic_ns();
+  task.wait_cause = cause;
+  task.awaited_key = key;
+}
+
+std::vector<ShardId> TransactionDriver::list_awaited_shards(const Task& task) const {
+  const std::string& key = task.awaited_key;
+  std::vector<ShardId> shards;
+  if (task.wait_cause == WaitCause::kGrantRelease) {
+    for (const Sharer& sharer : participant_.grant_issuer.load_sharers(key)) {
+      shards.push_back(sharer.shard);
+    }
+  } else if (task.wait_cause == WaitCause::kLock) {
+    if (const auto holder = participant_.records.find_lock_holder(key)) {
+      shards.push_back(holder->shard);
+    }
+  } else if (!key.empty()) {
+    shards.push_back(transport_.ownership.get_map().find_owner(key).shard);
+  }
+  return shards;
+}
+
+std::vector<BlockedRequest> TransactionDriver::list_blocked_requests(size_t max_count) const {
+  std::vector<std::pair<Nanoseconds, const Task*>> tasks;
+  for (const auto& [wait_id, task] : waiting_tasks_) {
+    tasks.emplace_back(task->first_wait_ns, task.get());
+    if (tasks.size() == kMaxVisitedTaskCount) break;
+  }
+  const auto end = tasks.begin() + static_cast<ptrdiff_t>(std::min(max_count, tasks.size()));
+  std::partial_sort(tasks.begin(), end, tasks.end());
+  tasks.erase(end, tasks.end());
+
+  const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
+  std::vector<BlockedRequest> requests;
+  for (const auto& [first_wait_ns, task] : tasks) {
+    const Request& request = task->transaction.client_request.request;
+    requests.push_back({task->transaction.route.client.index, request.operation,
+                        request.location.path, now_ns - first_wait_ns, task->wait_cause,
+                        list_awaited_shards(*task)});
+  }
+  return requests;
+}
+
+}  // namespace canopy

@@ -67,10 +67,10 @@ TEST_F(DiagnosticsTest, TopNamesHotSubtreesAndClients) {
 
 TEST_F(DiagnosticsTest, PauseAndHistorySurviveRestart) {
   start_cluster(3);
+  check_canopy({"balancer", "pause"});
   check_canopy({"fs", "mkdir", "/moved", "/hot"});
   create_files("/moved/", 10);
   create_files("/hot/", 2000);  // The balancer keeps a small directory whole.
-  check_canopy({"balancer", "pause"});
   check_canopy({"subtree", "move", "/moved", "--to", "1"});
   stop_cluster();
   start_cluster(3);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "controller/request_planner.h"
 #include "model/admin_messages.h"
@@ -12,6 +13,11 @@
 
 namespace canopy {
 namespace {
+
+// Each map version goes to every server, so these intervals are per server of the cluster. Without
+// them, the updates of a large cluster delay its reports, which causes further map changes.
+constexpr Nanoseconds kPlanIntervalPerServerNs = 100 * kMicrosecond;
+constexpr Nanoseconds kResendIntervalPerServerNs = 2 * kMillisecond;
 
 constexpr size_t kPrimaryChangeCount = 32;
 
@@ -149,6 +155,10 @@ class Controller::Components {
     });
   }
 
+  Nanoseconds compute_scaled_deadline(Nanoseconds interval_per_server_ns) const {
+    return clock_.get_monotonic_ns() + std::ssize(map_.servers) * interval_per_server_ns;
+  }
+
   void send_to_server(ServerId server, const ControllerMessage& message) {
     network_.send(make_server_node(server), TrafficClass::kControl,
                   encode(MessageType::kControl, message));
@@ -168,7 +178,9 @@ class Controller::Components {
                                  "server ids must be consecutive: start server {} before server {}",
                                  map_.servers.size(), server)});
     }
-    if (report.map_version < map_.version) {
+    if (report.map_version < map_.version &&
+        clock_.get_monotonic_ns() >= resend_deadlines_ns_[server]) {
+      resend_deadlines_ns_[server] = compute_scaled_deadline(kResendIntervalPerServerNs);
       send_to_server(server, make_map_update(map_, report.map_version));
     }
     needs_plan_ |= report.map_version > map_.version;
@@ -306,6 +318,7 @@ class Controller::Components {
       if (report.map_version < map_.version) send_to_server(server, update);
     }
     publisher_.publish_map();
+    retry_deadline_ns_ = compute_scaled_deadline(kPlanIntervalPerServerNs);
   }
 
   const ControllerSettings settings_;
@@ -326,7 +339,8 @@ class Controller::Components {
   std::string failure_cause_;  // Of the last request; logged once.
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
-  Nanoseconds retry_deadline_ns_ = kImmediateDeadline;
+  Nanoseconds retry_deadline_ns_ = kImmediateDeadline;  // No etcd request starts before it.
+  std::map<ServerId, Nanoseconds> resend_deadlines_ns_;
   Nanoseconds takeover_deadline_ns_ = kNoDeadline;
 };
 

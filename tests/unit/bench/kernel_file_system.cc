@@ -152,7 +152,8 @@ int KernelFileSystem::invoke_system_call(const Request& request, Response& respo
   const auto map_flag = [&](uint32_t flag, int value) { return request.flags & flag ? value : 0; };
   switch (request.operation) {
     case kMountCall:  // Has no system call.
-      break;
+      errno = ENOSYS;
+      return -1;
     case kStat:
     case kRetainHandle:
     case kAccess:

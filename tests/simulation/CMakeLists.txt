@@ -14,6 +14,17 @@ target_compile_definitions(simulation_test
 add_dependencies(simulation_test canopy_simulator)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
 
+# The data sets of stored_cluster_test.cc, and the program that writes a new one.
+file(GLOB archives CONFIGURE_DEPENDS ../data/*.tar.xz)
+foreach(archive ${archives})
+  file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/data)
+endforeach()
+set_source_files_properties(
+  stored_cluster_test.cc
+  PROPERTIES COMPILE_DEFINITIONS CANOPY_STORED_DATA_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/data")
+add_executable(canopy_stored_cluster stored_cluster_main.cc)
+target_link_libraries(canopy_stored_cluster canopy_simulation)
+
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
 # Separate tests, so that CTest runs them in parallel.

@@ -27,11 +27,11 @@ Request apply_root_squash(Request request) {
 }  // namespace
 
 SimulatedClient::SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history,
-                                 uint32_t index, Role role, const ClientSettings& settings)
+                                 const Peer& identity, const ClientSettings& settings)
     : scheduler_(scheduler),
       history_(history),
-      role_(role),
-      host_(scheduler, fabric, {{NodeKind::kClient, index}, role}) {
+      role_(identity.role),
+      host_(scheduler, fabric, identity) {
   host_.start_process([&] {
     host_.get_network().set_addresses(NodeKind::kController, settings.controller_count);
     host_.get_network().set_addresses(NodeKind::kServer, settings.server_count);

@@ -24,8 +24,8 @@ class SimulatedClient {
  public:
   using Callback = std::function<void(const Response&)>;
 
-  SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history, uint32_t index,
-                  Role role, const ClientSettings& settings);
+  SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, History& history,
+                  const Peer& identity, const ClientSettings& settings);
 
   NodeId get_node() const { return host_.get_node(); }
   SimulatedHost& get_host() { return host_; }

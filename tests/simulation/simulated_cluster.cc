@@ -51,7 +51,7 @@ struct SimulatedCluster::ControllerMachine {
   std::unique_ptr<ConsensusStore> store;
 };
 
-SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options, const DurableState& state)
     : options_(options),
       random_(options.seed),
       fabric_(scheduler_, random_.draw_seed(), options.network),
@@ -68,10 +68,13 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       options_.client.controller_count = options.controller_count;
   options_.controller.initial_server_count = options_.client.server_count = options.server_count;
 
+  if (!state.cluster_map.empty())
+    etcd_.apply_swap(make_cluster_map_key(kClusterId), 0, state.cluster_map);
   for (uint32_t index = 0; index < options.controller_count; ++index) {
     controllers_.push_back(std::make_unique<ControllerMachine>(*this, index));
     restart_controller(index);
   }
+  for (const SimulatedDisk::Snapshot& files : state.disks) add_server(files);
   while (servers_.size() < options.server_count) add_server();
   while (!is_healthy()) {
     if (get_now_ns() > kDefaultTimeout) throw SimulationFailure("the cluster did not start");
@@ -188,13 +191,14 @@ void SimulatedCluster::restart_server(ServerId server) {
   });
 }
 
-ServerId SimulatedCluster::add_server() {
+ServerId SimulatedCluster::add_server(const SimulatedDisk::Snapshot& files) {
   const ServerId server = get_server_count();
   servers_.push_back(std::make_unique<ServerMachine>(*this, server));
   get_disk(server).set_failure_handler([this, server](const DiskError& error) {
     log_event(error.what());
     scheduler_.schedule_after(0, [this, server] { crash_server(server); });
   });
+  if (!files.empty()) get_disk(server).restore_snapshot(files);
   restart_server(server);
   return server;
 }
@@ -275,11 +279,12 @@ ShardStatus SimulatedCluster::fetch_shard_status(ShardId shard) {
   return std::get<ShardStatus>(std::move(reply));
 }
 
-SimulatedClient& SimulatedCluster::add_client(Role role) {
+SimulatedClient& SimulatedCluster::add_client(Role role, std::string_view root) {
   ClientSettings settings = options_.client;
   settings.random_seed = random_.draw_seed();
+  const NodeId node{NodeKind::kClient, static_cast<uint32_t>(clients_.size())};
   return *clients_.emplace_back(std::make_unique<SimulatedClient>(
-      scheduler_, fabric_, history_, static_cast<uint32_t>(clients_.size()), role, settings));
+      scheduler_, fabric_, history_, Peer{.node = node, .role = role, .root = root}, settings));
 }
 
 Response SimulatedCluster::require_success(const Request& request) {

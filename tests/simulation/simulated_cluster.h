@@ -35,6 +35,12 @@ struct ClusterOptions {
   EtcdSettings etcd;
 };
 
+// What survives a stop of all processes.
+struct DurableState {
+  std::string cluster_map;                     // The value in etcd; empty in a new cluster.
+  std::vector<SimulatedDisk::Snapshot> disks;  // Indexed by ServerId.
+};
+
 using TracePointCounts = std::map<std::string, uint64_t, std::less<>>;
 
 // Only one may exist in a thread at a time. Methods that run the simulation must be called from
@@ -44,7 +50,7 @@ class SimulatedCluster {
   static constexpr Nanoseconds kDefaultTimeout = 60 * kSecond;
 
   // Starts all processes and runs until every replica has caught up.
-  explicit SimulatedCluster(const ClusterOptions& options = {});
+  explicit SimulatedCluster(const ClusterOptions& options = {}, const DurableState& state = {});
   ~SimulatedCluster();
 
   const ClusterOptions& get_options() const { return options_; }
@@ -87,7 +93,7 @@ class SimulatedCluster {
   // Loses or tears unsynced writes, with either `kind`.
   void crash_server(ServerId server, CrashKind kind = CrashKind::kKill);
   void restart_server(ServerId server);
-  ServerId add_server();
+  ServerId add_server(const SimulatedDisk::Snapshot& files = {});
   void crash_controller(uint32_t index, CrashKind kind = CrashKind::kKill);
   void restart_controller(uint32_t index);
   // A stalled disk finishes no operation. A crash ends the stall.
@@ -110,7 +116,8 @@ class SimulatedCluster {
   // Clients. The blocking calls use client 0, which always exists.
 
   SimulatedClient& get_client(size_t index = 0) { return *clients_.at(index); }
-  SimulatedClient& add_client(Role role = Role::kAdministrator);
+  // `root` is Peer::root, and must outlive the cluster. The checker does not model confinement.
+  SimulatedClient& add_client(Role role = Role::kAdministrator, std::string_view root = {});
   Response execute_request(const Request& request) { return get_client().execute_request(request); }
   // Throws SimulationFailure unless the request succeeds, as do the remaining methods.
   Response require_success(const Request& request);

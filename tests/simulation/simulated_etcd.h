@@ -23,6 +23,8 @@ class SimulatedEtcd {
 
   EtcdSettings& get_settings() { return settings_; }
   const std::map<std::string, VersionedValue>& get_values() const { return values_; }
+  SwapResult apply_swap(const std::string& key, int64_t expected_revision,
+                        const std::string& value);
   void lose_data() {
     values_.clear();
     revision_ = 0;
@@ -32,9 +34,6 @@ class SimulatedEtcd {
 
  private:
   class Connection;
-
-  SwapResult apply_swap(const std::string& key, int64_t expected_revision,
-                        const std::string& value);
 
   Scheduler& scheduler_;
   Random random_;

@@ -1,0 +1,28 @@
+// The data sets in tests/data: a stopped cluster's files, and the tree that it must recover.
+#pragma once
+
+#include <filesystem>
+
+#include "model/file_state.h"
+#include "simulation/simulated_cluster.h"
+
+namespace canopy::simulation {
+
+inline constexpr uint32_t kStoredServerCount = 3;
+inline constexpr uint64_t kStoredEvictedClient = 3;
+// Holds an exclusive lock on /a/locked, and keeps one unlinked file open.
+inline constexpr Registration kStoredRegistration{.session = 1, .open_id = 7};
+
+struct StoredCluster {
+  DurableState state;
+  std::string expected_tree;  // From describe_tree, once all work in flight has finished.
+};
+
+void write_stored_cluster(const StoredCluster& stored, const std::filesystem::path& directory);
+StoredCluster read_stored_cluster(const std::filesystem::path& directory);
+
+// One line per path, with its attributes, symlink target and xattrs. Omits the times in and below
+// each directory named "undecided", because a transaction that resumes sets them.
+std::string describe_tree(SimulatedCluster& cluster, const std::string& path = "/");
+
+}  // namespace canopy::simulation

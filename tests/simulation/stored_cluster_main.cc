@@ -1,0 +1,185 @@
+// Writes the data set of the current format version. See docs/disk-format.md.
+#include <iostream>
+
+#include "model/mount_messages.h"
+#include "simulation/cluster_checks.h"
+#include "simulation/stored_cluster.h"
+
+namespace canopy::simulation {
+namespace {
+
+// Shard 0 owns all but the contents of /a and /b.
+constexpr ShardId kShardA = 1;
+constexpr ShardId kShardB = 2;
+constexpr Nanoseconds kSettleTime = 50 * kMillisecond;
+
+ClusterOptions make_options() {
+  ClusterOptions options{.server_count = kStoredServerCount, .records_history = false};
+  options.server.balancer.is_enabled = false;
+  options.server.shard = {.handoff_record_count = 2, .handoff_window_bytes = 512};
+  options.server.log = {.checkpoint_log_bytes = 256 << 10, .segment_bytes = 64 << 10};
+  return options;
+}
+
+void create_directories(SimulatedCluster& cluster) {
+  for (const char* path : {"/a", "/a/undecided", "/b", "/b/undecided", "/b/moving", "/b/removed",
+                           "/b/handed-off", "/b/handed-off/undecided", "/undecided"}) {
+    cluster.require_success(make_mkdir(path));
+  }
+  cluster.move_subtree("/a", kShardA);
+  cluster.move_subtree("/b", kShardB);
+  cluster.move_subtree("/b/removed", kShardA);
+}
+
+void create_administration_records(SimulatedCluster& cluster) {
+  const std::vector<AdminRequest> requests = {
+      SetPin{{cluster.fetch_subtree_range("/a"), "/a"}, /*is_pinned=*/true},
+      SetBalancerPaused{true}, EvictClient{kStoredEvictedClient}};
+  for (const AdminRequest& request : requests) {
+    for (ShardId shard = 0; shard < kStoredServerCount; ++shard) {
+      cluster.get_client().execute_admin_request(shard, request);
+    }
+  }
+}
+
+void create_records(SimulatedCluster& cluster) {
+  for (const char* path :
+       {"/a/attributes", "/a/linked", "/a/forwarded", "/a/undecided/decided", "/b/removed/file",
+        "/b/undecided/sent", "/undecided/parked", "/undecided/held"}) {
+    cluster.require_success(make_create(path));
+  }
+  for (int index = 0; index < 24; ++index) {
+    cluster.require_success(make_create(fmt::format("/b/moving/{}", index)));
+  }
+  const std::vector<Request> requests = {
+      {.operation = Operation::kSetattr,
+       .location = {{}, "/a/attributes"},
+       .flags = kSetUid | kSetGid | kSetSize | kSetAtime | kSetMtime,
+       .uid = 1000,
+       .gid = 100,
+       .size = 5'000'000'000,
+       .atime_ns = -1,
+       .mtime_ns = 2},
+      {.operation = Operation::kSetXattr,
+       .location = {{}, "/a/attributes"},
+       .name = "user.name",
+       .value = "value"},
+      {.operation = Operation::kMknod,
+       .location = {{}, "/device"},
+       .mode = S_IFCHR | 0600,
+       .device = 0x103},
+      make_symlink("a/attributes", "/symlink"),
+      make_link("/a/linked", "/b/linked"),
+      make_rename("/a/forwarded", "/b/forwarded"),
+      make_mkdir("/a/renamed"),
+      make_create("/a/renamed/file"),
+      make_rename("/a/renamed", "/b/renamed"),
+      make_mkdir("/a/renamed"),  // Its slot is in use, so its inode number gives its placement.
+      make_create("/a/renamed/file")};
+  for (const Request& request : requests) cluster.require_success(request);
+}
+
+void create_mount_records(SimulatedCluster& cluster) {
+  cluster.require_success(
+      make_mount_request(get_session_table_handle(),
+                         RenewSession{.timeout_ms = kMaxSessionTimeoutMs, .data_directory_id = 1}));
+  for (const char* path : {"/a/locked", "/b/orphan"}) {
+    Request create = make_create(path);
+    create.flags |= kWithContents;
+    cluster.require_success(make_mount_request(
+        cluster.require_success(create).handle,
+        SetFileLock{{.registration = kStoredRegistration, .type = LockType::kExclusive}}));
+  }
+  cluster.require_success(make_unlink("/b/orphan"));
+}
+
+// Leaves every type of channel message in the outbox from kShardB to kShardA, and a transaction and
+// a message parked on kShardA. Returns the filter that holds the channel.
+FilterId start_work(SimulatedCluster& cluster) {
+  const std::vector<Request> renames = {
+      make_rename("/a/undecided/decided", "/b/decided"),
+      make_rename("/b/undecided/sent", "/a/undecided/sent"),
+      make_rename("/undecided/parked", "/a/undecided/decided"),
+      make_rename("/undecided/held", "/b/handed-off/undecided/held")};
+  // Each rename and its inverse cache the grants that it needs.
+  for (const Request& rename : renames) {
+    const std::string temporary_path = rename.destination.path + ".tmp";
+    cluster.require_success(make_rename(rename.location.path, temporary_path));
+    cluster.require_success(make_rename(temporary_path, rename.location.path));
+  }
+  const KeyRange handed_off = cluster.fetch_subtree_range("/b/handed-off/undecided");
+  const KeyRange moving = cluster.fetch_subtree_range("/b/moving");
+  cluster.require_success(make_unlink("/b/removed/file"));
+
+  cluster.get_client().start_request(make_rmdir("/b/removed"));
+  if (!cluster.run_until_trace_point("transaction.applied_redo")) {
+    throw SimulationFailure("rmdir was not decided");
+  }
+  const FilterId filter =
+      cluster.get_network().add_filter(FilterAction::kHold, [](const MessageView& message) {
+        return message.sender == make_server_node(kShardB) &&
+               message.destination == make_server_node(kShardA) &&
+               get_message_type(message) == MessageType::kShardMessages;
+      });
+  for (const KeyRange& range : {handed_off, moving}) {
+    cluster.start_move(range, kShardA);
+    cluster.run_for(kSettleTime);
+  }
+  for (const Request& rename : renames) {
+    cluster.get_client().start_request(rename);
+    cluster.run_for(kSettleTime);
+  }
+  return filter;
+}
+
+void require_records_in_all_tables(SimulatedCluster& cluster) {
+  for (size_t table = 0; table < kTableCount; ++table) {
+    uint64_t record_count = 0;
+    for (ShardId shard = 0; shard < kStoredServerCount; ++shard) {
+      record_count += cluster.fetch_shard_status(shard).record_counts[table];
+    }
+    if (record_count == 0) throw SimulationFailure(fmt::format("table={} is empty", table));
+  }
+}
+
+StoredCluster generate_stored_cluster() {
+  Handle confined_root;  // Outlives the cluster.
+  SimulatedCluster cluster(make_options());
+  create_directories(cluster);
+  create_administration_records(cluster);
+  create_records(cluster);
+  create_mount_records(cluster);
+  // A rename by a confined key gives the inode an entry hint.
+  confined_root = cluster.require_success(make_stat("/b")).handle;
+  SimulatedClient& confined = cluster.add_client(Role::kAdministrator, confined_root);
+  if (confined.execute_request(make_rename("/linked", "/hinted")).error != 0) {
+    throw SimulationFailure("the rename by a confined key failed");
+  }
+  cluster.add_client().execute_request(make_create("/a/retried"));  // Its retry record stays.
+  const FilterId filter = start_work(cluster);
+  require_records_in_all_tables(cluster);
+
+  StoredCluster stored{{encode(cluster.get_cluster_map())}};
+  for (ServerId server = 0; server < kStoredServerCount; ++server) {
+    stored.state.disks.push_back(cluster.get_disk(server).take_snapshot());
+  }
+  // The expected tree does not depend on recovery: this cluster continues without a restart.
+  cluster.get_network().remove_filter(filter);
+  verify_cluster(cluster);
+  stored.expected_tree = describe_tree(cluster);
+  return stored;
+}
+
+}  // namespace
+}  // namespace canopy::simulation
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count != 2 || std::filesystem::exists(arguments[1])) {
+    throw std::invalid_argument("usage: canopy_stored_cluster NEW_DIRECTORY");
+  }
+  canopy::simulation::write_stored_cluster(canopy::simulation::generate_stored_cluster(),
+                                           arguments[1]);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

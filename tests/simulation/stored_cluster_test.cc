@@ -1,0 +1,114 @@
+// Opens the data that release 0.1.0 wrote. A failure means that the disk format has changed: never
+// regenerate the data set, but follow "Compatibility" in docs/disk-format.md.
+#include "simulation/stored_cluster.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "model/mount_messages.h"
+#include "simulation/cluster_checks.h"
+#include "transaction/retry_table.h"
+#include "transaction/stored_response.h"
+
+namespace canopy::simulation {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Key;
+using ::testing::StartsWith;
+
+class FormatVersion1Test : public ::testing::Test {
+ protected:
+  void SetUp() override { wait_until_quiescent(cluster); }
+  void TearDown() override { verify_cluster(cluster); }
+
+  std::string execute_mount_call(const Handle& handle, const MountCall& call) {
+    return cluster.require_success(make_mount_request(handle, call)).value;
+  }
+
+  StoredCluster stored = read_stored_cluster(CANOPY_STORED_DATA_DIRECTORY "/format-1");
+  // With the generator's seed, the processes would repeat their incarnations and client ids.
+  SimulatedCluster cluster{
+      {.server_count = kStoredServerCount, .seed = 2, .records_history = false}, stored.state};
+};
+
+TEST_F(FormatVersion1Test, RecoversTheWholeTreeFromCheckpointsAndLogs) {
+  EXPECT_THAT(stored.state.disks, Each(Contains(Key(StartsWith("checkpoint-")))));
+  EXPECT_EQ(describe_tree(cluster), stored.expected_tree);
+  for (ServerId server = 0; server < kStoredServerCount; ++server) {
+    EXPECT_THAT(cluster.get_disk(server).list_files(), Not(Contains(Key(StartsWith("damaged-")))));
+  }
+}
+
+TEST_F(FormatVersion1Test, FinishesTheMovesAndRenamesInFlight) {
+  for (const char* name : {"channel.recovered_batch", "migration.recovered", "migration.exported",
+                           "transaction.recovered", "router.recovered_message"}) {
+    EXPECT_GT(cluster.get_trace_point_count(name), 0) << name;
+  }
+  EXPECT_THAT(cluster.fetch_owners(cluster.fetch_subtree_range("/b/moving")), ElementsAre(1));
+  EXPECT_EQ(cluster.list_directory("/b/moving").size(), 24);
+  EXPECT_THAT(cluster.list_directory("/undecided"), IsEmpty());
+  EXPECT_THAT(cluster.list_directory("/b/undecided"), IsEmpty());
+  EXPECT_THAT(cluster.list_directory("/a/undecided"), ElementsAre("decided", "sent"));
+  EXPECT_THAT(cluster.list_directory("/b/handed-off/undecided"), ElementsAre("held"));
+}
+
+TEST_F(FormatVersion1Test, KeepsSessionsFileLocksAndOrphans) {
+  execute_mount_call(get_session_table_handle(), CheckSession{kStoredRegistration.session});
+  const auto result = decode<LockResult>(
+      execute_mount_call(cluster.require_success(make_stat("/a/locked")).handle,
+                         SetFileLock{.lock = {.type = LockType::kShared}, .is_test = true}));
+  EXPECT_EQ(result.conflict,
+            (FileLock{.registration = kStoredRegistration, .type = LockType::kExclusive}));
+
+  std::vector<std::vector<Registration>> orphan_registrations;
+  for (OrphanPage page{{}, get_first_orphan_cursor()}; !page.next_cursor.empty();) {
+    page = decode<OrphanPage>(execute_mount_call(page.next_cursor, ListOrphans{}));
+    for (const Orphan& orphan : page.orphans) orphan_registrations.push_back(orphan.registrations);
+  }
+  EXPECT_THAT(orphan_registrations, ElementsAre(ElementsAre(kStoredRegistration)));
+}
+
+TEST_F(FormatVersion1Test, KeepsPinsPausesAndEvictions) {
+  const ShardStatus status = cluster.fetch_shard_status(1);
+  EXPECT_EQ(status.pins.at(0).path, "/a");
+  EXPECT_TRUE(status.is_balancer_paused);
+  for (uint64_t index = 1; index <= kStoredEvictedClient; ++index) cluster.add_client();
+  SimulatedClient& evicted = cluster.get_client(kStoredEvictedClient);
+  EXPECT_EQ(evicted.execute_request(make_stat("/a/locked")).error, kClientEvicted);
+}
+
+TEST_F(FormatVersion1Test, KeepsSharersAndInodeCounters) {
+  cluster.require_success(make_chmod("/", 0777));
+  EXPECT_GT(cluster.get_trace_point_count("grant.released"), 0);
+  for (const char* path : {"/new", "/a/new", "/b/new"}) {
+    const uint64_t inode_number =
+        cluster.require_success(make_create(path)).attributes.inode_number;
+    EXPECT_THAT(stored.expected_tree,
+                Not(::testing::HasSubstr(fmt::format("inode={} ", inode_number))));
+  }
+}
+
+TEST_F(FormatVersion1Test, KeepsTheResultOfTheLastCreate) {
+  const ClientRequest create{.request = make_create("/a/retried")};
+  const Response expected = cluster.require_success(make_stat("/a/retried"));
+  std::vector<Response> responses;
+  cluster.find_server(1)->find_replica_state(1)->scan_table(
+      Table::kRetry, {}, [&](std::string_view, std::string_view value) {
+        const auto record = decode<RetryRecord>(value);
+        ClientRequest request = create;
+        request.anchor = record.anchor;
+        const Response response = decode_stored_response(record.response, request);
+        if (response.created) responses.push_back(response);
+        return true;
+      });
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_EQ(responses.front().attributes, expected.attributes);
+  EXPECT_EQ(responses.front().handle, expected.handle);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -17,7 +17,7 @@ These are estimates for one create on the primary, with 10,000 active directorie
 | part | basis | time |
 | --- | --- | --- |
 | Memory | About 45 cache lines (entry leaf, directory time, retry record, path cache) at 12 to 15 ns when overlapped | 0.6 µs |
-| Instructions | About 4,000 for a hand-specialized create, at 8 per ns | 0.5 µs |
+| Instructions | About 4,000 for a fully specialized create, at 8 per ns | 0.5 µs |
 | TLS, TCP and wake-ups | A quarter of the thread's samples in a cluster profile | 1.2 µs |
 
 So 2.5 µs needs both a state machine near its floor and fewer system calls per operation.

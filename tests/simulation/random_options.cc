@@ -71,6 +71,7 @@ void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server)
   VARY_SETTING(server.hold_timeout_ns, kMillisecond);
   VARY_SETTING(server.max_pending_bytes, 500);
   VARY_SETTING(server.shard.max_client_waiting_bytes, 3000);
+  VARY_SETTING(server.shard.max_outbox_bytes, 300);
 }
 
 void vary_environment(SettingRandomizer& randomizer, ClusterOptions& options) {

@@ -59,7 +59,8 @@ TEST(SizeLimitTest, LeavesPinnedAndOperatorRanges) {
 
 TEST(MergePolicyTest, RangeMapStaysBoundedUnderMovingHotSpots) {
   constexpr uint32_t kShardCount = 8;
-  const BalancerSettings settings{.merge_row_count = 8, .merge_hold_ns = kSecond};
+  const BalancerSettings settings{
+      .small_directory_record_count = 100, .merge_row_count = 8, .merge_hold_ns = kSecond};
   ModelCluster cluster(kShardCount, 1, settings);
   for (int job = 0; job < 200; ++job) {
     const std::string directory = fmt::format("/job{}", job);

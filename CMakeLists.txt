@@ -52,10 +52,9 @@ foreach(layer base runtime model storage replication channel transaction namespa
   add_subdirectory(src/${layer})
 endforeach()
 
-add_subdirectory(packaging)
-
 enable_testing()
 add_subdirectory(tests)
 if(NOT CANOPY_SANITIZERS)
+  add_subdirectory(packaging) # Clang does not link a sanitizer runtime into a shared library.
   add_subdirectory(spec)
 endif()

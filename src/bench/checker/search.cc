@@ -20,6 +20,15 @@ enum class Scope : uint8_t {
   kExhaustive,
 };
 
+// Undoes a truncation, and clears `removed_calls`, which is in reverse order.
+void append_removed_calls(Linearization& linearization, std::vector<Rank>& removed_calls) {
+  for (; !removed_calls.empty(); removed_calls.pop_back()) {
+    linearization.update_frontier();
+    linearization.append_call(removed_calls.back());
+  }
+  linearization.update_frontier();
+}
+
 // Resolves one failure of the greedy strategy.
 //
 // The *conflict* is a set of calls together with all variables that they read. A prefix is
@@ -50,11 +59,7 @@ class Backtracker {
   // Returns to the prefix at which the call was blocked.
   void restore_prefix() {
     linearization_.truncate_prefix(original_step_count_ - removed_calls_.size());
-    for (; !removed_calls_.empty(); removed_calls_.pop_back()) {
-      linearization_.update_frontier();
-      linearization_.append_call(removed_calls_.back());
-    }
-    linearization_.update_frontier();
+    append_removed_calls(linearization_, removed_calls_);
   }
 
   const absl::btree_set<Rank>& get_conflict_calls() const { return calls_; }
@@ -185,6 +190,48 @@ class Backtracker {
   std::vector<ChoicePoint> choice_points_;  // By increasing step count.
 };
 
+// Returns the step indexes of the writes to the due call's variables that were appended furthest
+// ahead of their deadline, furthest first.
+std::vector<size_t> list_early_writes(const Linearization& linearization) {
+  constexpr size_t kMaxWriteCount = 16;
+  Rank due_rank = linearization.get_due_rank();
+  const Footprint blocked = linearization.get_footprint(due_rank);
+  std::vector<std::pair<Rank, size_t>> writes;  // Distance in ranks, and step index.
+  for (size_t index = linearization.get_steps().size(); index-- > 0;) {
+    const Rank rank = linearization.get_steps()[index].rank;
+    due_rank = std::min(due_rank, rank);
+    if (rank == due_rank) continue;
+    const Footprint footprint = linearization.get_footprint(rank);
+    if (absl::c_find_first_of(footprint.writes, blocked.reads) != footprint.writes.end()) {
+      writes.emplace_back(rank - due_rank, index);
+    }
+  }
+  absl::c_sort(writes, std::greater());
+  std::vector<size_t> indexes(std::min(writes.size(), kMaxWriteCount));
+  for (size_t index = 0; index < indexes.size(); ++index) indexes[index] = writes[index].second;
+  return indexes;
+}
+
+// Repeats the greedy strategy from `step_index`, but appends that step's call only when it is due
+// or required. Returns whether that got past the blocked call, and restores the prefix otherwise.
+bool postpone_write(Linearization& linearization, size_t step_index) {
+  const Rank blocked_rank = linearization.get_due_rank();
+  std::vector<Rank> removed_calls;
+  for (size_t index = linearization.get_steps().size(); index-- > step_index;) {
+    removed_calls.push_back(linearization.get_steps()[index].rank);
+  }
+  linearization.truncate_prefix(step_index);
+  do {
+    linearization.update_frontier();
+    if (linearization.get_due_rank() > blocked_rank) return true;
+  } while (
+      append_planned_calls(linearization, linearization.get_due_rank(), {removed_calls.back()}) ||
+      append_planned_calls(linearization, linearization.get_due_rank()));
+  linearization.truncate_prefix(step_index);
+  append_removed_calls(linearization, removed_calls);
+  return false;
+}
+
 CheckResult resolve_failure(const History& history, Linearization& linearization,
                             uint64_t work_limit) {
   const Rank blocked_rank = linearization.get_due_rank();
@@ -192,6 +239,12 @@ CheckResult resolve_failure(const History& history, Linearization& linearization
     Backtracker backtracker(linearization, scope, work_limit / 8);
     if (backtracker.resolve_conflict() == Verdict::kLinearizable) return {};
     backtracker.restore_prefix();
+  }
+  // Backtracking revises the latest choice first, so it may never reach a much older one.
+  const uint64_t max_work_count = linearization.get_work_count() + work_limit / 8;
+  for (const size_t step_index : list_early_writes(linearization)) {
+    if (linearization.get_work_count() >= max_work_count) break;
+    if (postpone_write(linearization, step_index)) return {};
   }
   // A refutation walks back through the whole prefix, which the limit must not prevent.
   constexpr uint64_t kWorkPerCall = 100;

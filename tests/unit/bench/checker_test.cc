@@ -195,6 +195,23 @@ TEST_F(CheckerTest, ExplainsViolationWithRelatedCallsOnly) {
   EXPECT_THAT(explanation, Not(HasSubstr(R"(mknod("b"))")));
 }
 
+// The greedy strategy appends the exchange before the unlink, where it has no effect.
+TEST_F(CheckerTest, PostponesLongWritePastManyConcurrentCalls) {
+  const std::string names = "cdefghijklmnopqrstuvwxyz";
+  add_files("a");
+  add_call(1, 1, make_request(kLink, "a", "b"), make_file(10, 2));
+  add_call(2, 9, make_request(kRename, "a", "b")).request.flags = kExchange;
+  add_call(3, 4, make_request(kUnlink, "b"));
+  add_call(5, 6, make_request(kMknod, "b"), make_file(11));
+  for (const DirectoryEntry& entry : make_page(names).entries) {
+    add_call(7, 8, make_request(kMknod, entry.name.c_str()), make_file(entry.inode_number));
+  }
+  Response listing = make_page("ab" + names);
+  std::swap(listing.entries[0].inode_number, listing.entries[1].inode_number);
+  add_call(10, 11, make_request(kReaddir, "/"), listing);
+  EXPECT_EQ(run_check({.work_limit = 100'000}).verdict, Verdict::kLinearizable);
+}
+
 TEST_F(CheckerTest, IsInconclusiveWhenWorkLimitIsReached) {
   add_files("abcdefghij");
   add_call(1, 2, make_request(kStat, "a"), {ENOENT});

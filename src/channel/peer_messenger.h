@@ -22,6 +22,7 @@ enum class PeerMessageType : uint8_t {
   kProbeReply,
   kBalancer,
   kImportRefusal,
+  kRangeHintsAck,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.

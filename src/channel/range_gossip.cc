@@ -8,6 +8,7 @@ namespace {
 constexpr Nanoseconds kFloodIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
+constexpr size_t kMaxPendingFloodCount = 256;
 constexpr size_t kMaxHotRowCount = 32;
 constexpr uint64_t kHotRowLifetimeMs = 1000;
 // Shards learn a change at different times, so a client may have asked one that did not know it
@@ -38,38 +39,102 @@ void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& 
   }
 }
 
-void RangeGossip::handle_hints(const RangeHints& hints) {
+void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
   for (const RangeRowView& hint : hints.rows) {
     for (RangeRow& part : ownership_.learn_hint(hint))
       announce_range(std::move(part.range), hints.are_hot);
   }
+  if (hints.sequence != 0) {
+    messenger_.send_message(sender, RangeHintsAck{hints.epoch, hints.sequence});
+  }
+}
+
+void RangeGossip::handle_ack(ShardId sender, const RangeHintsAck& ack) {
+  const auto neighbor = neighbors_.find(sender);
+  if (neighbor == neighbors_.end() || ack.epoch != context_.epoch) return;
+  neighbor->second.pending.erase(ack.sequence);
+}
+
+void RangeGossip::handle_epoch_change(ShardId shard) {
+  const auto neighbor = neighbors_.find(shard);
+  if (neighbor == neighbors_.end()) return;
+  for (auto& [sequence, hints] : neighbor->second.pending) hints.deadline_ns = 0;
 }
 
 Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
-  if (!hot_ranges_.empty()) flood_changes(hot_ranges_, true);
+  if (known_shard_count_ != context_.shard_count) reset_neighbors();
+  if (!hot_ranges_.empty()) flood_changes(hot_ranges_, true, now_ns);
   if (!changed_ranges_.empty() && next_flood_ns_ <= now_ns) {
-    flood_changes(changed_ranges_, false);
+    flood_changes(changed_ranges_, false, now_ns);
     next_flood_ns_ = now_ns + kFloodIntervalNs;
   }
   if (next_repair_ns_ <= now_ns) {
     if (context_.shard_count > 1) send_repair_page();
     next_repair_ns_ = now_ns + kRepairIntervalNs;
   }
-  return changed_ranges_.empty() ? next_repair_ns_ : std::min(next_repair_ns_, next_flood_ns_);
+  const Nanoseconds deadline_ns = std::min(next_repair_ns_, send_overdue_hints(now_ns));
+  return changed_ranges_.empty() ? deadline_ns : std::min(deadline_ns, next_flood_ns_);
 }
 
-void RangeGossip::flood_changes(std::vector<KeyRange>& ranges, bool are_hot) {
-  RangeHints hints{.are_hot = are_hot};
+void RangeGossip::reset_neighbors() {
+  known_shard_count_ = context_.shard_count;
+  neighbors_.clear();
+  for (uint32_t offset = 1; offset < context_.shard_count; offset *= 2) {
+    queue_whole_map(neighbors_[get_neighbor(offset)]);
+  }
+}
+
+void RangeGossip::queue_whole_map(Neighbor& neighbor) {
+  neighbor.pending.clear();
+  std::string_view page_begin;
+  size_t row_count = 0;
+  ownership_.get_map().visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& row) {
+    if (++row_count % kRepairRowCount == 0 || row.end == kKeySpaceEnd) {
+      neighbor.pending[++last_sequence_].ranges.push_back(
+          {std::string(page_begin), std::string(row.end)});
+      page_begin = row.end;
+    }
+    return true;
+  });
+  neighbor.max_pending_count = neighbor.pending.size() + kMaxPendingFloodCount;
+}
+
+RangeHints RangeGossip::make_hints(const std::vector<KeyRange>& ranges, uint64_t sequence) const {
+  RangeHints hints{.epoch = context_.epoch, .sequence = sequence};
   for (const KeyRange& range : ranges) {
     ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
       if (hints.rows.empty() || hints.rows.back().begin != row.begin) hints.rows.push_back(row);
       return true;
     });
   }
-  ranges.clear();
-  for (uint32_t offset = 1; offset < context_.shard_count; offset *= 2) {
-    messenger_.send_message(get_neighbor(offset), hints);
+  return hints;
+}
+
+void RangeGossip::flood_changes(std::vector<KeyRange>& ranges, bool are_hot, Nanoseconds now_ns) {
+  RangeHints hints = make_hints(ranges, ++last_sequence_);
+  hints.are_hot = are_hot;
+  for (auto& [shard, neighbor] : neighbors_) {
+    messenger_.send_message(shard, hints);
+    neighbor.pending[hints.sequence] = {ranges, now_ns + context_.settings.retransmit_interval_ns};
+    if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
   }
+  ranges.clear();
+}
+
+// Only the oldest message is sent, so an unavailable neighbor costs one message per interval, and
+// its acknowledgements pace the rest.
+Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
+  Nanoseconds next_deadline_ns = kNoDeadline;
+  for (auto& [shard, neighbor] : neighbors_) {
+    if (neighbor.pending.empty()) continue;
+    auto& [sequence, oldest] = *neighbor.pending.begin();
+    if (oldest.deadline_ns <= now_ns) {
+      messenger_.send_message(shard, make_hints(oldest.ranges, sequence));
+      oldest.deadline_ns = now_ns + context_.settings.retransmit_interval_ns;
+    }
+    next_deadline_ns = std::min(next_deadline_ns, oldest.deadline_ns);
+  }
+  return next_deadline_ns;
 }
 
 void RangeGossip::send_repair_page() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,12 +14,24 @@ namespace canopy {
 struct RangeHints {
   static constexpr PeerMessageType kType = PeerMessageType::kRangeHints;
   std::vector<RangeRowView> rows;
-  bool are_hot = false;  // The rows have just moved by heat.
+  bool are_hot = false;   // The rows have just moved by heat.
+  Epoch epoch = 0;        // Of the sender.
+  uint64_t sequence = 0;  // Unique within `epoch`. 0 requests no acknowledgement.
 };
-CANOPY_FIELDS(RangeHints, rows, are_hot)
+CANOPY_FIELDS(RangeHints, rows, are_hot, epoch, sequence)
+
+// Output commit delays this message until the receiver has stored the rows durably.
+struct RangeHintsAck {
+  static constexpr PeerMessageType kType = PeerMessageType::kRangeHintsAck;
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+};
+CANOPY_FIELDS(RangeHintsAck, epoch, sequence)
 
 // Floods each change along the shard offsets 1, 2, 4, ..., so a shard has O(log N) neighbors.
-// Lost messages are repaired by sending the whole map slowly, one page at a time.
+// A change is retransmitted until the neighbor acknowledges it. That state is volatile, so a new
+// primary starts by sending its whole map. Changes that are not announced (merged rows, unfinished
+// exports) spread through a slow, periodic scan of the map.
 class RangeGossip {
  public:
   RangeGossip(ShardContext& context, const ShardClocks& clocks, RangeOwnership& ownership,
@@ -30,7 +43,9 @@ class RangeGossip {
   void announce_range(KeyRange range, bool is_hot);
   // Appends the hot changes that a client which last asked at `after_ms` may have missed.
   void append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const;
-  void handle_hints(const RangeHints& hints);
+  void handle_hints(ShardId sender, const RangeHints& hints);
+  void handle_ack(ShardId sender, const RangeHintsAck& ack);
+  void handle_epoch_change(ShardId shard);
   // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
@@ -40,7 +55,22 @@ class RangeGossip {
     uint64_t logical_time_ms = 0;  // When this shard learned it.
   };
 
-  void flood_changes(std::vector<KeyRange>& ranges, bool are_hot);
+  struct PendingHints {
+    std::vector<KeyRange> ranges;
+    Nanoseconds deadline_ns = 0;  // Of the next transmission.
+  };
+
+  struct Neighbor {
+    std::map<uint64_t, PendingHints> pending;  // Unacknowledged, by sequence number.
+    size_t max_pending_count = 0;              // Beyond this, the whole map replaces `pending`.
+  };
+
+  void reset_neighbors();
+  void queue_whole_map(Neighbor& neighbor);
+  RangeHints make_hints(const std::vector<KeyRange>& ranges, uint64_t sequence) const;
+  void flood_changes(std::vector<KeyRange>& ranges, bool are_hot, Nanoseconds now_ns);
+  // Returns the time of the next transmission.
+  Nanoseconds send_overdue_hints(Nanoseconds now_ns);
   void send_repair_page();
   ShardId get_neighbor(uint32_t offset) const {
     return (context_.shard + offset) % context_.shard_count;
@@ -50,6 +80,9 @@ class RangeGossip {
   const ShardClocks& clocks_;
   RangeOwnership& ownership_;
   PeerMessenger& messenger_;
+  std::map<ShardId, Neighbor> neighbors_;
+  uint32_t known_shard_count_ = 0;  // From which `neighbors_` was computed.
+  uint64_t last_sequence_ = 0;
   std::vector<KeyRange> changed_ranges_;
   std::vector<KeyRange> hot_ranges_;
   std::deque<HotRow> hot_rows_;  // Oldest first.

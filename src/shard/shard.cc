@@ -91,6 +91,7 @@ class Shard::Components : public BalancerHost {
   void handle_epoch_change(ShardId shard) {
     transport_.context.shard_count = std::max(transport_.context.shard_count, shard + 1);
     transport_.channels.handle_epoch_change(shard);
+    transport_.gossip.handle_epoch_change(shard);
     participant_.grant_cache.handle_epoch_change();
     participant_.gatherer.handle_epoch_change();
   }
@@ -212,7 +213,9 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kChannelAck:
         return transport_.channels.handle_ack(sender, decoder.read<ChannelAck>());
       case PeerMessageType::kRangeHints:
-        return transport_.gossip.handle_hints(decoder.read<RangeHints>());
+        return transport_.gossip.handle_hints(sender, decoder.read<RangeHints>());
+      case PeerMessageType::kRangeHintsAck:
+        return transport_.gossip.handle_ack(sender, decoder.read<RangeHintsAck>());
       case PeerMessageType::kGrantReply:
         return participant_.grant_cache.handle_reply(decoder.read<GrantReply>());
       case PeerMessageType::kRevocation:

@@ -148,6 +148,40 @@ TEST_F(ChannelRaceTest, RequestAheadOfItsHandoffWaitsAtTheImporter) {
   EXPECT_EQ(get_subject_client().get_counters().forward_count, initial_count + 1);
 }
 
+struct LostRangeHintTest : ChannelRaceTest {
+  // Leaves the subject client's cache pointing at kShardA, and the map of kShardA at kShardB.
+  LostRangeHintTest() {
+    const KeyRange range = fetch_subtree_range("/a");
+    move_range(range, kShardB);
+    for (const ShardId sender : {kRootShard, kShardB, kShardC, kSpareShard}) {
+      filter_shard_messages(FilterAction::kDrop, sender, kShardA);
+    }
+    start_move(range, kShardC);
+    wait_for_trace_point("migration.imported");
+    run_for(30 * kMillisecond);
+  }
+
+  uint64_t measure_forward_count() {
+    const uint64_t initial_count = get_subject_client().get_counters().forward_count;
+    EXPECT_EQ(wait_for_error(start_request(make_stat("/a/f"))), 0);
+    return get_subject_client().get_counters().forward_count - initial_count;
+  }
+};
+
+TEST_F(LostRangeHintTest, HintIsRetransmitted) {
+  release_messages();
+  run_for(2 * ShardSettings().retransmit_interval_ns);
+  EXPECT_EQ(measure_forward_count(), 1);
+}
+
+TEST_F(LostRangeHintTest, NewPrimarySendsItsWholeMap) {
+  cycle_all_power();
+  wait_until_quiescent(*this);
+  run_for(2 * ShardSettings().retransmit_interval_ns);
+  get_subject_client().execute_admin_request(kShardA, GetShardStatus{});  // Reconnects.
+  EXPECT_EQ(measure_forward_count(), 1);
+}
+
 TEST_F(ChannelRaceTest, OneReplyTeachesAWholeSplit) {
   split_directory("/a", {kRootShard, kShardB, kShardC, kSpareShard});
   refresh_hints("/a/f");

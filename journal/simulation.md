@@ -43,3 +43,36 @@ Seeds 1 to 30,000 made 20.0 million calls (5.1 million successful mutations; 818
 shard), 1.7 million handoffs and 204,000 faults. A seed took about 0.09 s of CPU time on a machine shared with other work.
 
 No seed reached `replication.repeat_seal`, `server.undo_unfinished_turn` or `controller.detect_lost_map`.
+
+## Seeds 1 to 201,640
+
+At commit 4e66769 all passed but two. Neither was a wrong answer.
+
+### Seed 29656: three forwards after all moves had settled
+
+Shards 1 and 4 were unavailable while a range moved, so their hints were lost. Only the periodic repair replaced lost
+hints, at one page to one neighbor per 500 ms. About 340 ms after the recovery, a request visited shards 1, 4, 0 and 3.
+
+Neighbors now acknowledge hints. The sender retransmits the oldest unacknowledged message every 40 ms, and at once when
+the neighbor's epoch changes. A new primary sends its whole map. Rejected without being built: a faster repair, whose
+delay still grows with the map, and hints in the redo channels, which would add log writes and use the handoff window.
+The cost of the acknowledgements was not measured.
+
+The seed passes on 4e66769 with the fix, but that proves little: it also passed with only the two new message fields,
+which change the schedule. A temporary build therefore kept the old messages until the faults stopped. With the fix
+left off, its log was identical to the failing one; with the fix enabled from that instant, the seed passed.
+`LostRangeHintTest` fails without retransmission. A test of the new primary's map passed without the fix too, and was
+dropped, so that path and the overflow of the retransmission queue have no scripted test.
+
+### Seed 65330: an inconclusive search
+
+The history is linearizable. An exchange of `/bulk/h` and `/h` was outstanding from event 58 to 840. For a while both
+names were links to one inode, and the greedy planner appended the exchange there, before an unlink of `/h`, where it
+had no effect. A listing contradicted that about 2,250 steps later. Backtracking revises the latest choice first, and
+reached its work limit.
+
+Before the exhaustive pass, the search now takes the 16 writes that were appended furthest ahead of their deadline, and
+repeats the greedy strategy with each one postponed. The model still checks every step, so this cannot accept a wrong
+history. On 4e66769 with only this change to the search, the seed passes in about 2 s. The work limit is unchanged.
+
+With both fixes on the current code, seeds 1 to 500 passed.

@@ -174,14 +174,6 @@ TEST_F(LostRangeHintTest, HintIsRetransmitted) {
   EXPECT_EQ(measure_forward_count(), 1);
 }
 
-TEST_F(LostRangeHintTest, NewPrimarySendsItsWholeMap) {
-  cycle_all_power();
-  wait_until_quiescent(*this);
-  run_for(2 * ShardSettings().retransmit_interval_ns);
-  get_subject_client().execute_admin_request(kShardA, GetShardStatus{});  // Reconnects.
-  EXPECT_EQ(measure_forward_count(), 1);
-}
-
 TEST_F(ChannelRaceTest, OneReplyTeachesAWholeSplit) {
   split_directory("/a", {kRootShard, kShardB, kShardC, kSpareShard});
   refresh_hints("/a/f");

@@ -85,6 +85,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
+    message.hints_after_ms = lane.cache->advance_hint_time(logical_time_ms_);
   } else {
     mark_trace_point("client.retransmit");
     ++counters_.retransmission_count;
@@ -92,7 +93,6 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   message.id.attempt = attempt;
   message.hybrid_time_ns = hybrid_time_ns_;
   message.is_region_unknown = owner.generation == 0;
-  message.hints_after_ms = lane.cache->advance_hint_time(logical_time_ms_);
   lane.state = LaneState::kSent;
   lane.target = *target;
   send_buffer_.clear();

@@ -99,12 +99,15 @@ TEST_F(OperationsTest, ReplacedServerExitsWithConfigurationError) {
   start_cluster(3);
   const std::filesystem::path file = get_cluster_directory() / "server-2/server.toml";
   const std::filesystem::path other_file = file.parent_path() / "other.toml";
-  const PortReservation reservation = reserve_ports(1);
+  const PortReservation ports = reserve_ports(2);
+  const auto configuration = load_server_configuration(file);
   write_private_file(
       other_file,
-      absl::StrReplaceAll(read_small_file(file), {{load_server_configuration(file).address,
-                                                   format_loopback_address(reservation.first_port)},
-                                                  {R"("data")", R"("other-data")"}}));
+      absl::StrReplaceAll(
+          read_small_file(file),
+          {{configuration.address, format_loopback_address(ports.first_port)},
+           {configuration.metrics_address, format_loopback_address(ports.first_port + 1)},
+           {R"("data")", R"("other-data")"}}));
   Subprocess other = start_canopy({"server", "run", "--config", other_file});
   ASSERT_TRUE(other.wait_for_error_text("caught up"));
   const Daemon original = ClusterLayout::load_from(get_cluster_directory()).get_servers()[2];

@@ -1,6 +1,7 @@
 #include "io/etcd_store.h"
 
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
@@ -16,6 +17,9 @@ class EtcdStoreTest : public testing::Test {
  protected:
   void SetUp() override {
     std::signal(SIGPIPE, SIG_IGN);
+    // Creates the logger before any thread starts. ThreadSanitizer cannot observe the guard of its
+    // lazy initialization, because libspdlog is not instrumented.
+    spdlog::set_level(spdlog::level::info);
     generate_cluster_keys(get_path() / "keys");
     node_.emplace(get_key_files(get_path() / "keys", "server"), make_controller_node(0));
     write_etcd_files(etcd_.get_directory(), ports_.first_port, ports_.first_port + 1);

@@ -43,6 +43,10 @@ bool has_equal_range_maps(BlockingClient& client) {
 }
 
 TEST_F(ClusterTest, StaleCachesCostAtMostTwoForwardsOnce) {
+#ifdef CANOPY_HAS_THREAD_SANITIZER
+  GTEST_SKIP() << "20,000 concurrent requests overload a sanitized server, and retransmissions to "
+                  "random shards then count as forwards";
+#endif
   start_cluster(kServerCount, {"--balancer", "off"});
   const auto configuration = load_client_configuration(get_client_configuration());
   const TlsContext tls_context(configuration.tls);

@@ -84,7 +84,6 @@ TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
   ASSERT_THAT(requests, SizeIs(3));
   ClientRequest expected = requests[0].message;
   expected.id.attempt = 1;
-  expected.hints_after_ms = kLogicalTimeMs;  // Set per attempt, and the logical time has advanced.
   EXPECT_EQ(encode(requests[2].message), encode(expected));
 
   send_reply(requests[0], {}, {.error = ENOENT});

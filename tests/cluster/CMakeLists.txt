@@ -7,6 +7,3 @@ target_link_libraries(cluster_test canopy_cli GTest::gmock GTest::gtest_main)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS cluster PROCESSORS 2)
 set_property(SOURCE http_endpoints_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_PROMETHEUS_DIRECTORY="${PROJECT_SOURCE_DIR}/deploy/prometheus")
-if(CANOPY_SANITIZERS MATCHES thread)
-  set_property(SOURCE stale_cache_test.cc PROPERTY COMPILE_DEFINITIONS CANOPY_HAS_THREAD_SANITIZER)
-endif()

@@ -43,7 +43,7 @@ bool has_equal_range_maps(BlockingClient& client) {
 }
 
 TEST_F(ClusterTest, StaleCachesCostAtMostTwoForwardsOnce) {
-#ifdef CANOPY_HAS_THREAD_SANITIZER
+#ifdef CANOPY_HAS_SANITIZERS
   GTEST_SKIP() << "20,000 concurrent requests overload a sanitized server, and retransmissions to "
                   "random shards then count as forwards";
 #endif

@@ -76,3 +76,14 @@ repeats the greedy strategy with each one postponed. The model still checks ever
 history. On 4e66769 with only this change to the search, the seed passes in about 2 s. The work limit is unchanged.
 
 With both fixes on the current code, seeds 1 to 500 passed.
+
+## Seeds 1 to 200,000 at 65fb398: one open failure
+
+No seed had a wrong answer or a loss. **Seed 173838 fails and is not fixed:** its requests have not
+finished 60 s after the faults stop. It combines a 2 ms retransmit interval (the default is 40 ms) with
+servers that take one message per turn, at 150 µs each. The trace shows revocations being repeated every
+2 ms (`transaction.awaited_sharer`), while their receiver handles grant replies that were issued many
+seconds earlier. That points to congestion collapse, not a deadlock: revocations, channel queries and range
+hints are repeated at a fixed interval, whereas grant requests and probes back off. The proposed fix is
+`RetransmitTimer` for those three. It changes the seed's schedule, so it needs a scripted test with a slow
+receiver to confirm it.

@@ -19,7 +19,7 @@ size_t FrameStream::receive_input(std::span<char> buffer) {
   if (size == 0) {
     throw ConnectionError(send_failure_.empty() ? "connection closed by the peer" : send_failure_);
   }
-  socket_.session.decrypt(std::string_view(buffer.data(), size), socket_.plaintext, ciphertext_);
+  socket_.reader.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext);
   return size;
 }
 
@@ -36,12 +36,8 @@ void FrameStream::consume_frames(FrameHandler handler) {
 bool FrameStream::send_output() {
   if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
     const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
-    try {
-      socket_.session.encrypt(plaintext, ciphertext_);
-      output_.consume(plaintext.size());
-    } catch (const ConnectionError& error) {
-      abort_output(error.what());
-    }
+    socket_.writer.encrypt_bytes(plaintext, ciphertext_);
+    output_.consume(plaintext.size());
   }
   const std::string_view bytes = ciphertext_.get_bytes();
   if (bytes.empty()) return false;

@@ -179,10 +179,11 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   }
 
   void process_input() {
-    session_->decrypt(input_, plaintext_, output_);
-    asio::async_write(socket_, asio::buffer(output_.get_bytes()), make_handler([this](size_t size) {
+    const bool is_finished = session_->advance_handshake(input_, output_);
+    asio::async_write(socket_, asio::buffer(output_.get_bytes()),
+                      make_handler([this, is_finished](size_t size) {
                         output_.consume(size);
-                        if (session_->is_handshake_finished()) return report_success();
+                        if (is_finished) return report_success();
                         receive_input([this] { process_input(); });
                       }));
   }
@@ -195,8 +196,12 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
                       state_.context.get_cluster_id()),
           FailureKind::kRejection);
     }
-    report_result(SecureSocket{FileDescriptor(socket_.release()), std::move(*session_),
-                               std::move(plaintext_), peer, peer_address_});
+    TlsRecordReader reader(session_->get_read_secret());
+    ByteQueue plaintext;
+    reader.decrypt_bytes(input_, plaintext);
+    report_result(SecureSocket{FileDescriptor(socket_.release()), std::move(reader),
+                               TlsRecordWriter(session_->get_write_secret()), std::move(plaintext),
+                               peer, peer_address_});
   }
 
   void report_failure(std::string_view cause, FailureKind kind) {
@@ -222,7 +227,6 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   std::optional<TlsSession> session_;
   std::array<char, 2048> buffer_{};
   std::string_view input_;  // Points into `buffer_`.
-  ByteQueue plaintext_;
   ByteQueue output_;
 };
 

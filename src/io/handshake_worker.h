@@ -9,6 +9,7 @@
 
 #include "io/connection_error.h"
 #include "io/event_loop.h"
+#include "io/tls_records.h"
 #include "io/tls_session.h"
 
 namespace canopy {
@@ -16,7 +17,8 @@ namespace canopy {
 // A non-blocking socket whose peer has authenticated as a member of the same cluster.
 struct SecureSocket {
   FileDescriptor descriptor;
-  TlsSession session;
+  TlsRecordReader reader;
+  TlsRecordWriter writer;
   ByteQueue plaintext;  // Arrived together with the end of the handshake.
   Identity peer;
   std::string peer_address;

@@ -5,10 +5,12 @@
 
 #include "base/check.h"
 #include "io/certificates.h"
+#include "io/tls_session.h"
 
 namespace canopy {
 namespace {
 
+// TrafficKey depends on the cipher suite. Tickets would use its first sequence numbers.
 void set_protocol_parameters(SSL_CTX* context) {
   CHECK_INVARIANT(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
@@ -20,6 +22,7 @@ void set_protocol_parameters(SSL_CTX* context) {
   // NO_AUTO_CHAIN omits the CA's certificate, which the peer has and would have to parse again.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_keylog_callback(context, TlsSession::store_secret);
   // An encrypted key is an error instead of a prompt on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
 }

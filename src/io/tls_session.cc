@@ -5,14 +5,12 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
-#include "io/connection_error.h"
+#include "io/tls_records.h"
 
 namespace canopy {
 namespace {
 
 constexpr const char* kServerHint = "peer.canopy.invalid";  // Sent as the TLS server name.
-// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key. OpenSSL does not enforce that.
-constexpr uint64_t kMaxRecordsPerKey = 1 << 23;
 
 // The buffers of the OpenSSL call in progress on this thread.
 struct BioBuffers {
@@ -46,12 +44,6 @@ const BIO_METHOD* get_bio_method() {
   return method;
 }
 
-bool is_certificate_alert(int reason) {
-  const int alert = reason - SSL_AD_REASON_OFFSET;
-  return (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
-         alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR;
-}
-
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, Side side)
@@ -59,6 +51,7 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
   BIO* bio = BIO_new(get_bio_method());
   CHECK_INVARIANT(ssl_ && bio, "cannot create a TLS session: {}", take_openssl_error());
   SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_app_data(ssl_.get(), this);
   if (side == Side::kAcceptor) {
     SSL_set_accept_state(ssl_.get());
   } else {
@@ -67,36 +60,28 @@ TlsSession::TlsSession(const TlsContext& context, Side side)
   }
 }
 
-void TlsSession::decrypt(std::string_view ciphertext, ByteQueue& plaintext, ByteQueue& output) {
-  bio_buffers = {ciphertext, &output};
-  size_t pending_size = 0;  // Decrypted bytes that did not fit.
-  do {
-    const std::span<char> space = plaintext.reserve(bio_buffers.input.size() + pending_size + 1);
-    size_t size = 0;
-    if (SSL_read_ex(ssl_.get(), space.data(), space.size(), &size) != 1) {
-      if (SSL_want_read(ssl_.get())) return;
-      throw_error();
-    }
-    plaintext.commit(size);
-    pending_size = size == space.size() ? SSL_pending(ssl_.get()) : 0;
-  } while (!bio_buffers.input.empty() || pending_size > 0);
+bool TlsSession::advance_handshake(std::string_view& input, ByteQueue& output) {
+  bio_buffers = {input, &output};
+  const bool is_finished = SSL_do_handshake(ssl_.get()) == 1;
+  if (!is_finished && !SSL_want_read(ssl_.get())) throw_error();
+  input = bio_buffers.input;  // Without read-ahead, libssl stops at the end of a record.
+  return is_finished;
 }
 
-void TlsSession::encrypt(std::string_view plaintext, ByteQueue& output) {
-  constexpr size_t kRecordOverhead = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
-  const size_t record_count = plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
-  output.reserve(plaintext.size() + record_count * kRecordOverhead);
-  bio_buffers = {{}, &output};
-  record_count_ += record_count;
-  if (record_count_ > kMaxRecordsPerKey &&
-      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-    record_count_ = record_count;
-  }
+void TlsSession::store_secret(const SSL* ssl, const char* key_log_line) {
+  const std::string_view line = key_log_line;
+  const bool is_acceptor_secret = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_acceptor_secret && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  const bool is_write_secret = is_acceptor_secret == (SSL_is_server(ssl) == 1);
+  TrafficSecret& secret =
+      (is_write_secret ? session.write_secret_ : session.read_secret_).emplace();
   size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) != 1) throw_error();
+  CHECK_INVARIANT(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size,
+                                        key_log_line + line.rfind(' ') + 1, '\0') == 1 &&
+                      size == secret.size(),
+                  "traffic secret size={}", size);
 }
-
-bool TlsSession::is_handshake_finished() const { return SSL_is_init_finished(ssl_.get()); }
 
 Identity TlsSession::get_peer_identity() const {
   try {
@@ -120,16 +105,11 @@ void TlsSession::throw_error() const {
                                       X509_verify_cert_error_string(result)),
                           FailureKind::kRejection);
   }
-  if (is_certificate_alert(reason)) {
-    throw ConnectionError(
-        fmt::format("the peer rejected our certificate ({}): wrong key or another cluster",
-                    description),
-        FailureKind::kRejection);
-  }
-  // A damaged record from an authenticated peer is a fault of this connection alone.
   const bool is_authenticated = SSL_get0_peer_certificate(ssl_.get()) != nullptr;
-  throw ConnectionError("TLS 1.3 protocol error: " + description,
-                        is_authenticated ? FailureKind::kTransient : FailureKind::kRejection);
+  if (const int alert = reason - SSL_AD_REASON_OFFSET; alert >= 0 && alert <= UINT8_MAX) {
+    throw make_alert_error(alert, is_authenticated);
+  }
+  throw make_protocol_error(description, is_authenticated);
 }
 
 }  // namespace canopy

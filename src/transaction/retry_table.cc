@@ -9,6 +9,23 @@ namespace {
 
 // A later logical time would keep its record from expiring.
 constexpr uint64_t kMaxLeadMs = 3'600'000;
+constexpr size_t kMinRebuiltIndexSize = 16 << 10;
+
+// Visits `items` in order, and overlaps the cache misses on their records in Table::kRetry.
+template <typename Item>
+void visit_with_prefetch(const StateStore& state, std::span<Item> items, const auto& get_lane_key,
+                         const auto& visit) {
+  std::array<TableKey, 64> keys;
+  while (!items.empty()) {
+    const size_t count = std::min(items.size(), keys.size());
+    for (size_t index = 0; index < count; ++index) {
+      keys[index] = {Table::kRetry, std::invoke(get_lane_key, items[index])};
+    }
+    state.prefetch_records(std::span(keys).first(count));
+    for (const Item& item : items.first(count)) visit(item);
+    items = items.subspan(count);
+  }
+}
 
 }  // namespace
 
@@ -37,41 +54,37 @@ bool RetryTable::is_in_window(uint64_t logical_time_ms) const {
 }
 
 void RetryTable::index_ranges(std::vector<KeyRange> ranges) {
-  indexed_ranges_ = std::move(ranges);
-  std::sort(indexed_ranges_.begin(), indexed_ranges_.end(),
-            [](const KeyRange& left, const KeyRange& right) { return left.end < right.end; });
-  lanes_by_anchor_.clear();
-  if (indexed_ranges_.empty()) return;
-  context_.get_state().scan_table(Table::kRetry, {},
-                                  [&](std::string_view lane_key, std::string_view value) {
-                                    index_record(lane_key, decode<RetryRecord>(value).anchor);
-                                    return true;
-                                  });
+  index_.set_ranges(std::move(ranges));
+  rebuild_index();
 }
 
 std::vector<KeyValue> RetryTable::export_records(const KeyRange& range) {
+  const std::vector<std::string_view> lane_keys = index_.extract_lane_keys(range);
   std::vector<KeyValue> records;
-  auto entry = lanes_by_anchor_.lower_bound({range.begin, {}});
-  while (entry != lanes_by_anchor_.end() && entry->first < range.end) {
-    const auto& [anchor, lane_key] = *entry;
-    if (const auto record = find_by_key(lane_key); record && record->anchor == anchor) {
-      mark_trace_point(record->response.empty() ? "retry.exported_pending" : "retry.exported");
-      records.push_back({lane_key, encode(*record)});
-      context_.store.erase_record(Table::kRetry, lane_key);
-    }
-    entry = lanes_by_anchor_.erase(entry);
-  }
+  visit_with_prefetch(
+      context_.get_state(), std::span(lane_keys), std::identity(), [&](std::string_view lane_key) {
+        const auto value = context_.get_state().find_value(Table::kRetry, lane_key);
+        if (!value) return;
+        const auto record = decode<RetryRecord>(*value);
+        if (!range.contains(record.anchor)) return;
+        mark_trace_point(record.response.empty() ? "retry.exported_pending" : "retry.exported");
+        records.push_back({std::string(lane_key), std::string(*value)});
+        context_.store.erase_record(Table::kRetry, lane_key);
+      });
   return records;
 }
 
 void RetryTable::import_records(const std::vector<KeyValue>& records) {
-  for (const auto& [lane_key, value] : records) {
-    const auto record = decode<RetryRecord>(value);
-    const auto existing = find_by_key(lane_key);
-    if (existing && existing->sequence > record.sequence) continue;  // Acknowledged.
-    context_.store.put_record(Table::kRetry, lane_key, value);
-    index_record(lane_key, record.anchor);
-  }
+  visit_with_prefetch(context_.get_state(), std::span(records), &KeyValue::key,
+                      [&](const KeyValue& imported) {
+                        const auto& [lane_key, value] = imported;
+                        const auto record = decode<RetryRecord>(value);
+                        const auto existing = find_by_key(lane_key);
+                        if (existing && existing->sequence > record.sequence)
+                          return;  // Acknowledged.
+                        context_.store.put_record(Table::kRetry, lane_key, value);
+                        index_record(lane_key, record.anchor);
+                      });
 }
 
 Nanoseconds RetryTable::expire_records(Nanoseconds now_ns) {
@@ -95,12 +108,21 @@ std::optional<RetryRecord> RetryTable::find_by_key(std::string_view lane_key) co
 }
 
 void RetryTable::index_record(std::string_view lane_key, std::string_view anchor) {
-  const auto range =
-      std::partition_point(indexed_ranges_.begin(), indexed_ranges_.end(),
-                           [&](const KeyRange& candidate) { return candidate.end <= anchor; });
-  if (range != indexed_ranges_.end() && range->begin <= anchor) {
-    lanes_by_anchor_.emplace(anchor, lane_key);
-  }
+  if (!index_.has_ranges()) return;
+  index_.add_lane(lane_key, anchor);
+  // Overwritten records stay in the index, without bound while an importer is unavailable.
+  const uint64_t record_count = context_.get_state().get_record_count(Table::kRetry);
+  if (index_.get_added_count() > kMinRebuiltIndexSize + 4 * record_count) rebuild_index();
+}
+
+void RetryTable::rebuild_index() {
+  index_.clear_lanes();
+  if (!index_.has_ranges()) return;
+  context_.get_state().scan_table(Table::kRetry, {},
+                                  [&](std::string_view lane_key, std::string_view value) {
+                                    index_.add_lane(lane_key, decode<RetryRecord>(value).anchor);
+                                    return true;
+                                  });
 }
 
 }  // namespace canopy

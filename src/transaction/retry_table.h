@@ -1,9 +1,8 @@
 // The records that make a retransmitted mutation take effect once.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "channel/shard_transport.h"
+#include "transaction/anchor_index.h"
 #include "transaction/table_sweeper.h"
 
 namespace canopy {
@@ -46,12 +45,11 @@ class RetryTable {
  private:
   std::optional<RetryRecord> find_by_key(std::string_view lane_key) const;
   void index_record(std::string_view lane_key, std::string_view anchor);
+  void rebuild_index();
 
   ShardContext& context_;
   ShardClocks& clocks_;
-  std::vector<KeyRange> indexed_ranges_;
-  // (anchor, lane key). Includes pairs whose lane has since been overwritten.
-  absl::btree_set<std::pair<std::string, std::string>> lanes_by_anchor_;
+  AnchorIndex index_;
   ByteBuffer value_buffer_;
   TableSweeper sweeper_{context_.store, Table::kRetry};
 };

@@ -1,0 +1,58 @@
+#include "transaction/anchor_index.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/check.h"
+#include "storage/byte_strings.h"
+
+namespace canopy {
+
+void AnchorIndex::set_ranges(std::vector<KeyRange> ranges) {
+  clear_lanes();
+  ranges_ = std::move(ranges);
+  absl::c_sort(ranges_, [](const auto& left, const auto& right) { return left.end < right.end; });
+}
+
+void AnchorIndex::add_lane(std::string_view lane_key, std::string_view anchor) {
+  std::optional<Entry> entry = make_entry(anchor);
+  if (!entry) return;
+  entry->anchor = copy_to_arena(anchor);
+  entry->lane_key = copy_to_arena(lane_key);
+  entries_.insert(*entry);
+  ++added_count_;
+}
+
+std::vector<std::string_view> AnchorIndex::extract_lane_keys(const KeyRange& slice) {
+  const std::optional<Entry> bound = make_entry(slice.begin);
+  CHECK_INVARIANT(bound, "key={} is in no indexed range", format_key(slice.begin));
+  std::vector<std::string_view> lane_keys;
+  const auto begin = entries_.lower_bound(*bound);
+  auto end = begin;
+  for (; end != entries_.end() && end->anchor < slice.end; ++end)
+    lane_keys.push_back(end->lane_key);
+  entries_.erase(begin, end);
+  return lane_keys;
+}
+
+void AnchorIndex::clear_lanes() {
+  entries_.clear();
+  arena_.release();
+  added_count_ = 0;
+}
+
+std::optional<AnchorIndex::Entry> AnchorIndex::make_entry(std::string_view anchor) const {
+  const auto range =
+      absl::c_partition_point(ranges_, [&](const KeyRange& other) { return other.end <= anchor; });
+  if (range == ranges_.end() || anchor < range->begin) return std::nullopt;
+  std::array<char, sizeof(uint64_t)> head = {};
+  anchor.copy(head.data(), head.size(), get_common_prefix_size(range->begin, range->end));
+  return Entry{static_cast<size_t>(range - ranges_.begin()), load_big_endian64(head.data()),
+               anchor};
+}
+
+std::string_view AnchorIndex::copy_to_arena(std::string_view bytes) {
+  auto* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+  return {copy, bytes.copy(copy, bytes.size())};
+}
+
+}  // namespace canopy

@@ -1,0 +1,50 @@
+// Finds the lanes whose retry records have to move with a slice of an exported range.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory_resource>
+#include <optional>
+#include <vector>
+
+#include "model/key.h"
+
+namespace canopy {
+
+class AnchorIndex {
+ public:
+  // Clears the index, and restricts it to the disjoint `ranges`.
+  void set_ranges(std::vector<KeyRange> ranges);
+  bool has_ranges() const { return !ranges_.empty(); }
+
+  // Does nothing if `anchor` is in no range. Earlier anchors of the lane stay in the index.
+  void add_lane(std::string_view lane_key, std::string_view anchor);
+  // Removes the lanes with an anchor in `slice`, which must lie in one range. The views are valid
+  // until the index is cleared.
+  std::vector<std::string_view> extract_lane_keys(const KeyRange& slice);
+  void clear_lanes();
+  // Since the index was cleared, which alone frees memory.
+  size_t get_added_count() const { return added_count_; }
+
+ private:
+  // Ordered by anchor. The first two fields decide most comparisons without a cache miss.
+  struct Entry {
+    size_t range_index = 0;
+    uint64_t head = 0;  // The anchor's eight bytes after the common prefix of its range.
+    std::string_view anchor;
+    std::string_view lane_key;
+
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  // Returns std::nullopt if `anchor` is in no range.
+  std::optional<Entry> make_entry(std::string_view anchor) const;
+  std::string_view copy_to_arena(std::string_view bytes);
+
+  std::vector<KeyRange> ranges_;  // Sorted.
+  absl::btree_set<Entry> entries_;
+  std::pmr::monotonic_buffer_resource arena_;
+  size_t added_count_ = 0;
+};
+
+}  // namespace canopy

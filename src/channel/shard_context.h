@@ -36,7 +36,7 @@ struct ShardSettings {
   uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
   uint32_t root_gid = 0;
   uint32_t handoff_record_count = 512;        // Records per handoff.
-  uint32_t handoff_window_bytes = 256 << 10;  // Unacknowledged bytes over all importers.
+  uint32_t handoff_window_bytes = 512 << 10;  // Unacknowledged bytes over all importers.
   uint32_t grant_cache_capacity = 200'000;
   uint32_t optimistic_read_count = 3;  // Failed validations before a read takes locks.
   Nanoseconds retransmit_interval_ns = 40 * kMillisecond;

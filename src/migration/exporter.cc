@@ -1,6 +1,6 @@
 #include "migration/exporter.h"
 
-#include <absl/algorithm/container.h>
+#include <algorithm>
 
 #include "migration/slice.h"
 #include "runtime/trace_point.h"
@@ -8,12 +8,8 @@
 namespace canopy {
 namespace {
 
-// With turns of about a millisecond, this gives migration about half of a saturated event loop.
-constexpr size_t kHandoffsPerTurn = 4;
 // The fixed cost of a handoff equals that of this many records.
 constexpr uint64_t kHandoffOverheadRecordCount = 32;
-constexpr size_t kMaxActiveExportCount = 32;
-constexpr size_t kBackgroundWindowDivisor = 8;
 
 }  // namespace
 
@@ -50,29 +46,32 @@ void Exporter::cancel_exports_to(ShardId importer) {
 }
 
 bool Exporter::send_handoffs() {
-  const uint64_t record_limit = kHandoffsPerTurn * context_.settings.handoff_record_count;
-  uint64_t record_count = 0;
-  size_t stalled_count = 0;
-  while (record_count < record_limit && stalled_count < get_active_exports().size()) {
-    const size_t index = exports_.size() - 1 - next_index_++ % get_active_exports().size();
-    Export& job = exports_[index];
-    const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end);
-    if (!owned_part) {
-      finish_export(index);
-      stalled_count = 0;
-    } else if (has_open_window(job)) {
-      record_count += kHandoffOverheadRecordCount + send_handoff(job, *owned_part);
-      stalled_count = 0;
-    } else {
-      ++stalled_count;
-    }
+  if (exports_.empty()) return false;
+  uint64_t turn_record_count = 0;
+  bool has_reached_limit = false;
+  for (const ScheduledExport& scheduled :
+       schedule_exports(context_.get_state(), context_.settings, exports_)) {
+    advance_export(scheduled, turn_record_count);
+    has_reached_limit = turn_record_count >= scheduled.turn_record_limit;
+    if (has_reached_limit) break;
   }
-  return record_count >= record_limit;
+  std::erase_if(exports_, [](const Export& job) { return job.state == ExportState::kFinished; });
+  if (exports_.empty()) update_retry_index();
+  return has_reached_limit;
 }
 
-// The newest exports run, so that a hot range does not queue behind an operator's long list.
-std::span<const Export> Exporter::get_active_exports() const {
-  return std::span(exports_).last(std::min(exports_.size(), kMaxActiveExportCount));
+void Exporter::advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count) {
+  Export& job = exports_[scheduled.index];
+  const auto may_send = [&] {
+    return turn_record_count < scheduled.turn_record_limit &&
+           transport_.channels.get_unacknowledged_bytes(job.importer) <= scheduled.window_bytes;
+  };
+  if (!may_send()) return;
+  while (const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end)) {
+    if (!may_send()) return;
+    turn_record_count += kHandoffOverheadRecordCount + send_handoff(job, *owned_part);
+  }
+  finish_export(job);
 }
 
 std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {
@@ -117,24 +116,14 @@ void Exporter::log_export(const Export& job) {
   context_.store.put_record(Table::kExport, job.range.end, encode(job));
 }
 
-// The exports share one window, because everything in flight is queued in this shard's log ahead
-// of client writes. Each importer has its own part, so an unavailable one stalls no other export.
-bool Exporter::has_open_window(const Export& job) const {
-  const bool is_background = job.reason == MoveReason::kSize || job.reason == MoveReason::kMerge;
-  absl::InlinedVector<ShardId, kMaxActiveExportCount> importers;
-  for (const Export& active : get_active_exports()) {
-    if (!absl::c_linear_search(importers, active.importer)) importers.push_back(active.importer);
-  }
-  const size_t window_bytes = context_.settings.handoff_window_bytes / importers.size() /
-                              (is_background ? kBackgroundWindowDivisor : 1);
-  return transport_.channels.get_unacknowledged_bytes(job.importer) <= window_bytes;
-}
-
 uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   mark_trace_point("migration.exported");
   if (is_retry_index_stale_) update_retry_index();
-  Slice slice =
-      extract_slice(context_.store, owned_part.range, context_.settings.handoff_record_count);
+  const auto add_sharers = [&](const KeyRange& range) {
+    if (!is_background_move(job.reason)) retain_ancestor_grants(range);
+  };
+  Slice slice = extract_slice(context_.store, owned_part.range,
+                              context_.settings.handoff_record_count, add_sharers);
   const RangeRow row{slice.range, {job.importer, owned_part.ownership.generation + 1}};
   transport_.channels.send_message(
       job.importer,
@@ -154,6 +143,32 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   return slice.record_count;
 }
 
+// A directory's entry precedes its subtree. Without a grant of it, the requests for the rest of the
+// subtree would wait for the importer, behind all handoffs in flight.
+void Exporter::retain_ancestor_grants(const KeyRange& exported) {
+  std::vector<KeyValue> ancestors;
+  for (const std::string_view placement : list_enclosing_placements(exported.end)) {
+    if (placement.empty()) continue;
+    std::string slot(placement);
+    convert_to_entry_slot(slot);
+    if (!is_slot(slot) || !exported.contains(slot)) continue;
+    for (const Table table : {Table::kEntry, Table::kInode}) {
+      context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
+                                      [&](std::string_view key, std::string_view value) {
+                                        ancestors.push_back({std::string(key), std::string(value)});
+                                        return true;
+                                      });
+    }
+  }
+  for (const auto& [key, value] : ancestors) {
+    if (participant_.records.find_lock_holder(key)) continue;
+    if (const auto ticket = participant_.grant_cache.add_local_grant(key, value)) {
+      mark_trace_point("migration.retained_grant");
+      participant_.grant_issuer.add_sharer(key, {context_.shard, *ticket});
+    }
+  }
+}
+
 void Exporter::erase_unused_directory_times(const KeyRange& exported) {
   for (const std::string* boundary : {&exported.begin, &exported.end}) {
     for (const std::string_view placement : list_enclosing_placements(*boundary)) {
@@ -165,16 +180,13 @@ void Exporter::erase_unused_directory_times(const KeyRange& exported) {
   }
 }
 
-void Exporter::finish_export(size_t index) {
+void Exporter::finish_export(Export& job) {
   mark_trace_point("migration.finished");
-  Export job = std::move(exports_[index]);
-  exports_.erase(exports_.begin() + static_cast<ptrdiff_t>(index));
+  job.state = ExportState::kFinished;
   context_.store.erase_record(Table::kExport, job.range.end);
   transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
-  if (exports_.empty()) update_retry_index();
-
   ++context_.counters.export_count;
-  history_.add_export(std::move(job), ExportState::kFinished);
+  history_.add_export(job, job.state);
 }
 
 void Exporter::update_retry_index() {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <deque>
-#include <span>
 #include <vector>
 
 #include "migration/export_history.h"
+#include "migration/export_schedule.h"
 #include "transaction/participant.h"
 
 namespace canopy {
@@ -34,12 +34,12 @@ class Exporter {
  private:
   void add_export(Export job);
   void log_export(const Export& job);
-  bool has_open_window(const Export& job) const;
-  std::span<const Export> get_active_exports() const;
+  void advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count);
   // Returns the number of records sent.
   uint64_t send_handoff(Export& job, const RangeRow& owned_part);
+  void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
-  void finish_export(size_t index);
+  void finish_export(Export& job);
   void update_retry_index();
 
   Participant& participant_;
@@ -47,7 +47,6 @@ class Exporter {
   ShardContext& context_;
   std::vector<Export> exports_;
   ExportHistory history_{context_};
-  size_t next_index_ = 0;
   bool is_retry_index_stale_ = true;
 };
 

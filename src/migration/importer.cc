@@ -1,5 +1,6 @@
 #include "migration/importer.h"
 
+#include "migration/slice.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
@@ -9,7 +10,7 @@ void import_handoff(Participant& participant, const Handoff& handoff) {
   mark_trace_point("migration.imported");
   ShardTransport& transport = participant.transport;
   ShardContext& context = transport.context;
-  context.store.apply_batch(handoff.records);
+  context.store.apply_batch(handoff.records, make_erasing_batch(handoff.row.range));
   for (const auto& [placement, time_ns] : handoff.directory_times) {
     raise_directory_time(context.store, placement, time_ns);
   }

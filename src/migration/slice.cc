@@ -42,10 +42,12 @@ uint64_t copy_records(const StateStore& state, Table table, uint64_t record_limi
 }
 
 // Returns false if a later table shortened the range, so that earlier ones must be copied again.
-bool copy_tables(const StateStore& state, uint64_t record_limit, Slice& slice) {
+bool copy_tables(const StateStore& state, uint64_t record_limit, SharerUpdate add_sharers,
+                 Slice& slice) {
   MutationBatch batch;
   slice.record_count = 0;
   for (const Table table : kMigratingTables) {
+    if (table == Table::kSharers) add_sharers(slice.range);
     const std::string previous_end = slice.range.end;
     const bool is_first = batch.get_size() == 0;
     const uint64_t record_count =
@@ -79,13 +81,19 @@ void extract_directory_times(LoggedStore& store, Slice& slice) {
 
 }  // namespace
 
-Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit) {
+std::string make_erasing_batch(const KeyRange& range) {
+  MutationBatch batch;
+  for (const Table table : kMigratingTables) batch.add_erase_range(table, range.begin, range.end);
+  return batch.take_bytes();
+}
+
+Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit,
+                    SharerUpdate add_sharers) {
   Slice slice{range};
-  while (!copy_tables(store.get_state(), record_limit, slice)) {
+  while (!copy_tables(store.get_state(), record_limit, add_sharers, slice)) {
   }
   extract_directory_times(store, slice);
-  for (const Table table : kMigratingTables)
-    store.erase_range(table, slice.range.begin, slice.range.end);
+  store.apply_batch(make_erasing_batch(slice.range), slice.records);
   return slice;
 }
 

@@ -17,10 +17,15 @@ void LoggedStore::erase_range(Table table, std::string_view begin, std::string_v
   }
 }
 
-void LoggedStore::apply_batch(std::string_view batch) {
-  MutationReader reader(batch);
-  while (const auto mutation = reader.read_mutation()) apply_with_undo(*mutation);
-  redo_.add_batch(batch);
+void LoggedStore::apply_batch(std::string_view redo, std::string_view undo) {
+  if (observer_) {
+    MutationReader reader(redo);
+    while (const auto mutation = reader.read_mutation()) observer_(*mutation);
+  }
+  undo_.append_bytes(undo);
+  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(undo.size())));
+  redo_.add_batch(redo);
+  state_.apply_batch(redo);
 }
 
 Changes LoggedStore::take_changes() {

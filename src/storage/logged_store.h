@@ -27,7 +27,9 @@ class LoggedStore {
   void put_record(Table table, std::string_view key, std::string_view value);
   void erase_record(Table table, std::string_view key);  // Logs nothing if `key` is absent.
   void erase_range(Table table, std::string_view begin, std::string_view end);
-  void apply_batch(std::string_view batch);
+  // Applies the batch `redo`. The caller knows its inverse, `undo`, which saves a lookup per
+  // record.
+  void apply_batch(std::string_view redo, std::string_view undo);
 
   // Unless null, `observer` runs before each mutation is applied.
   void set_observer(std::function<void(const StoreMutation&)> observer) {

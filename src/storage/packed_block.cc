@@ -154,6 +154,30 @@ void PackedBlock::append_block(const PackedBlock& other) {
   *this = std::move(merged);
 }
 
+size_t PackedBlock::append_puts(std::span<const StoreMutation> puts, size_t max_size) {
+  std::string_view prefix = get_prefix();
+  size_t size = 0;
+  size_t count = 0;
+  for (size_t uncompressed_size = 0; const StoreMutation& put : puts) {
+    const std::string_view next_prefix = get_common_prefix(prefix, put.key);
+    uncompressed_size += get_record_size(put.key.size(), put.operand.size());
+    const size_t next_size = predict_size_with_prefix(next_prefix.size()) + uncompressed_size -
+                             (count + 1) * next_prefix.size();
+    if (next_size > max_size) break;
+    prefix = next_prefix;
+    size = next_size;
+    ++count;
+  }
+  if (count == 0) return 0;
+  PackedBlock extended = allocate_block(prefix, size);
+  extended.append_records(*this, 0, get_count());
+  for (const StoreMutation& put : puts.first(count)) {
+    extended.write_record(extended.get_count(), put.key, put.operand);
+  }
+  *this = std::move(extended);
+  return count;
+}
+
 PackedBlock PackedBlock::allocate_block(std::string_view prefix, size_t size) {
   const auto capacity = static_cast<uint32_t>(
       round_up(sizeof(Header) + round_up(prefix.size(), sizeof(Slot)) + size, kAllocationStep));

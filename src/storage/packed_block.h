@@ -2,9 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string_view>
 
-#include "storage/byte_strings.h"
+#include "storage/mutation_batch.h"
 
 namespace canopy {
 
@@ -61,6 +62,9 @@ class PackedBlock {
   PackedBlock split_block(size_t index);
   // The keys of `other` must be above all keys of this block.
   void append_block(const PackedBlock& other);
+  // Appends the leading `puts` that keep get_size() within `max_size`, and returns their number.
+  // The block must not be empty, and the keys must ascend from its last key.
+  size_t append_puts(std::span<const StoreMutation> puts, size_t max_size);
 
  private:
   using Slot = uint64_t;

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxLeafSize = 4000;       // With its header and a typical prefix: 4 KiB.
 constexpr size_t kMaxLeafRecordCount = 60;  // PackedBlock::prefetch_slots covers this many.
 constexpr size_t kMaxChildCount = 60;       // Keeps separators of kMaxStoreKeySize below 64 KiB.
+constexpr size_t kMinBulkRecordCount = 16;  // Fewer records do not justify rebuilding a leaf.
 
 template <typename Vector>
 auto get_iterator(Vector& vector, size_t index) {
@@ -119,6 +120,49 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
     ++node->record_count;
     node->min_placement_size = std::min(node->min_placement_size, placement_size);
   }
+}
+
+void RecordTree::put_ascending_records(std::span<const StoreMutation> puts) {
+  while (!puts.empty()) {
+    const StoreMutation& first = puts.front();
+    put_record(first.key, first.operand);
+    puts = puts.subspan(1);
+    if (puts.size() >= kMinBulkRecordCount &&
+        try_end_leaf_at(first.key, puts[kMinBulkRecordCount - 1].key)) {
+      puts = puts.subspan(fill_leaf(puts));
+    }
+  }
+}
+
+bool RecordTree::try_end_leaf_at(std::string_view key, std::string_view gap_end) {
+  const size_t next_index = search_tree(key).index + 1;
+  PackedBlock& block = path_.back()->block;
+  if (next_index == block.get_count()) return true;
+  KeyBuffer buffer;
+  const std::string_view next_key = block.get_key(next_index, buffer);
+  if (next_key <= gap_end) return false;
+  insert_sibling(next_key, {.block = block.split_block(next_index)});
+  path_.clear();
+  search_tree(key);
+  return true;
+}
+
+size_t RecordTree::fill_leaf(std::span<const StoreMutation> puts) {
+  Node& leaf = *path_.back();
+  puts = puts.first(std::min(puts.size(), kMaxLeafRecordCount - leaf.record_count));
+  const auto is_in_leaf = [this](const StoreMutation& put) { return is_below_next_leaf(put.key); };
+  puts = {puts.begin(), std::partition_point(puts.begin(), puts.end(), is_in_leaf)};
+  puts = puts.first(leaf.block.append_puts(puts, kMaxLeafSize));
+  size_t placement_size = kMaxStoreKeySize;
+  for (const StoreMutation& put : puts) {
+    digest_ += hash_record(put.key, put.operand);
+    placement_size = std::min(placement_size, get_placement_size(put.key));
+  }
+  for (Node* node : path_) {
+    node->record_count += puts.size();
+    node->min_placement_size = std::min(node->min_placement_size, placement_size);
+  }
+  return puts.size();
 }
 
 void RecordTree::erase_record(std::string_view key) {

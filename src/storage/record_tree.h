@@ -60,6 +60,9 @@ class RecordTree {
   bool scan_records(const ScanBounds& bounds, RecordVisitor visit) const;
 
   void put_record(std::string_view key, std::string_view value);
+  // Equals put_record for each of `puts`, whose keys must ascend strictly. Builds whole leaves
+  // where no existing key lies between them.
+  void put_ascending_records(std::span<const StoreMutation> puts);
   void erase_record(std::string_view key);
   void erase_range(std::string_view begin, std::string_view end);
 
@@ -105,6 +108,11 @@ class RecordTree {
   PackedBlock::Position search_tree(std::string_view key) const;
   // Recomputes the node's summaries. None of its placements is shorter than `lower_bound`.
   void summarize_node(Node& node, size_t lower_bound) const;
+  // Makes the existing `key` the last one of the leaf of `path_`, unless that leaf has another key
+  // in (key, gap_end].
+  bool try_end_leaf_at(std::string_view key, std::string_view gap_end);
+  // Appends the leading `puts` that belong and fit in the leaf of `path_`. Returns their number.
+  size_t fill_leaf(std::span<const StoreMutation> puts);
   // Splits the leaf of `path_` before record `split_index`, for the insertion of `key`.
   void split_leaf(size_t split_index, std::string_view key);
   // Inserts `right`, which was split off the last node of `path_`, into that node's parent.

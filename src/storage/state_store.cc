@@ -38,6 +38,18 @@ struct MutationWindow {
   std::array<char, 16 * kMaxStoreKeySize> key_bytes;
 };
 
+// The number of leading `mutations` that put ascending keys into one ordered table.
+size_t count_ascending_puts(std::span<const StoreMutation> mutations) {
+  const Table table = mutations.front().table;
+  size_t count = 0;
+  while (table != Table::kRetry && count < mutations.size() && mutations[count].table == table &&
+         mutations[count].kind == StoreMutationKind::kPut &&
+         (count == 0 || mutations[count - 1].key < mutations[count].key)) {
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 struct StateStore::Tables {
@@ -166,7 +178,15 @@ void StateStore::apply_batch(std::string_view batch) {
   MutationWindow window;
   while (window.read_mutations(reader)) {
     prefetch_records(window.scattered_keys);
-    for (const StoreMutation& mutation : window.mutations) apply_mutation(mutation);
+    for (std::span<const StoreMutation> remaining = window.mutations; !remaining.empty();) {
+      const size_t count = std::max<size_t>(count_ascending_puts(remaining), 1);
+      if (count == 1) {
+        apply_mutation(remaining.front());
+      } else {
+        tables_->get_tree(remaining.front().table).put_ascending_records(remaining.first(count));
+      }
+      remaining = remaining.subspan(count);
+    }
   }
 }
 

@@ -20,6 +20,12 @@ RemoteWait& GrantCache::fetch_grant(std::string_view key, bool is_prefetch) {
   return fetch.wait;
 }
 
+std::optional<Ticket> GrantCache::add_local_grant(std::string_view key, std::string_view value) {
+  if (grants_by_key_.contains(key) || fetches_.contains(key)) return std::nullopt;
+  store_grant(key, value);
+  return issue_ticket();
+}
+
 void GrantCache::handle_reply(const GrantReply& reply) {
   const auto found = fetches_.find(reply.key);
   if (found == fetches_.end() || found->second.request.ticket != reply.ticket) {
@@ -32,8 +38,7 @@ void GrantCache::handle_reply(const GrantReply& reply) {
   }
   if (reply.value) {
     mark_trace_point("grant.cached");
-    grants_.push_back({std::string(reply.key), std::string(*reply.value)});
-    grants_by_key_.emplace(grants_.back().key, std::prev(grants_.end()));
+    store_grant(reply.key, *reply.value);
   }
   scheduler_.notify_reply(found->second.wait);
   fetches_.erase(found);
@@ -74,6 +79,11 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns) {
     }
   }
   return next_deadline_ns_;
+}
+
+void GrantCache::store_grant(std::string_view key, std::string_view value) {
+  grants_.push_back({std::string(key), std::string(value)});
+  grants_by_key_.emplace(grants_.back().key, std::prev(grants_.end()));
 }
 
 void GrantCache::send_request(std::string_view key, Fetch& fetch) {

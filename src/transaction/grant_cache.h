@@ -28,6 +28,9 @@ class GrantCache {
 
   // Requests a grant unless a request is outstanding. Requires that none is cached.
   RemoteWait& fetch_grant(std::string_view key, bool is_prefetch);
+  // Caches a record that this shard is about to export, unless it is cached or being fetched. The
+  // caller must add the returned ticket to the record's sharer set in this turn.
+  std::optional<Ticket> add_local_grant(std::string_view key, std::string_view value);
 
   void handle_reply(const GrantReply& reply);
   void handle_revocation(std::string_view key);
@@ -43,6 +46,7 @@ class GrantCache {
   };
 
   Ticket issue_ticket() { return {transport_.context.epoch, ++ticket_count_}; }
+  void store_grant(std::string_view key, std::string_view value);
   void send_request(std::string_view key, Fetch& fetch);
 
   ShardTransport& transport_;

@@ -31,6 +31,8 @@ class GrantIssuer {
     return transport_.context.get_state().find_value(Table::kSharers, key).has_value();
   }
   std::vector<Sharer> load_sharers(std::string_view key) const;
+  // Requires that the record is owned and not locked.
+  void add_sharer(std::string_view key, const Sharer& sharer);
   void revoke_grants(std::string_view key);
 
   // Marks the sharers of `key` as unresponsive until each releases any grant.
@@ -44,8 +46,6 @@ class GrantIssuer {
   Nanoseconds revoke_abandoned_grants(Nanoseconds now_ns);
 
  private:
-  void add_sharer(std::string_view key, const Sharer& sharer);
-
   ShardTransport& transport_;
   Scheduler& scheduler_;
   const OwnedRecords& records_;

@@ -42,6 +42,36 @@ TEST_F(MigrationRaceTest, ExporterServesAheadOfTheCursorAndRequestsFollowTheBatc
   EXPECT_EQ(count_records(kShardB, Table::kEntry), 3);
 }
 
+TEST_F(MigrationRaceTest, ExporterServesBelowADirectoryWhoseEntryIsInFlight) {
+  require_success(make_mkdir("/c/d"));
+  create_files("/c/d/", 6);
+  const std::string last_path =
+      "/c/d/" + require_success(make_request(Operation::kReaddir, "/c/d")).entries.back().name;
+  hold_shard_messages(kShardC, kShardB);
+  start_move(fetch_subtree_range("/c"), kShardB);
+  wait_for_trace_point("migration.retained_grant");
+  const auto unlink = start_request(make_unlink(last_path));
+  EXPECT_FALSE(is_blocked(unlink));
+  release_messages();
+  EXPECT_EQ(wait_for_error(unlink), 0);
+}
+
+TEST_F(MigrationRaceTest, NewerExportsToAnUnavailableImporterDoNotBlockAnOlderOne) {
+  const std::string placement = fetch_subtree_range("/c").begin;
+  move_range(get_prefix_range(placement), kShardA);
+  hold_third_handoff();
+  for (uint32_t hash32 = 0; hash32 < 40; ++hash32) {
+    get_client().execute_admin_request(
+        kShardA, MoveRange{get_prefix_range(make_slot(placement, hash32)), kSpareShard});
+    if (hash32 == 0) hold_shard_messages(kShardA, kSpareShard);
+  }
+  release_messages();
+  hold_shard_messages(kShardA, kSpareShard);
+  run_for(200 * kMillisecond);
+  ASSERT_GT(fetch_shard_status(kShardA).exports.size(), 32);
+  EXPECT_EQ(count_records(kShardB, Table::kEntry), 6);
+}
+
 TEST_F(MigrationRaceTest, CancellingStopsTheCursor) {
   hold_third_handoff();
   get_client().execute_admin_request(kShardA, MoveRange{range, kShardA});

@@ -115,19 +115,19 @@ class MutationGenerator {
     return {StoreMutationKind::kEraseRange, table, key_, operand_};
   }
 
- private:
-  std::string draw_bytes(size_t max_size) {
-    std::string bytes(draw_number(max_size + 1), '\0');
-    for (char& byte : bytes) byte = static_cast<char>(draw_number(4) - 1);
-    return bytes;
-  }
-
   std::string draw_value() {
     const uint64_t rarity = draw_number(2000);
     const size_t size = rarity < 1000 ? 28 : draw_number(rarity < 1980 ? 200 : 5000);
     std::string value = std::to_string(random_());
     value.resize(rarity == 0 ? 70'000 : size, value.back());
     return value;
+  }
+
+ private:
+  std::string draw_bytes(size_t max_size) {
+    std::string bytes(draw_number(max_size + 1), '\0');
+    for (char& byte : bytes) byte = static_cast<char>(draw_number(4) - 1);
+    return bytes;
   }
 
   std::mt19937_64 random_;

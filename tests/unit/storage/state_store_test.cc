@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "storage/logged_store.h"
 #include "unit/storage/reference_store.h"
 
@@ -27,14 +29,45 @@ class StateStoreModelTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  void mutate_by_batch(uint64_t erase_percent) {
-    ByteBuffer batch;
-    for (int count = 0; count < 3; ++count) {
-      const StoreMutation mutation = generator_.draw_mutation(reference_, erase_percent);
-      reference_.apply_mutation(mutation);
-      append_mutation(batch, mutation, 0);
+  void add_to_batch(const StoreMutation& mutation, ByteBuffer& redo, std::string& undo) {
+    const ReferenceTable& records = reference_.get_table(mutation.table);
+    const bool is_range = mutation.kind == StoreMutationKind::kEraseRange;
+    MutationBatch inverse;
+    if (!is_range) inverse.add_erase(mutation.table, mutation.key);
+    for (auto record = records.lower_bound(mutation.key);
+         record != records.end() &&
+         (is_range ? record->first < mutation.operand : record->first == mutation.key);
+         ++record) {
+      inverse.add_put(mutation.table, record->first, record->second);
     }
-    logged_.apply_batch(batch.get_bytes());
+    undo.insert(0, inverse.take_bytes());
+    append_mutation(redo, mutation, 0);
+    reference_.apply_mutation(mutation);
+  }
+
+  void mutate_by_batch(uint64_t erase_percent) {
+    ByteBuffer redo;
+    std::string undo;
+    for (int count = 0; count < 3; ++count) {
+      add_to_batch(generator_.draw_mutation(reference_, erase_percent), redo, undo);
+    }
+    logged_.apply_batch(redo.get_bytes(), undo);
+  }
+
+  // Puts consecutive keys of a large sample, so that some runs fall between two existing keys.
+  void put_ascending_run(Table table) {
+    std::set<std::string> keys;
+    for (int count = 0; count < 5000; ++count) {
+      keys.insert(count % 100 == 0 ? generator_.draw_existing_key(table, reference_)
+                                   : generator_.draw_new_key(table));
+    }
+    ByteBuffer redo;
+    std::string undo;
+    auto key = keys.lower_bound(generator_.draw_new_key(table));
+    for (uint64_t count = generator_.draw_number(400); count > 0 && key != keys.end(); --count) {
+      add_to_batch({StoreMutationKind::kPut, table, *key++, generator_.draw_value()}, redo, undo);
+    }
+    logged_.apply_batch(redo.get_bytes(), undo);
   }
 
   Changes run_turn(uint64_t erase_percent) {
@@ -115,6 +148,21 @@ TEST_P(StateStoreModelTest, MatchesReferenceWhileGrowingAndShrinking) {
     ASSERT_TRUE(copy_contents(store_) == reference_);
     ASSERT_TRUE(copy_contents(backup) == reference_);
     ASSERT_EQ(backup.get_namespace_digest(), store_.get_namespace_digest());
+  }
+}
+
+TEST_P(StateStoreModelTest, AscendingRunsEqualSinglePuts) {
+  StateStore expected;
+  for (int round = 0; round < 30 && !HasFailure(); ++round) {
+    put_ascending_run(Table::kEntry);
+    put_ascending_run(Table::kParked);
+    check_range(Table::kEntry);
+    check_directory(Table::kEntry, KeyKind::kEntry);
+    const Changes changes = run_turn(95);
+    MutationReader reader(changes.redo);
+    while (const auto mutation = reader.read_mutation()) expected.apply_mutation(*mutation);
+    ASSERT_TRUE(copy_contents(store_) == reference_);
+    ASSERT_EQ(store_.get_namespace_digest(), expected.get_namespace_digest());
   }
 }
 

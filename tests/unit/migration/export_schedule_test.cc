@@ -1,0 +1,60 @@
+#include "migration/export_schedule.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace canopy {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct ExportScheduleTest : testing::Test {
+  void add_export(MoveReason reason, ShardId importer, int record_count) {
+    std::string placement;
+    append_predicted_step(placement, std::to_string(exports.size()));
+    for (int index = 0; index < record_count; ++index) {
+      state.put_record(Table::kEntry, make_entry_key(placement, std::to_string(index)), "value");
+    }
+    exports.push_back({get_prefix_range(placement), placement, importer, reason});
+  }
+
+  std::vector<ScheduledExport> make_schedule() const {
+    return schedule_exports(state, {}, exports);
+  }
+
+  StateStore state;
+  std::vector<Export> exports;
+};
+
+TEST_F(ExportScheduleTest, RunsSmallHotExportsFirstAndThenTheNewest) {
+  add_export(MoveReason::kOperator, 1, 1);
+  add_export(MoveReason::kHeat, 2, 30);
+  add_export(MoveReason::kHeat, 3, 10);
+  add_export(MoveReason::kHeat, 4, 20);
+  add_export(MoveReason::kOperator, 5, 1);
+  std::vector<size_t> indexes;
+  for (const ScheduledExport& scheduled : make_schedule()) indexes.push_back(scheduled.index);
+  EXPECT_THAT(indexes, ElementsAre(2, 3, 1, 4, 0));
+}
+
+TEST_F(ExportScheduleTest, WideHeatSplitNeedsNoAcknowledgement) {
+  constexpr int kRecordCount = 2000;
+  constexpr size_t kBytesPerRecord = 200;  // With a retry record.
+  for (ShardId importer = 1; importer <= 15; ++importer) {
+    add_export(MoveReason::kHeat, importer, kRecordCount);
+  }
+  const std::vector<ScheduledExport> schedule = make_schedule();
+  ASSERT_EQ(schedule.size(), 15);
+  EXPECT_GE(schedule.back().window_bytes, kRecordCount * kBytesPerRecord);
+}
+
+TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
+  for (ShardId importer = 1; importer <= 100; ++importer)
+    add_export(MoveReason::kOperator, importer, 1);
+  const std::vector<ScheduledExport> schedule = make_schedule();
+  ASSERT_EQ(schedule.size(), 32);
+  EXPECT_EQ(schedule.size() * schedule.front().window_bytes, ShardSettings{}.handoff_window_bytes);
+}
+
+}  // namespace
+}  // namespace canopy

@@ -79,7 +79,8 @@ ControllerSettings make_controller_settings(const ControllerConfiguration& confi
 void run_server(const ServerConfiguration& configuration) {
   const TlsContext context = load_server_key(configuration.tls);
   EventLoop loop;
-  TlsNetwork network(loop, context, make_server_node(configuration.id));
+  TlsNetwork network(loop, context, make_server_node(configuration.id),
+                     {.sender_thread_count = configuration.sender_thread_count});
   for (uint32_t index = 0; index < configuration.controllers.size(); ++index) {
     network.set_address(make_controller_node(index), configuration.controllers[index]);
   }

@@ -41,9 +41,11 @@ class ByteQueue {
   // Removes the first `size` bytes.
   void consume(size_t size) {
     begin_ += size;
-    if (!is_empty()) return;
+    if (is_empty()) take_contents();
+  }
+  ByteQueue take_contents() {
     initial_capacity_ = std::clamp(2 * end_, kMinCapacity, kMaxInitialCapacity);
-    *this = ByteQueue();
+    return std::move(*this);
   }
 
  private:

@@ -43,7 +43,7 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
-             "memory_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
+             "sender_threads", "memory_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -61,6 +61,9 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   if (table.has_key("root_gid")) result.root_gid = table.read_integer("root_gid", 0, kMaxUserId);
   result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
+  if (table.has_key("sender_threads")) {
+    result.sender_thread_count = table.read_integer("sender_threads", 0, 64);
+  }
   result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");
   result.disk_limit_bytes = read_limit_bytes(table, "disk_limit_mib");
   if (table.has_key("metrics_address"))

@@ -14,12 +14,21 @@ constexpr ReadBudget kClientBudget = {17 << 10, 1500 * kMicrosecond};  // Fits a
 // A client's requests stay unread while more than this is queued for it.
 constexpr size_t kClientBackpressureBytes = 1 << 20;
 
+// The estimated cost of a send is this, plus one nanosecond per two bytes.
+constexpr Nanoseconds kSendCallCostNs = 10 * kMicrosecond;
+// Sends that cost less in total do not justify waking a thread.
+constexpr Nanoseconds kMinBackgroundCostNs = 60 * kMicrosecond;
+// Less output for a server is sent at once, so that a commit does not queue behind replies.
+constexpr size_t kMinServerBackgroundSize = 16 << 10;
+
 constexpr size_t kClientClassIndex = static_cast<size_t>(TrafficClass::kClient);
 
 }  // namespace
 
-ConnectionSet::ConnectionSet(EventLoop& loop)
-    : loop_(loop), receive_buffer_(kServerBudget.receive_size) {}
+ConnectionSet::ConnectionSet(EventLoop& loop, size_t sender_thread_count)
+    : loop_(loop),
+      receive_buffer_(kServerBudget.receive_size),
+      senders_(loop, sender_thread_count) {}
 
 ConnectionSet::~ConnectionSet() {
   for (const auto& connection : connections_) close_connection(*connection);
@@ -56,6 +65,7 @@ void ConnectionSet::read_connections(std::span<const epoll_event> events, Handle
 }
 
 bool ConnectionSet::write_connections() {
+  const bool may_use_senders = senders_.is_enabled() && should_use_senders();
   bool has_work = false;
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
     auto& queue = write_queues_[index];
@@ -63,14 +73,48 @@ bool ConnectionSet::write_connections() {
       TlsConnection& connection = *queue.front();
       queue.pop_front();
       connection.is_in_write_queue_ = false;
-      if (connection.is_closed_) continue;
-      if (connection.stream.send_output()) schedule_write(connection);
-      schedule_read(connection);  // Backpressure may have ended.
+      if (!connection.is_closed_) has_work |= write_connection(connection, may_use_senders);
     }
-    has_work = has_work || !queue.empty() || has_pending_input(index);
+    has_work |= has_pending_input(index);
   }
+  if (!background_streams_.empty()) senders_.send_streams(background_streams_);
+  background_streams_.clear();
   if (!closed_connections_.empty()) destroy_closed_connections();
   return has_work;
+}
+
+// A handover costs extra CPU time, so the loop sends by itself if it was idle for as long as the
+// sends will take.
+bool ConnectionSet::should_use_senders() {
+  const Nanoseconds previous_idle_ns = std::exchange(total_idle_ns_, loop_.get_idle_ns());
+  Nanoseconds cost_ns = 0;
+  for (const auto& queue : write_queues_) {
+    for (const TlsConnection* connection : queue) {
+      cost_ns += kSendCallCostNs + connection->stream.get_queued_bytes() / 2;
+    }
+  }
+  return cost_ns >= std::max(kMinBackgroundCostNs, total_idle_ns_ - previous_idle_ns);
+}
+
+bool ConnectionSet::write_connection(TlsConnection& connection, bool may_use_senders) {
+  FrameStream& stream = connection.stream;
+  if (stream.request_wakeup()) {
+    schedule_write(connection);
+    return false;
+  }
+  // After a background send, no backpressure ends and no output remains unless the socket is full.
+  static_assert(2 * FrameStream::kMaxSendSize <= kClientBackpressureBytes);
+  const size_t size = stream.get_queued_bytes();
+  bool has_output = false;
+  if (may_use_senders && size <= FrameStream::kMaxSendSize &&
+      (connection.traffic_class == TrafficClass::kClient || size >= kMinServerBackgroundSize)) {
+    background_streams_.push_back(&stream);
+  } else {
+    has_output = stream.send_output();
+  }
+  if (has_output) schedule_write(connection);
+  schedule_read(connection);  // Backpressure may have ended.
+  return has_output;
 }
 
 bool ConnectionSet::has_pending_input(size_t class_index) const {

@@ -12,6 +12,7 @@
 
 #include "io/event_loop.h"
 #include "io/frame_stream.h"
+#include "io/sender_pool.h"
 
 namespace canopy {
 
@@ -49,7 +50,7 @@ class ConnectionSet {
     virtual void handle_failure(TlsConnection& connection, const ConnectionError& error) = 0;
   };
 
-  explicit ConnectionSet(EventLoop& loop);
+  ConnectionSet(EventLoop& loop, size_t sender_thread_count);
   ~ConnectionSet();
 
   // The next call of read_connections visits the new connection.
@@ -74,6 +75,9 @@ class ConnectionSet {
   void schedule_read(TlsConnection& connection);
   void read_class(size_t class_index, Handler& handler);
   void read_connection(TlsConnection& connection, size_t max_size, Handler& handler);
+  bool should_use_senders();
+  // Returns whether output remains for an immediate turn.
+  bool write_connection(TlsConnection& connection, bool may_use_senders);
   void destroy_closed_connections();
 
   EventLoop& loop_;
@@ -84,6 +88,10 @@ class ConnectionSet {
   std::array<std::deque<TlsConnection*>, kTrafficClassCount> write_queues_;
   std::vector<char> receive_buffer_;
   bool are_clients_paused_ = false;
+
+  SenderPool senders_;
+  std::vector<FrameStream*> background_streams_;  // Of the current call of write_connections.
+  Nanoseconds total_idle_ns_ = 0;  // Of the loop, at the last call of write_connections.
 };
 
 }  // namespace canopy

@@ -36,6 +36,8 @@ class EventLoop {
   EventLoop();
 
   const Clock& get_clock() const { return clock_; }
+  // Total time spent waiting between turns.
+  Nanoseconds get_idle_ns() const { return clock_.get_idle_ns(); }
 
   // While Process::has_concurrent_load, starts turns at least `interval_ns` apart, as interrupt
   // coalescing does: a turn's system calls, packets and wake-ups then serve more requests.

@@ -2,13 +2,9 @@
 
 #include <sys/socket.h>
 
+#include <thread>
+
 namespace canopy {
-namespace {
-
-// Per connection and turn. Encrypting and sending this much takes a fraction of a millisecond.
-constexpr size_t kMaxSendSize = 512 << 10;
-
-}  // namespace
 
 size_t FrameStream::receive_input(std::span<char> buffer) {
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
@@ -17,7 +13,8 @@ size_t FrameStream::receive_input(std::span<char> buffer) {
     throw ConnectionError(std::generic_category().message(errno));
   }
   if (size == 0) {
-    throw ConnectionError(send_failure_.empty() ? "connection closed by the peer" : send_failure_);
+    throw ConnectionError(send_error_ == 0 ? "connection closed by the peer"
+                                           : std::generic_category().message(send_error_));
   }
   socket_.reader.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext);
   return size;
@@ -34,27 +31,52 @@ void FrameStream::consume_frames(FrameHandler handler) {
 }
 
 bool FrameStream::send_output() {
+  wait_for_background_send();
   if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
     const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
     socket_.writer.encrypt_bytes(plaintext, ciphertext_);
     output_.consume(plaintext.size());
   }
+  send_ciphertext();
+  if (send_error_ != 0) output_ = ByteQueue();
+  return ciphertext_.is_empty() && !output_.is_empty();
+}
+
+void FrameStream::begin_background_send() {
+  unsent_size_.store(get_queued_bytes(), std::memory_order_relaxed);
+  background_output_ = output_.take_contents();
+  send_state_.store(SendState::kRunning, std::memory_order_relaxed);
+}
+
+bool FrameStream::run_background_send() {
+  socket_.writer.encrypt_bytes(background_output_.take_contents().get_bytes(), ciphertext_);
+  send_ciphertext();
+  return send_state_.exchange(SendState::kIdle) == SendState::kWakeupRequested;
+}
+
+bool FrameStream::request_wakeup() {
+  SendState state = send_state_;
+  return state != SendState::kIdle &&
+         send_state_.compare_exchange_strong(state, SendState::kWakeupRequested);
+}
+
+// Polls, because a notification would access the stream after its destructor has stopped waiting.
+void FrameStream::wait_for_background_send() const {
+  while (send_state_ != SendState::kIdle) std::this_thread::yield();
+}
+
+void FrameStream::send_ciphertext() {
   const std::string_view bytes = ciphertext_.get_bytes();
-  if (bytes.empty()) return false;
+  if (bytes.empty()) return;
   const ssize_t size = send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size >= 0) {
     ciphertext_.consume(size);
   } else if (errno != EAGAIN) {
-    abort_output(std::generic_category().message(errno));
+    if (send_error_ == 0) send_error_ = errno;
+    ciphertext_ = ByteQueue();
+    shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
   }
-  return ciphertext_.is_empty() && !output_.is_empty();
-}
-
-void FrameStream::abort_output(std::string cause) {
-  if (send_failure_.empty()) send_failure_ = std::move(cause);
-  output_ = ByteQueue();
-  ciphertext_ = ByteQueue();
-  shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
+  unsent_size_.store(ciphertext_.get_size(), std::memory_order_relaxed);
 }
 
 }  // namespace canopy

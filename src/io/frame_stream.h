@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <span>
 
 #include "io/handshake_worker.h"
@@ -10,11 +11,16 @@
 
 namespace canopy {
 
+// Only run_background_send may be called from another thread.
 class FrameStream {
  public:
   using FrameHandler = absl::FunctionRef<void(bool is_control, std::string_view body)>;
 
+  // Per call. Encrypting and sending this much takes a fraction of a millisecond.
+  static constexpr size_t kMaxSendSize = 512 << 10;
+
   explicit FrameStream(SecureSocket socket) : socket_(std::move(socket)) {}
+  ~FrameStream() { wait_for_background_send(); }
 
   int get_descriptor() const { return socket_.descriptor.get(); }
   const std::string& get_peer_address() const { return socket_.peer_address; }
@@ -28,19 +34,38 @@ class FrameStream {
 
   // Frames to send.
   ByteQueue& get_output() { return output_; }
-  size_t get_queued_bytes() const { return output_.get_size() + ciphertext_.get_size(); }
+  size_t get_queued_bytes() const {
+    return output_.get_size() + unsent_size_.load(std::memory_order_relaxed);
+  }
   // Encrypts a bounded amount of output and makes at most one send call. Returns whether output
   // remains that the socket may accept now. After a failure, the output is discarded and
-  // receive_input reports the cause, following any CloseNotice that has arrived.
+  // receive_input reports the cause, following any CloseNotice that has arrived. First waits for
+  // the end of a background send.
   bool send_output();
 
+  // A background send is send_output in two steps, of which another thread runs the second. The
+  // first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
+  void begin_background_send();
+  // Returns whether request_wakeup was called meanwhile. The stream may be destroyed by then.
+  [[nodiscard]] bool run_background_send();
+  // Returns false if no background send is running.
+  [[nodiscard]] bool request_wakeup();
+
  private:
-  void abort_output(std::string cause);
+  enum class SendState : uint8_t { kIdle, kRunning, kWakeupRequested };
+
+  void wait_for_background_send() const;
+  void send_ciphertext();
 
   SecureSocket socket_;
+  // The order in the stream is `ciphertext_`, `background_output_`, `output_`. The first two and
+  // `socket_.writer` belong to the background send while one is running.
+  ByteQueue ciphertext_;
+  ByteQueue background_output_;
   ByteQueue output_;
-  ByteQueue ciphertext_;  // Precedes `output_` in the stream.
-  std::string send_failure_;
+  std::atomic<size_t> unsent_size_ = 0;  // Of `ciphertext_` and `background_output_`.
+  std::atomic<int> send_error_ = 0;      // The errno of the first failed send.
+  std::atomic<SendState> send_state_ = SendState::kIdle;
 };
 
 }  // namespace canopy

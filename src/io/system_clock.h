@@ -21,6 +21,7 @@ class SystemClock final : public Clock {
   // Includes time during which the thread was runnable but preempted.
   Nanoseconds get_busy_ns() const override { return get_monotonic_ns() - start_ns_ - idle_ns_; }
 
+  Nanoseconds get_idle_ns() const { return idle_ns_; }
   void add_idle_time(Nanoseconds duration_ns) { idle_ns_ += duration_ns; }
 
  private:

@@ -40,7 +40,7 @@ TlsNetwork::TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self,
       self_(self),
       limits_(limits),
       incarnation_(generate_random_id()),
-      connections_(loop),
+      connections_(loop, limits.sender_thread_count),
       handshake_worker_(loop, context, limits.handshake_timeout_ns) {
   loop_.set_source(this);
 }

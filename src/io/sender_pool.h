@@ -1,0 +1,43 @@
+// Threads that encrypt and send for a saturated event loop. See journal/network-threads.md.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/frame_stream.h"
+
+namespace canopy {
+
+// Call it from the loop's thread.
+class SenderPool {
+ public:
+  // The threads start at the first call of send_streams.
+  SenderPool(EventLoop& loop, size_t thread_count) : loop_(loop), thread_count_(thread_count) {}
+  // Finishes the queued sends.
+  ~SenderPool();
+
+  bool is_enabled() const { return thread_count_ > 0; }
+  // Starts a background send on each stream, in order. Requires is_enabled().
+  void send_streams(std::span<FrameStream* const> streams);
+
+ private:
+  // Returns nullptr during destruction.
+  FrameStream* wait_for_stream();
+  void run_sends();
+
+  EventLoop& loop_;
+  const size_t thread_count_;
+
+  std::mutex mutex_;  // Guards `streams_` and `is_stopping_`.
+  std::condition_variable condition_;
+  std::deque<FrameStream*> streams_;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace canopy

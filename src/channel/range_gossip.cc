@@ -58,14 +58,20 @@ void RangeGossip::handle_ack(ShardId sender, const RangeHintsAck& ack) {
 void RangeGossip::handle_epoch_change(ShardId shard) {
   const auto neighbor = neighbors_.find(shard);
   if (neighbor == neighbors_.end()) return;
-  for (auto& [sequence, hints] : neighbor->second.pending) hints.deadline_ns = 0;
+  for (auto& [sequence, hints] : neighbor->second.pending) hints.timer = {};
+}
+
+void RangeGossip::handle_disconnect(ShardId shard) {
+  const auto neighbor = neighbors_.find(shard);
+  if (neighbor == neighbors_.end()) return;
+  for (auto& [sequence, hints] : neighbor->second.pending) hints.timer.restart_backoff(context_);
 }
 
 Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
   if (known_shard_count_ != context_.shard_count) reset_neighbors();
-  if (!hot_ranges_.empty()) flood_changes(hot_ranges_, true, now_ns);
+  if (!hot_ranges_.empty()) flood_changes(hot_ranges_, true);
   if (!changed_ranges_.empty() && next_flood_ns_ <= now_ns) {
-    flood_changes(changed_ranges_, false, now_ns);
+    flood_changes(changed_ranges_, false);
     next_flood_ns_ = now_ns + kFloodIntervalNs;
   }
   if (next_repair_ns_ <= now_ns) {
@@ -110,12 +116,12 @@ RangeHints RangeGossip::make_hints(const std::vector<KeyRange>& ranges, uint64_t
   return hints;
 }
 
-void RangeGossip::flood_changes(std::vector<KeyRange>& ranges, bool are_hot, Nanoseconds now_ns) {
+void RangeGossip::flood_changes(std::vector<KeyRange>& ranges, bool are_hot) {
   RangeHints hints = make_hints(ranges, ++last_sequence_);
   hints.are_hot = are_hot;
   for (auto& [shard, neighbor] : neighbors_) {
     messenger_.send_message(shard, hints);
-    neighbor.pending[hints.sequence] = {ranges, now_ns + context_.settings.retransmit_interval_ns};
+    neighbor.pending[hints.sequence] = {ranges, start_retransmit_timer(context_)};
     if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
   }
   ranges.clear();
@@ -128,11 +134,11 @@ Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
   for (auto& [shard, neighbor] : neighbors_) {
     if (neighbor.pending.empty()) continue;
     auto& [sequence, oldest] = *neighbor.pending.begin();
-    if (oldest.deadline_ns <= now_ns) {
+    if (oldest.timer.deadline_ns <= now_ns) {
       messenger_.send_message(shard, make_hints(oldest.ranges, sequence));
-      oldest.deadline_ns = now_ns + context_.settings.retransmit_interval_ns;
+      oldest.timer.record_send(context_);
     }
-    next_deadline_ns = std::min(next_deadline_ns, oldest.deadline_ns);
+    next_deadline_ns = std::min(next_deadline_ns, oldest.timer.deadline_ns);
   }
   return next_deadline_ns;
 }

@@ -8,6 +8,7 @@
 
 #include "channel/peer_messenger.h"
 #include "channel/range_ownership.h"
+#include "channel/retransmit_timer.h"
 
 namespace canopy {
 
@@ -46,6 +47,7 @@ class RangeGossip {
   void handle_hints(ShardId sender, const RangeHints& hints);
   void handle_ack(ShardId sender, const RangeHintsAck& ack);
   void handle_epoch_change(ShardId shard);
+  void handle_disconnect(ShardId shard);
   // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
@@ -57,7 +59,7 @@ class RangeGossip {
 
   struct PendingHints {
     std::vector<KeyRange> ranges;
-    Nanoseconds deadline_ns = 0;  // Of the next transmission.
+    RetransmitTimer timer;
   };
 
   struct Neighbor {
@@ -68,7 +70,7 @@ class RangeGossip {
   void reset_neighbors();
   void queue_whole_map(Neighbor& neighbor);
   RangeHints make_hints(const std::vector<KeyRange>& ranges, uint64_t sequence) const;
-  void flood_changes(std::vector<KeyRange>& ranges, bool are_hot, Nanoseconds now_ns);
+  void flood_changes(std::vector<KeyRange>& ranges, bool are_hot);
   // Returns the time of the next transmission.
   Nanoseconds send_overdue_hints(Nanoseconds now_ns);
   void send_repair_page();

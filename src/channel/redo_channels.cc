@@ -1,6 +1,7 @@
 #include "channel/redo_channels.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "runtime/trace_point.h"
@@ -28,7 +29,7 @@ RedoChannels::RedoChannels(ShardContext& context, PeerMessenger& messenger)
       Table::kOutbox, {}, [&](std::string_view key, std::string_view messages) {
         mark_trace_point("channel.recovered_batch");
         const auto [destination, sequence] = split_outbox_key(key);
-        track_batch(destination, sequence, messages.size(), /*deadline_ns=*/0);
+        track_batch(destination, sequence, messages.size(), RetransmitTimer{});
         return true;
       });
 }
@@ -67,9 +68,9 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
     outbox.byte_count -= outbox.batch_sizes.front();
     outbox.batch_sizes.pop_front();
     outbox.has_acknowledged_records = true;
-    outbox.deadline_ns = compute_deadline();
+    outbox.timer = start_retransmit_timer(context_);
   }
-  if (!ack.has_gap) return;
+  if (!ack.has_gap || !std::exchange(outbox.has_queried_since_retransmission, false)) return;
   mark_trace_point("channel.retransmitted");
   for (size_t index = 1; index <= outbox.batch_sizes.size(); ++index) {
     const uint64_t sequence = outbox.acknowledged_sequence + index;
@@ -82,7 +83,13 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
 
 void RedoChannels::handle_epoch_change(ShardId shard) {
   if (const auto outbox = outboxes_.find(shard); outbox != outboxes_.end()) {
-    outbox->second.deadline_ns = 0;
+    outbox->second.timer = {};
+  }
+}
+
+void RedoChannels::handle_disconnect(ShardId shard) {
+  if (const auto outbox = outboxes_.find(shard); outbox != outboxes_.end()) {
+    outbox->second.timer.restart_backoff(context_);
   }
 }
 
@@ -98,7 +105,7 @@ Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
   Nanoseconds next_deadline_ns = kNoDeadline;
   for (auto entry = outboxes_.begin(); entry != outboxes_.end();) {
     auto& [destination, outbox] = *entry;
-    const bool is_due = outbox.deadline_ns <= now_ns;
+    const bool is_due = outbox.timer.deadline_ns <= now_ns;
     // Erasing is not urgent, so it shares a log entry that is written anyway.
     if (outbox.has_acknowledged_records && (is_due || context_.store.get_redo_size() > 0)) {
       context_.store.erase_range(Table::kOutbox, make_channel_key(destination),
@@ -112,9 +119,10 @@ Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
     if (is_due) {
       messenger_.send_message(
           destination, ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size()});
-      outbox.deadline_ns = compute_deadline();
+      outbox.has_queried_since_retransmission = true;
+      outbox.timer.record_send(context_);
     }
-    next_deadline_ns = std::min(next_deadline_ns, outbox.deadline_ns);
+    next_deadline_ns = std::min(next_deadline_ns, outbox.timer.deadline_ns);
     ++entry;
   }
   return next_deadline_ns;
@@ -130,11 +138,11 @@ void RedoChannels::store_sequences(ShardId peer, const ChannelSequences& sequenc
 }
 
 void RedoChannels::track_batch(ShardId destination, uint64_t sequence, size_t size,
-                               Nanoseconds deadline_ns) {
+                               RetransmitTimer timer) {
   Outbox& outbox = outboxes_[destination];
   if (outbox.batch_sizes.empty()) {
     outbox.acknowledged_sequence = sequence - 1;
-    outbox.deadline_ns = deadline_ns;
+    outbox.timer = timer;
   }
   outbox.batch_sizes.push_back(size);
   outbox.byte_count += size;
@@ -145,13 +153,9 @@ void RedoChannels::seal_batch(ShardId destination, std::string& messages) {
   ++sequences.sent;
   store_sequences(destination, sequences);
   context_.store.put_record(Table::kOutbox, make_outbox_key(destination, sequences.sent), messages);
-  track_batch(destination, sequences.sent, messages.size(), compute_deadline());
+  track_batch(destination, sequences.sent, messages.size(), start_retransmit_timer(context_));
   messenger_.send_message(destination, ChannelBatch{sequences.sent, messages});
   messages.clear();
-}
-
-Nanoseconds RedoChannels::compute_deadline() const {
-  return context_.clock.get_monotonic_ns() + context_.settings.retransmit_interval_ns;
 }
 
 }  // namespace canopy

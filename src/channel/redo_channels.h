@@ -6,6 +6,7 @@
 #include <string>
 
 #include "channel/peer_messenger.h"
+#include "channel/retransmit_timer.h"
 
 namespace canopy {
 
@@ -63,6 +64,7 @@ class RedoChannels {
   void handle_query(ShardId sender, const ChannelQuery& query);
   void handle_ack(ShardId sender, const ChannelAck& ack);
   void handle_epoch_change(ShardId shard);
+  void handle_disconnect(ShardId shard);
   // Writes the messages sent so far to the outbox.
   void seal_batches();
   // Seals the turn's batches. Returns the time of the next timer.
@@ -77,14 +79,15 @@ class RedoChannels {
     bool has_acknowledged_records = false;
     std::deque<size_t> batch_sizes;  // Of the unacknowledged batches.
     size_t byte_count = 0;
-    Nanoseconds deadline_ns = 0;
+    RetransmitTimer timer;
+    // A slow receiver reports one gap in answer to many queries, which must not each retransmit it.
+    bool has_queried_since_retransmission = false;
   };
 
   ChannelSequences load_sequences(ShardId peer) const;
   void store_sequences(ShardId peer, const ChannelSequences& sequences);
-  void track_batch(ShardId destination, uint64_t sequence, size_t size, Nanoseconds deadline_ns);
+  void track_batch(ShardId destination, uint64_t sequence, size_t size, RetransmitTimer timer);
   void seal_batch(ShardId destination, std::string& messages);
-  Nanoseconds compute_deadline() const;
 
   ShardContext& context_;
   PeerMessenger& messenger_;

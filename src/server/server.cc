@@ -97,7 +97,7 @@ class Server::Components {
   void handle_disconnect(NodeId node) {
     publisher_.remove_subscriber(node);
     if (node.kind != NodeKind::kServer) return;
-    for (const auto& [shard, host] : hosts_) host->get_replica().handle_disconnect(node.index);
+    for (const auto& [shard, host] : hosts_) host->handle_disconnect(node.index);
   }
 
   Nanoseconds finish_turn() {

@@ -120,6 +120,14 @@ void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) 
   for (const ShardId shard : new_epoch_shards) execution_->shard.handle_epoch_change(shard);
 }
 
+void ShardHost::handle_disconnect(ServerId server) {
+  replica_.handle_disconnect(server);
+  if (!execution_) return;
+  for (ShardId shard = 0; shard < context_.map.shards.size(); ++shard) {
+    if (context_.map.shards[shard].primary == server) execution_->shard.handle_disconnect(shard);
+  }
+}
+
 void ShardHost::start_execution() {
   mark_trace_point("server.start_shard");
   execution_ = std::make_unique<Execution>(context_, shard_, replica_);

@@ -34,6 +34,7 @@ class ShardHost {
   void handle_input(const ShardInput& input);
   // The cluster map has changed, and shows new epochs for `new_epoch_shards`.
   void handle_map_change(const std::vector<ShardId>& new_epoch_shards);
+  void handle_disconnect(ServerId server);
 
   // Turns the shard's turn into a log entry, runs the replica, and releases committed output.
   // Returns the monotonic time by which it must be called again.

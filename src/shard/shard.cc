@@ -94,6 +94,13 @@ class Shard::Components : public BalancerHost {
     transport_.gossip.handle_epoch_change(shard);
     participant_.grant_cache.handle_epoch_change();
     participant_.gatherer.handle_epoch_change();
+    participant_.grant_issuer.handle_epoch_change(shard);
+  }
+
+  void handle_disconnect(ShardId shard) {
+    transport_.channels.handle_disconnect(shard);
+    transport_.gossip.handle_disconnect(shard);
+    participant_.grant_issuer.handle_disconnect(shard);
   }
 
   void handle_cluster_map(const ClusterMap& map) {
@@ -119,7 +126,7 @@ class Shard::Components : public BalancerHost {
     lower_deadline(participant_.scheduler.get_next_deadline());
     lower_deadline(participant_.retries.expire_records(now_ns));
     lower_deadline(namespace_.expire_forwarding_records(now_ns));
-    lower_deadline(participant_.grant_issuer.revoke_abandoned_grants(now_ns));
+    lower_deadline(participant_.grant_issuer.finish_turn(now_ns));
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
     lower_deadline(snapshots_.finish_turn(now_ns));
@@ -303,6 +310,8 @@ void Shard::handle_shard_messages(std::string_view payload) {
 }
 
 void Shard::handle_epoch_change(ShardId shard) { components_->handle_epoch_change(shard); }
+
+void Shard::handle_disconnect(ShardId shard) { components_->handle_disconnect(shard); }
 
 void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_cluster_map(map); }
 

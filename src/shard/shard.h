@@ -34,6 +34,8 @@ class Shard {
   void handle_shard_messages(std::string_view payload);
   // The cluster map shows a new epoch for `shard`, which may be a shard that was just added.
   void handle_epoch_change(ShardId shard);
+  // A connection to the primary of `shard` has failed, so messages may have been lost.
+  void handle_disconnect(ShardId shard);
   // Call after construction and with each new version.
   void handle_cluster_map(const ClusterMap& map);
   void set_capacity_level(CapacityLevel level);

@@ -131,21 +131,19 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
   Transaction& transaction = task.transaction;
   if (!has_unrevoked_grants(transaction)) return std::nullopt;
   const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
-  const bool is_send_due = task.next_revocation_ns <= now_ns;
   std::string awaited_key;
   for (HeldLock& lock : transaction.locks) {
     if (!lock.has_sharers) continue;
     if (!transport_.ownership.owns_key(lock.key)) return move_transaction(task, lock.key);
     lock.has_sharers = participant_.grant_issuer.has_sharers(lock.key);
     if (!lock.has_sharers) continue;
-    if (is_send_due) participant_.grant_issuer.revoke_grants(lock.key);
+    participant_.grant_issuer.revoke_grants(lock.key);
     awaited_key = lock.key;
   }
   if (awaited_key.empty()) {
-    task.revocation_deadline_ns = task.next_revocation_ns = 0;
+    task.revocation_deadline_ns = 0;
     return std::nullopt;
   }
-  if (is_send_due) task.next_revocation_ns = now_ns + context_.settings.retransmit_interval_ns;
   if (task.revocation_deadline_ns == 0) {
     // The timeout doubles, so that a sharer that is always slow cannot starve the transaction.
     task.revocation_deadline_ns = now_ns + (context_.settings.revocation_timeout_ns
@@ -156,8 +154,7 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
     release_locks(task);
     return Step::kContinue;
   }
-  return wait_for_release(task, awaited_key,
-                          std::min(task.next_revocation_ns, task.revocation_deadline_ns));
+  return wait_for_release(task, awaited_key, task.revocation_deadline_ns);
 }
 
 TransactionDriver::Step TransactionDriver::wait_for_lock(Task& task, const Blocker& blocker) {
@@ -196,7 +193,7 @@ void TransactionDriver::release_locks(Task& task) {
   }
   transaction.locks.clear();
   task.optimistic_read = {};
-  task.revocation_deadline_ns = task.next_revocation_ns = 0;
+  task.revocation_deadline_ns = 0;
 }
 
 TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& execution) {

@@ -53,10 +53,16 @@ void Gatherer::handle_reply(ProbeReply reply) {
     return;
   }
   auto& segment = std::get<Segment>(reply.content);
-  gather.covered_slot_count += segment.end_slot - segment.first_slot;
   const auto successor = std::partition_point(
       gather.segments.begin(), gather.segments.end(),
       [&](const Segment& other) { return other.first_slot < segment.first_slot; });
+  // Each transmission may be answered, and with other boundaries if a range has moved in between.
+  if ((successor != gather.segments.end() && successor->first_slot < segment.end_slot) ||
+      (successor != gather.segments.begin() &&
+       std::prev(successor)->end_slot > segment.first_slot)) {
+    return mark_trace_point("probe.discarded_overlap");
+  }
+  gather.covered_slot_count += segment.end_slot - segment.first_slot;
   gather.segments.insert(successor, std::move(segment));
   if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
   gather.is_complete = true;
@@ -73,41 +79,38 @@ void Gatherer::handle_epoch_change() {
 Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
   for (const auto& gather : unsent_gathers_) {
     if (!gather->reader) begin_shared_gather(*gather);
+    const Ticket ticket{transport_.context.epoch, ++ticket_count_};
+    sent_gathers_.emplace(ticket, gather);
+    send_probes(ticket, *gather);
   }
+  unsent_gathers_.clear();
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;
-    for (auto entry = sent_gathers_.begin(); entry != sent_gathers_.end();) {
-      if (entry->second->timer.deadline_ns <= now_ns) {
+    for (const auto& [ticket, gather] : sent_gathers_) {
+      if (gather->timer.deadline_ns <= now_ns) {
         mark_trace_point("probe.retransmitted");
-        unsent_gathers_.push_back(entry->second);
-        entry = sent_gathers_.erase(entry);
-      } else {
-        next_deadline_ns_ = std::min(next_deadline_ns_, entry->second->timer.deadline_ns);
-        ++entry;
+        send_probes(ticket, *gather);
       }
+      next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
     }
   }
-  for (const auto& gather : unsent_gathers_) send_probes(gather);
-  unsent_gathers_.clear();
   return next_deadline_ns_;
 }
 
-void Gatherer::send_probes(const std::shared_ptr<Gather>& gather) {
-  // A new ticket keeps the segments of an earlier transmission from being counted twice.
-  const Ticket ticket{transport_.context.epoch, ++ticket_count_};
-  sent_gathers_.emplace(ticket, gather);
-  gather->timer.record_send(transport_.context);
-  next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
+// All transmissions share `ticket`, so a round trip that exceeds the timeout still completes.
+void Gatherer::send_probes(const Ticket& ticket, Gather& gather) {
+  gather.timer.record_send(transport_.context);
+  next_deadline_ns_ = std::min(next_deadline_ns_, gather.timer.deadline_ns);
 
-  const Query& query = gather->query;
+  const Query& query = gather.query;
   Probe probe{transport_.context.shard,
               ticket,
-              gather->reader.value_or(TransactionId{}),
+              gather.reader.value_or(TransactionId{}),
               query,
-              gather->pause,
+              gather.pause,
               get_hash32(query.first_hash)};
   // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
-  for (const Segment& segment : gather->segments) {
+  for (const Segment& segment : gather.segments) {
     probe_slots(probe, segment.first_slot);
     probe.first_slot = segment.end_slot;
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "channel/retransmit_timer.h"
 #include "transaction/probe_responder.h"
 
 namespace canopy {
@@ -46,7 +47,7 @@ class Gatherer {
   std::shared_ptr<Gather> join_next_gather(const Query& query);
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);
-  void send_probes(const std::shared_ptr<Gather>& gather);
+  void send_probes(const Ticket& ticket, Gather& gather);
   // Sends `probe` to each owner of the slots [probe.first_slot, end_slot).
   void probe_slots(Probe& probe, uint64_t end_slot);
 

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "channel/retransmit_timer.h"
 #include "channel/shard_transport.h"
 #include "transaction/change_tracker.h"
 #include "transaction/grant_messages.h"

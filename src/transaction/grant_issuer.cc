@@ -35,6 +35,7 @@ void GrantIssuer::handle_release(std::string_view key, const GrantRelease& relea
   mark_trace_point("grant.released");
   if (sharers.empty()) {
     transport_.context.store.erase_record(Table::kSharers, key);
+    pending_revocations_.erase(std::string(key));
   } else {
     transport_.context.store.put_record(Table::kSharers, key, encode(sharers));
   }
@@ -42,11 +43,37 @@ void GrantIssuer::handle_release(std::string_view key, const GrantRelease& relea
 }
 
 void GrantIssuer::revoke_grants(std::string_view key) {
-  mark_trace_point("grant.sent_revocation");
-  for (const Sharer& sharer : load_sharers(key)) {
+  revoke_from_sharers(key, load_sharers(key));
+}
+
+void GrantIssuer::revoke_from_sharers(std::string_view key, const std::vector<Sharer>& sharers) {
+  if (sharers.empty()) return;
+  PendingRevocation& pending = pending_revocations_[std::string(key)];
+  bool has_sent = false;
+  for (const Sharer& sharer : sharers) {
+    if (std::exchange(pending.revoked_tickets[sharer.shard], sharer.ticket) == sharer.ticket)
+      continue;
     ++transport_.context.counters.revocation_count;
     transport_.messenger.send_message(sharer.shard, Revocation{key});
+    has_sent = true;
   }
+  if (!has_sent) return;
+  mark_trace_point("grant.sent_revocation");
+  pending.timer = start_retransmit_timer(transport_.context);
+  next_deadline_ns_ = std::min(next_deadline_ns_, pending.timer.deadline_ns);
+}
+
+bool GrantIssuer::retransmit_revocation(std::string_view key, PendingRevocation& pending) {
+  bool has_revoked_sharer = false;
+  for (const Sharer& sharer : load_sharers(key)) {
+    const auto revoked = pending.revoked_tickets.find(sharer.shard);
+    if (revoked == pending.revoked_tickets.end() || revoked->second != sharer.ticket) continue;
+    has_revoked_sharer = true;
+    mark_trace_point("grant.retransmitted_revocation");
+    transport_.messenger.send_message(sharer.shard, Revocation{key});
+  }
+  pending.timer.record_send(transport_.context);
+  return has_revoked_sharer;
 }
 
 void GrantIssuer::record_revocation_timeout(std::string_view key) {
@@ -56,18 +83,46 @@ void GrantIssuer::record_revocation_timeout(std::string_view key) {
 
 bool GrantIssuer::revoke_unresponsive_grants(std::string_view key) {
   if (unresponsive_shards_.empty()) return false;
-  bool has_unresponsive_sharer = false;
-  for (const Sharer& sharer : load_sharers(key)) {
-    if (!unresponsive_shards_.contains(sharer.shard)) continue;
-    has_unresponsive_sharer = true;
-    transport_.messenger.send_message(sharer.shard, Revocation{key});
-  }
-  return has_unresponsive_sharer;
+  std::vector<Sharer> sharers = load_sharers(key);
+  std::erase_if(sharers,
+                [&](const Sharer& sharer) { return !unresponsive_shards_.contains(sharer.shard); });
+  revoke_from_sharers(key, sharers);
+  return !sharers.empty();
 }
 
 void GrantIssuer::handle_cluster_map(const ClusterMap& map) {
   shard_epochs_.clear();
   for (const ShardEntry& shard : map.shards) shard_epochs_.push_back(shard.epoch);
+}
+
+void GrantIssuer::handle_epoch_change(ShardId shard) {
+  for (auto& [key, pending] : pending_revocations_) {
+    if (pending.revoked_tickets.contains(shard)) pending.timer = {};
+  }
+  next_deadline_ns_ = 0;
+}
+
+void GrantIssuer::handle_disconnect(ShardId shard) {
+  for (auto& [key, pending] : pending_revocations_) {
+    if (pending.revoked_tickets.contains(shard)) pending.timer.restart_backoff(transport_.context);
+  }
+  next_deadline_ns_ = 0;
+}
+
+Nanoseconds GrantIssuer::finish_turn(Nanoseconds now_ns) {
+  if (next_deadline_ns_ <= now_ns) {
+    next_deadline_ns_ = kNoDeadline;
+    for (auto entry = pending_revocations_.begin(); entry != pending_revocations_.end();) {
+      auto& [key, pending] = *entry;
+      if (pending.timer.deadline_ns > now_ns || retransmit_revocation(key, pending)) {
+        next_deadline_ns_ = std::min(next_deadline_ns_, pending.timer.deadline_ns);
+        ++entry;
+      } else {
+        entry = pending_revocations_.erase(entry);
+      }
+    }
+  }
+  return std::min(next_deadline_ns_, revoke_abandoned_grants(now_ns));
 }
 
 Nanoseconds GrantIssuer::revoke_abandoned_grants(Nanoseconds now_ns) {

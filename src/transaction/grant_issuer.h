@@ -1,8 +1,12 @@
 // The owner's side of grants: the durable sharer set of each record.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
+#include "channel/retransmit_timer.h"
 #include "channel/shard_transport.h"
 #include "model/cluster_map.h"
 #include "transaction/grant_messages.h"
@@ -33,6 +37,7 @@ class GrantIssuer {
   std::vector<Sharer> load_sharers(std::string_view key) const;
   // Requires that the record is owned and not locked.
   void add_sharer(std::string_view key, const Sharer& sharer);
+  // Revokes each grant once, however many writers call this. `finish_turn` retransmits.
   void revoke_grants(std::string_view key);
 
   // Marks the sharers of `key` as unresponsive until each releases any grant.
@@ -41,15 +46,30 @@ class GrantIssuer {
   bool revoke_unresponsive_grants(std::string_view key);
 
   void handle_cluster_map(const ClusterMap& map);
+  void handle_epoch_change(ShardId shard);
+  void handle_disconnect(ShardId shard);
+  // Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  struct PendingRevocation {
+    absl::flat_hash_map<ShardId, Ticket> revoked_tickets;
+    RetransmitTimer timer;
+  };
+
+  void revoke_from_sharers(std::string_view key, const std::vector<Sharer>& sharers);
+  // Returns false if no revoked sharer of `key` remains.
+  bool retransmit_revocation(std::string_view key, PendingRevocation& pending);
   // Revokes a bounded number of the grants that replaced primaries took and so never release.
   // Returns the time of the next call.
   Nanoseconds revoke_abandoned_grants(Nanoseconds now_ns);
 
- private:
   ShardTransport& transport_;
   Scheduler& scheduler_;
   const OwnedRecords& records_;
   absl::flat_hash_set<ShardId> unresponsive_shards_;
+  std::map<std::string, PendingRevocation, std::less<>> pending_revocations_;
+  Nanoseconds next_deadline_ns_ = kNoDeadline;
   std::vector<Epoch> shard_epochs_;
   TableSweeper sweeper_{transport_.context.store, Table::kSharers};
 };

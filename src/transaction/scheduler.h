@@ -26,17 +26,6 @@ struct RemoteWait {
   std::vector<Waiter> others;
 };
 
-// Exponential backoff for a request that may have been lost.
-struct RetransmitTimer {
-  Nanoseconds deadline_ns = 0;
-  uint32_t send_count = 0;
-
-  void record_send(const ShardContext& context) {
-    deadline_ns = context.clock.get_monotonic_ns() +
-                  (context.settings.retransmit_interval_ns << std::min(send_count++ / 2, 6U));
-  }
-};
-
 class Scheduler {
  public:
   // Resumes `waiter` at `event`, or when `key` leaves the shard.

@@ -32,7 +32,6 @@ struct Task {
   bool is_parked = false;     // The transaction is in Table::kParked.
   Nanoseconds expiry_ns = 0;  // See TransactionDriver::expire_waiting_tasks.
   Nanoseconds revocation_deadline_ns = 0;
-  Nanoseconds next_revocation_ns = 0;
   OptimisticRead optimistic_read;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
@@ -49,7 +48,7 @@ struct Task {
     transaction.locks.clear();
     transaction.keys_to_lock.clear();
     is_parked = false;
-    expiry_ns = revocation_deadline_ns = next_revocation_ns = first_wait_ns = 0;
+    expiry_ns = revocation_deadline_ns = first_wait_ns = 0;
     optimistic_read = {};
     fetched_key_hashes.clear();
   }

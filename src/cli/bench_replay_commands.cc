@@ -2,6 +2,7 @@
 #include "bench/driver/replayer.h"
 #include "bench/report/report_html.h"
 #include "cli/bench_commands.h"
+#include "cli/prefaulted_heap.h"
 
 namespace canopy {
 namespace {
@@ -10,7 +11,8 @@ constexpr double kMaxUnixTimeSeconds = 9e9;
 
 struct ReplayArguments {
   std::string workload_directory;
-  ReplayOptions replay;
+  // Thousands of location caches in one process would otherwise miss the TLB on each request.
+  ReplayOptions replay{.prepare_process = install_prefaulted_heap};
   bool skips_setup = false;
   bool skips_verification = false;
   std::string history_file;

@@ -8,7 +8,7 @@
 #include "cli/lifecycle_commands.h"
 #include "cli/monitoring/dashboard.h"
 #include "cli/monitoring/metrics.h"
-#include "cli/server_heap.h"
+#include "cli/prefaulted_heap.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"

@@ -38,6 +38,7 @@ class ReplayWorkers {
 
   // Returns the encoded summary, followed by the history.
   std::string replay_share(Worker& worker, Partition partition, bool has_history) {
+    options_.prepare_process();
     BenchClient client(access_);
     ReplayLoop loop(client, worker, trace_, [&](uint32_t number) {
       return number % options_.part.count == options_.part.index &&

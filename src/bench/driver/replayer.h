@@ -19,7 +19,8 @@ struct ReplayOptions {
   uint32_t process_count = 0;  // 0: chosen from the workload's peak rate and the core count.
   Partition part;              // Selects the clients whose number modulo `count` is `index`.
   std::optional<Nanoseconds> start_wall_ns;
-  bool is_live = false;  // See MonitorOptions.
+  bool is_live = false;                           // See MonitorOptions.
+  std::function<void()> prepare_process = [] {};  // Runs first in each client process.
   // Runs in a process of its own, from shortly before the monotonic time `start_ns` of time 0.
   std::function<std::string(BenchClient&, Nanoseconds start_ns)> concurrent_task;
 };

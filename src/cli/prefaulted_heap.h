@@ -1,4 +1,4 @@
-// The heap of a server process.
+// The heap of a server or replayer process.
 #pragma once
 
 #include <cstdint>

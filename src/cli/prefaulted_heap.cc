@@ -1,4 +1,4 @@
-#include "cli/server_heap.h"
+#include "cli/prefaulted_heap.h"
 
 #ifdef CANOPY_HAS_SANITIZERS
 

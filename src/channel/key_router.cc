@@ -58,7 +58,10 @@ void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
 void KeyRouter::send_message(KeyedMessage message) {
   const Ownership owner = ownership_.get_map().find_owner(message.key);
   message.generation = owner.generation;
-  if (!message.is_durable()) {
+  if (message.type == KeyedType::kClientRequest) {
+    // Equivalent to a client with a wrong hint: if the handoff is undone, the request expires.
+    messenger_.send_without_commit(owner.shard, message);
+  } else if (!message.is_durable()) {
     messenger_.send_message(owner.shard, message);
   } else if (owner.shard == context_.shard) {
     handler_(message);

@@ -42,16 +42,19 @@ class PeerMessenger {
 
   template <typename Message>
   void send_message(ShardId destination, const Message& message) {
-    std::string& messages = pending_[destination];
-    append_encoded(messages, Message::kType, message);
-    if (messages.size() >= kPayloadSizeThreshold) send_payload(destination, messages);
+    queue_message({destination, true}, message);
+  }
+  // See ShardOutput::send_without_commit.
+  template <typename Message>
+  void send_without_commit(ShardId destination, const Message& message) {
+    queue_message({destination, false}, message);
   }
 
   void set_snapshot_number(uint64_t number) { snapshot_number_ = number; }
 
   void flush_messages() {
-    for (auto& [destination, messages] : pending_) {
-      if (!messages.empty()) send_payload(destination, messages);
+    for (auto& [queue, messages] : pending_) {
+      if (!messages.empty()) send_payload(queue, messages);
     }
     pending_.clear();
   }
@@ -59,16 +62,35 @@ class PeerMessenger {
  private:
   static constexpr size_t kPayloadSizeThreshold = 1 << 20;
 
-  void send_payload(ShardId destination, std::string& messages) {
-    messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                                         clocks_.get_logical_time_ms(), snapshot_number_}));
-    context_.output.send_to_shard(destination, messages);
+  struct QueueId {
+    ShardId destination = 0;
+    bool needs_commit = true;
+
+    auto operator<=>(const QueueId&) const = default;
+  };
+
+  template <typename Message>
+  void queue_message(QueueId queue, const Message& message) {
+    std::string& messages = pending_[queue];
+    append_encoded(messages, Message::kType, message);
+    if (messages.size() >= kPayloadSizeThreshold) send_payload(queue, messages);
+  }
+
+  void send_payload(QueueId queue, std::string& messages) {
+    if (queue.needs_commit) {
+      messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
+                                           clocks_.get_logical_time_ms(), snapshot_number_}));
+      context_.output.send_to_shard(queue.destination, messages);
+    } else {
+      messages.insert(0, encode(PeerHeader{context_.shard}));  // The clocks may be uncommitted.
+      context_.output.send_without_commit(queue.destination, messages);
+    }
     messages.clear();
   }
 
   ShardContext& context_;
   const ShardClocks& clocks_;
-  absl::btree_map<ShardId, std::string> pending_;
+  absl::btree_map<QueueId, std::string> pending_;
   uint64_t snapshot_number_ = 0;
 };
 

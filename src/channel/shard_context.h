@@ -21,6 +21,11 @@ class ShardOutput {
   // Delivers `payload` to Shard::handle_shard_messages on the primary of `shard`, in a later turn.
   // `shard` may be the sender, or another shard of the same process.
   virtual void send_to_shard(ShardId shard, std::string_view payload) = 0;
+  // The same, but exempt from output commit, so it overtakes held messages and may come from a
+  // deposed primary. Only for messages that no answer depends on.
+  virtual void send_without_commit(ShardId shard, std::string_view payload) {
+    send_to_shard(shard, payload);
+  }
   // `message` is complete, MessageType included.
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
   // Whether so many bytes are waiting for `client` that it should get no further large reply.

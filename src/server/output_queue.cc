@@ -21,6 +21,10 @@ void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
   current_.messages.push_back({shard, current_.bytes.size()});
 }
 
+void OutputQueue::send_without_commit(ShardId shard, std::string_view payload) {
+  router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload));
+}
+
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
   ++held_reply_count_;
   const bool is_reply = message.front() == static_cast<char>(MessageType::kClientReply);
@@ -56,7 +60,7 @@ void OutputQueue::finish_turn(const OutputBarrier& barrier) {
   spare_turns_.pop_back();
 }
 
-void OutputQueue::release_messages(const Primary& primary, MessageRouter& router) {
+void OutputQueue::release_messages(const Primary& primary) {
   while (!held_turns_.empty() && primary.has_passed(held_turns_.front().barrier)) {
     mark_trace_point("server.release_output");
     TurnOutput& turn = held_turns_.front();
@@ -66,10 +70,10 @@ void OutputQueue::release_messages(const Primary& primary, MessageRouter& router
       offset = message.end_offset;
       if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
         --held_reply_count_;
-        router.send_to_client(*route, bytes);
+        router_.send_to_client(*route, bytes);
         if (bytes.size() >= kLargeReplySize) subtract_large_reply(route->client, bytes.size());
       } else {
-        router.send_to_shard(std::get<ShardId>(message.destination), bytes);
+        router_.send_to_shard(std::get<ShardId>(message.destination), bytes);
       }
     }
     if (turn.reply_count > 0) {

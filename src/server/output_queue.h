@@ -18,10 +18,12 @@ namespace canopy {
 // what it holds.
 class OutputQueue : public ShardOutput {
  public:
-  OutputQueue(const Clock& clock, Network& network, DurationHistogram& commit_latency)
-      : clock_(clock), network_(network), commit_latency_(commit_latency) {}
+  OutputQueue(const Clock& clock, Network& network, MessageRouter& router,
+              DurationHistogram& commit_latency)
+      : clock_(clock), network_(network), router_(router), commit_latency_(commit_latency) {}
 
   void send_to_shard(ShardId shard, std::string_view payload) override;
+  void send_without_commit(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
@@ -39,7 +41,7 @@ class OutputQueue : public ShardOutput {
   // The messages since the previous call wait for `barrier`.
   void finish_turn(const OutputBarrier& barrier);
   // Sends, in order, the messages whose barrier `primary` has passed.
-  void release_messages(const Primary& primary, MessageRouter& router);
+  void release_messages(const Primary& primary);
 
  private:
   struct HeldMessage {
@@ -60,6 +62,7 @@ class OutputQueue : public ShardOutput {
   absl::flat_hash_map<NodeId, uint64_t> large_reply_bytes_;  // Not yet released, by client.
   const Clock& clock_;
   Network& network_;
+  MessageRouter& router_;
   DurationHistogram& commit_latency_;
   TurnOutput current_;
   std::deque<TurnOutput> held_turns_;

@@ -14,7 +14,8 @@ namespace canopy {
 struct ShardHost::Execution {
   Execution(const HostContext& context, ShardId shard_id, Replica& replica)
       : store(replica.get_state()),
-        output(context.process.clock, context.process.network, context.commit_latency),
+        output(context.process.clock, context.process.network, context.router,
+               context.commit_latency),
         shard({.shard = shard_id,
                .epoch = replica.get_epoch(),
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
@@ -169,7 +170,7 @@ Nanoseconds ShardHost::finish_turn() {
     is_executing_ = true;
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
   }
-  execution_->output.release_messages(*primary, context_.router);
+  execution_->output.release_messages(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
   const bool was_executing = std::exchange(
       is_executing_,

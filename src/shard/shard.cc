@@ -151,7 +151,7 @@ class Shard::Components : public BalancerHost {
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
   }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
-    transport_.messenger.send_message(shard, BalancerMessage{payload});
+    transport_.messenger.send_without_commit(shard, BalancerMessage{payload});
   }
 
  private:

@@ -100,6 +100,8 @@ void Balancer::record_access(std::string_view key) {
   if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
 }
 
+void Balancer::record_client_arrival() { ++state_->context.client_arrival_count; }
+
 void Balancer::record_import(const KeyRange& range, ShardId /*exporter*/, MoveReason reason,
                              uint64_t /*record_count*/) {
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();

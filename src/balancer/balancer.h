@@ -21,6 +21,8 @@ class Balancer {
   // Counts one unit of work (a request, a transaction step or a remote read) on an owned slot or
   // record key. On the critical path.
   void record_access(std::string_view key);
+  // The last access was a request of a client that had sent none for some milliseconds.
+  void record_client_arrival();
   // A handoff made this shard the owner of `range`.
   void record_import(const KeyRange& range, ShardId exporter, MoveReason reason,
                      uint64_t record_count);

@@ -14,7 +14,7 @@ struct BalancerContext {
                   BalancerHost& balancer_host);
 
   LoadReading take_reading(Nanoseconds now_ns) const {
-    return {now_ns, sampler.get_access_count(), clock.get_busy_ns()};
+    return {now_ns, sampler.get_access_count(), clock.get_busy_ns(), client_arrival_count};
   }
   bool is_saturated(const LoadWindow& window) const {
     return window.get_busy_fraction() >= settings.saturated_busy_fraction;
@@ -39,6 +39,7 @@ struct BalancerContext {
   const StateStore& state;
   const CapacityLevel& capacity_level;
   BalancerHost& host;
+  uint64_t client_arrival_count = 0;
   AccessSampler sampler;
   LoadMeter meter;
   LoadTable loads;

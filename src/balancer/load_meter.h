@@ -13,6 +13,7 @@ struct LoadReading {
   Nanoseconds time_ns = 0;
   uint64_t access_count = 0;
   Nanoseconds busy_ns = 0;
+  uint64_t client_arrival_count = 0;  // See Balancer::record_client_arrival.
 };
 
 struct LoadWindow {

@@ -26,7 +26,9 @@ void SweepFilter::handle_reading() {
 bool SweepFilter::accept_hot_spot() {
   const LoadWindow window = context_.find_burst_window();
   const Nanoseconds now_ns = window.end.time_ns;
-  if (now_ns >= active_until_ns_) return true;
+  const uint64_t arrival_count =
+      window.end.client_arrival_count - window.begin.client_arrival_count;
+  if (now_ns >= active_until_ns_ || 2 * arrival_count > window.get_access_count()) return true;
   const auto samples = context_.sampler.list_samples(window.begin.access_count);
   const std::vector<std::string_view> delayed(delayed_samples_.begin(), delayed_samples_.end());
   if (compute_sample_distance(delayed, samples) >= kSignificantSampleDistance) {

@@ -12,7 +12,8 @@ namespace canopy {
 
 // Each subtree of a walk looks like the onset of a burst, but is cold again by the time it has been
 // split. After such a split, a hot spot must last BalancerSettings::sweep_delay_ns. That applies
-// until no short hot spot has been seen for BalancerSettings::sweep_memory_ns.
+// until no short hot spot has been seen for BalancerSettings::sweep_memory_ns. A hot spot in which
+// most accesses come from distinct clients is no walk, and is never delayed.
 class SweepFilter {
  public:
   explicit SweepFilter(const BalancerContext& context) : context_(context) {}

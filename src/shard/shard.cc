@@ -177,6 +177,7 @@ class Shard::Components : public BalancerHost {
     transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
                       transport_.context.epoch};
     balancer_.record_access(transaction.client_request.anchor);
+    if (transaction.client_request.hints_after_ms != 0) balancer_.record_client_arrival();
     sampler_.record_request(transaction);
     batch_.add_task(std::move(task), transaction.client_request.anchor);
   }

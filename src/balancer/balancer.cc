@@ -45,13 +45,17 @@ struct Balancer::State {
     return true;
   }
 
-  void answer_offer(ShardId sender, const OfferRequest& request, Nanoseconds now_ns) {
+  LoadReport make_current_report(Nanoseconds now_ns) {
     // A short window shows load that began too recently for the report window.
     const LoadWindow burst = context.meter.find_window(context.settings.burst_window_ns,
                                                        context.settings.burst_access_count / 4);
     const LoadWindow recent = context.find_report_window();
     const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
-    const LoadReport load = reservations.add_reserved_load(gossip.make_report(window), now_ns);
+    return reservations.add_reserved_load(gossip.make_report(window), now_ns);
+  }
+
+  void answer_offer(ShardId sender, const OfferRequest& request, Nanoseconds now_ns) {
+    const LoadReport load = make_current_report(now_ns);
     const OfferReply reply{request.round_id, admit_offer(request.offer, load, now_ns),
                            sweep_filter.get_remaining_ns(now_ns)};
     gossip.send_message(sender, {load, reply});
@@ -124,6 +128,8 @@ void Balancer::handle_message(ShardId sender, std::string_view payload) {
     for (OfferRound& round : state_->rounds) round.handle_reply(sender, *reply, now_ns);
     state_->sweep_filter.activate_until(now_ns + reply->sweep_filter_ns);
     state_->next_tick_ns = 0;
+  } else if (std::holds_alternative<LoadQuery>(message.body)) {
+    state_->gossip.send_message(sender, {state_->make_current_report(now_ns), {}});
   }
 }
 

@@ -51,8 +51,11 @@ struct OfferReply {
 };
 CANOPY_FIELDS(OfferReply, round_id, is_admitted, sweep_filter_ns)
 
+// Asks for a report that includes the last milliseconds.
+struct LoadQuery {};
+
 struct BalancerMessage {
-  using Body = std::variant<std::monostate, OfferRequest, OfferReply>;
+  using Body = std::variant<std::monostate, OfferRequest, OfferReply, LoadQuery>;
 
   LoadReport load;  // The sender's. With an OfferReply, it includes earlier reservations.
   Body body;

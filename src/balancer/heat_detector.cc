@@ -8,7 +8,8 @@ namespace {
 constexpr double kRisingRatio = 1.25;  // Of the sustained rate to its past and to the peers' mean.
 // A distribution is new relative to this many times as many earlier accesses.
 constexpr uint64_t kReferenceFactor = 8;
-// A burst that saturates the process is assumed to be this many times the measured rate.
+// A burst that saturates the process at this many times the peers' mean rate is assumed to be this
+// many times the measured rate.
 constexpr double kSaturatedDemandFactor = 3;
 // Below this busy fraction, the shards of one process do not delay each other.
 constexpr double kContendedBusyFraction = 0.5;
@@ -91,9 +92,7 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const double hot_rate = context_.settings.hot_ratio * context_.loads.compute_mean_rate();
   if ((context_.is_saturated(burst) && burst.get_access_rate() > hot_rate && is_demand_rising()) ||
       has_new_distribution(burst)) {
-    HotSpot hot_spot = make_hot_spot(burst);
-    if (context_.is_saturated(burst)) hot_spot.demand_rate *= kSaturatedDemandFactor;
-    return hot_spot;
+    return make_hot_spot(burst, /*is_onset=*/true);
   }
 
   LoadWindow sustained = context_.meter.find_window(context_.settings.sustained_window_ns);
@@ -103,16 +102,24 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   if (sustained.begin.time_ns < history_begin_.time_ns) sustained.begin = history_begin_;
   const bool is_burst =
       burst.get_access_rate() > context_.settings.saturated_hot_ratio * sustained.get_access_rate();
-  return make_hot_spot(is_burst ? burst : sustained);
+  return make_hot_spot(is_burst ? burst : sustained, /*is_onset=*/false);
 }
 
-HotSpot HeatDetector::make_hot_spot(const LoadWindow& window) const {
-  HotSpot hot_spot{window, Urgency::kImbalance, window.get_access_rate(),
-                   get_colocated_rate(window), compute_threshold(window)};
+HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) const {
+  HotSpot hot_spot{window,
+                   is_onset,
+                   Urgency::kImbalance,
+                   window.get_access_rate(),
+                   get_colocated_rate(window),
+                   compute_threshold(window)};
   hot_spot.max_importer_rate =
       (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
   if (context_.is_saturated(window)) {
     hot_spot.urgency = is_overloaded() ? Urgency::kOverload : Urgency::kSaturation;
+    if (is_onset &&
+        hot_spot.demand_rate > kSaturatedDemandFactor * context_.loads.compute_mean_rate()) {
+      hot_spot.demand_rate *= kSaturatedDemandFactor;
+    }
   }
   return hot_spot;
 }

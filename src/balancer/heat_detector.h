@@ -8,7 +8,8 @@
 namespace canopy {
 
 struct HotSpot {
-  LoadWindow window;  // Its accesses represent the load.
+  LoadWindow window;      // Its accesses represent the load.
+  bool is_onset = false;  // The load is new, so it may exceed what the process can measure.
   Urgency urgency = Urgency::kImbalance;
   // The estimated rate of arrivals, which a saturated process cannot measure.
   double demand_rate = 0;
@@ -32,6 +33,8 @@ class HeatDetector {
   // Whether the rate of the last milliseconds is high. Cheap; necessary for find_hot_spot.
   bool is_rate_high() const;
   std::optional<HotSpot> find_hot_spot() const;
+  // Compares `window` with the current reports of the peers.
+  HotSpot make_hot_spot(const LoadWindow& window, bool is_onset) const;
 
  private:
   double get_colocated_rate(const LoadWindow& window) const;
@@ -41,7 +44,6 @@ class HeatDetector {
   bool has_new_distribution(const LoadWindow& window) const;
   bool is_demand_rising() const;
   bool is_overloaded() const;
-  HotSpot make_hot_spot(const LoadWindow& window) const;
 
   const BalancerContext& context_;
   LoadReading history_begin_ = context_.meter.get_last_reading();

@@ -43,12 +43,7 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   if (!hot_spot || !sweep_filter_.accept_hot_spot()) return {};
   hot_spot_ = *hot_spot;
 
-  std::vector<ShardId> importers = context_.loads.list_available_peers(now_ns);
-  std::erase_if(importers, [&](ShardId peer) {
-    return context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
-           absl::c_linear_search(context_.loads.get_colocated_shards(), peer);
-  });
-  const Plan plan = make_plan(std::move(importers), now_ns);
+  const Plan plan = make_plan(context_.loads.list_available_peers(now_ns), now_ns);
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
     if (proposals.empty() || proposals.back().importer != planned.importer) {
@@ -62,6 +57,8 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
 }
 
 void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
+  // After a wide split, or a rise of all load, the earlier reports make every shard look hot.
+  hot_spot_ = detector_.make_hot_spot(hot_spot_.window, hot_spot_.is_onset);
   const Plan plan = make_plan(std::move(importers), now_ns);
   if (plan.exports.empty()) return;
   mark_trace_point("balancer.split_by_heat");
@@ -83,6 +80,10 @@ bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {
 }
 
 HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const {
+  std::erase_if(importers, [&](ShardId peer) {
+    return context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
+           absl::c_linear_search(context_.loads.get_colocated_shards(), peer);
+  });
   std::vector<std::string_view> samples =
       context_.sampler.list_samples(hot_spot_.window.begin.access_count);
   const size_t total_count = samples.size();

@@ -17,6 +17,7 @@ class HeatPolicy : public ExportPolicy {
   void handle_reading();
   std::vector<Proposal> make_proposals(Nanoseconds now_ns) override;
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
+  bool needs_current_loads() const override { return true; }
 
   // Decides on another shard's offer, given this shard's `load`.
   bool admit_offer(const HeatOffer& offer, const LoadReport& load);

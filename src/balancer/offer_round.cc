@@ -1,5 +1,7 @@
 #include "balancer/offer_round.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -37,6 +39,11 @@ void OfferRound::start_round(Nanoseconds now_ns) {
     pending_shards_.push_back(proposal.importer);
     gossip_.send_message(proposal.importer,
                          {report, OfferRequest{round_id_, std::move(proposal.offer)}});
+  }
+  if (!policy_.needs_current_loads()) return;
+  for (const ShardId peer : context_.loads.get_peers()) {
+    if (!absl::c_linear_search(pending_shards_, peer))
+      gossip_.send_message(peer, {report, LoadQuery{}});
   }
 }
 

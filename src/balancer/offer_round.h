@@ -21,6 +21,8 @@ class ExportPolicy {
   // `importers`, which is not empty, admitted the last proposals. The shard's ranges and holds may
   // have changed since.
   virtual void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) = 0;
+  // Whether a round also queries the peers that get no offer.
+  virtual bool needs_current_loads() const { return false; }
 };
 
 // Runs the rounds of one policy, one at a time. A reply also shows that the importer is serving, so

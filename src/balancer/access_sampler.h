@@ -17,8 +17,8 @@ using SampleSpan = std::span<const std::string_view>;
 // Accesses are numbered from 0. Keeps the last kCapacity samples.
 class AccessSampler {
  public:
-  static constexpr size_t kCapacity = 4096;
-  static constexpr size_t kMaxListSize = 384;
+  static constexpr size_t kCapacity = 8192;
+  static constexpr size_t kMaxListSize = 1024;
 
   AccessSampler(uint32_t mean_stride, uint64_t random_seed)
       : mean_stride_(mean_stride), random_(random_seed) {}

@@ -12,7 +12,7 @@ struct BalancerSettings {
   bool is_enabled = true;
 
   // Measurement.
-  uint32_t sample_stride = 4;  // Mean number of accesses per key sample.
+  uint32_t sample_stride = 2;  // Mean number of accesses per key sample.
   // The burst window is the shortest one with at least this duration and this many accesses.
   Nanoseconds burst_window_ns = 8 * kMillisecond;
   uint32_t burst_access_count = 512;

@@ -8,7 +8,7 @@
 namespace canopy {
 namespace {
 
-// A split adds importers until each is within this multiple of the mean rate.
+// Without saturation, a split adds importers until each is within this multiple of the mean rate.
 constexpr double kLevelRatio = 1.25;
 // A split that would shed less than this fraction of the load is not worth its cuts.
 constexpr double kMinShedFraction = 0.15;
@@ -143,7 +143,8 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
   const size_t peer_count = loads.get_peers().size();
   const double mean_rate =
       (loads.compute_mean_rate() * peer_count + demand_rate) / (peer_count + 1);
-  const double sufficient_level = std::max(kLevelRatio * mean_rate, settings.min_hot_rate / 2);
+  const double level_ratio = hot_spot_.urgency == Urgency::kImbalance ? kLevelRatio : 1;
+  const double sufficient_level = std::max(level_ratio * mean_rate, settings.min_hot_rate / 2);
 
   // Water-filling: `level` is the rate of this process and of each importer after the exports.
   const double process_rate = demand_rate + hot_spot_.colocated_rate;

@@ -21,7 +21,7 @@ TEST(AccessSamplerTest, SamplesPeriodicPatternWithoutBias) {
   const auto samples = sampler.list_samples(0);
   ASSERT_EQ(samples.size(), AccessSampler::kMaxListSize);
   for (int index = 0; index < 4; ++index) {
-    EXPECT_NEAR(absl::c_count(samples, make_test_slot(fmt::format("/d/f{}", index))), 96, 35);
+    EXPECT_NEAR(absl::c_count(samples, make_test_slot(fmt::format("/d/f{}", index))), 256, 55);
   }
 }
 

@@ -109,10 +109,17 @@ struct DumpRecords {
 };
 CANOPY_FIELDS(DumpRecords, table, range, only_renamed_directories)
 
+// DumpRecords for the first part of the range that the shard owns. Returns OwnedRecordPage.
+struct DumpOwnedRecords {
+  DumpRecords query;
+};
+CANOPY_FIELDS(DumpOwnedRecords, query)
+
 using AdminRequest =
     std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords, OpenSnapshot, ReadSnapshot,
                  CloseSnapshot, SwapRestoreState, RestoreRecords, CancelMoves, GetExportHistory,
-                 GetShardActivity, GetBlockedRequests, SetBalancerPaused, EvictClient>;
+                 GetShardActivity, GetBlockedRequests, SetBalancerPaused, EvictClient,
+                 DumpOwnedRecords>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
@@ -148,8 +155,14 @@ struct RecordPage {
 };
 CANOPY_FIELDS(RecordPage, records, next_key)
 
-using AdminReply =
-    std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost, RestoreState,
-                 RestoreRecords, std::vector<Export>, ShardActivity, std::vector<BlockedRequest>>;
+struct OwnedRecordPage {
+  KeyRange range;  // That `records` covers. If no key is owned, both bounds are the query's end.
+  std::vector<KeyValue> records;
+};
+CANOPY_FIELDS(OwnedRecordPage, range, records)
+
+using AdminReply = std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
+                                RestoreState, RestoreRecords, std::vector<Export>, ShardActivity,
+                                std::vector<BlockedRequest>, OwnedRecordPage>;
 
 }  // namespace canopy

@@ -103,6 +103,19 @@ AdminReply AdminService::execute_request(const DumpRecords& request) const {
   return page;
 }
 
+AdminReply AdminService::execute_request(const DumpOwnedRecords& request) const {
+  DumpRecords query = request.query;
+  const auto owned_part =
+      participant_.transport.ownership.find_owned_part(query.range.begin, query.range.end);
+  if (!owned_part) return OwnedRecordPage{{query.range.end, query.range.end}};
+  query.range = owned_part->range;
+  AdminReply reply = execute_request(query);
+  auto* const page = std::get_if<RecordPage>(&reply);
+  if (page == nullptr) return reply;
+  if (!page->next_key.empty()) query.range.end = page->next_key;
+  return OwnedRecordPage{std::move(query.range), std::move(page->records)};
+}
+
 AdminReply AdminService::execute_request(const CancelMoves& request) {
   if (!is_valid_range(request.range)) return make_range_error(request.range);
   ShardStatus status{.exports = exporter_.stop_exports(request.range, ExportState::kCancelled)};

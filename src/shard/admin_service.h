@@ -26,6 +26,7 @@ class AdminService {
   AdminReply execute_request(const MoveRange& request);
   AdminReply execute_request(const SetPin& request);
   AdminReply execute_request(const DumpRecords& request) const;
+  AdminReply execute_request(const DumpOwnedRecords& request) const;
   AdminReply execute_request(const CancelMoves& request);
   AdminReply execute_request(const GetExportHistory& request) const;
   AdminReply execute_request(const GetShardActivity& request) const;

@@ -17,12 +17,16 @@ namespace {
 
 using PinMap = std::map<std::string, Pin>;  // Keyed like Table::kPin.
 
-PinMap fetch_pins(BlockingClient& client) {
+PinMap collect_pins(const std::vector<ShardStatus>& statuses) {
   PinMap pins;
-  for (const ShardStatus& status : client.call_all_shards(GetShardStatus{})) {
+  for (const ShardStatus& status : statuses) {
     for (const Pin& pin : status.pins) pins.emplace(pin.range.begin, pin);
   }
   return pins;
+}
+
+PinMap fetch_pins(BlockingClient& client) {
+  return collect_pins(client.call_all_shards(GetShardStatus{}));
 }
 
 // Every shard holds every pin, so that a pin applies wherever an operator moves its range.
@@ -73,16 +77,17 @@ std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::stri
 
 // Finding the directories renamed into a subtree reads all of its entries. The subtree's own range
 // can move meanwhile, unless a directory may have been renamed out of it.
-void start_moving_own_range(BlockingClient& client, const PinMap& pins,
+void start_moving_own_range(BlockingClient& client, const std::vector<ShardStatus>& statuses,
                             const std::string& placement, ShardId importer, uint64_t move_id) {
   const KeyRange range = get_prefix_range(placement);
   bool has_renamed_directory = false;
-  scan_records(client, {{Table::kInode, range, true}},
-               [&](Table, const KeyValue&) { has_renamed_directory = true; });
+  scan_records(
+      client, {{Table::kInode, range, true}},
+      [&](Table, const KeyValue&) { has_renamed_directory = true; }, statuses);
   if (has_renamed_directory) return;
   KeyRangeSet keys;
   keys.add_range(range);
-  exclude_nested_pins(pins, placement, keys);
+  exclude_nested_pins(collect_pins(statuses), placement, keys);
   start_moving_ranges(client, keys.list_ranges(), importer, move_id);
 }
 
@@ -116,11 +121,12 @@ SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& pat
 SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer) {
   check_shard_exists(client, importer);
   const std::string placement = find_directory_placement(client, path);
-  const PinMap pins = fetch_pins(client);
+  const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
   const uint64_t move_id = client.get_monotonic_ns();
-  start_moving_own_range(client, pins, placement, importer, move_id);
+  start_moving_own_range(client, statuses, placement, importer, move_id);
   KeyRangeSet subtree = find_subtree_ranges(client, placement);
-  std::vector<std::string> skipped_pins = exclude_nested_pins(pins, placement, subtree);
+  std::vector<std::string> skipped_pins =
+      exclude_nested_pins(collect_pins(statuses), placement, subtree);
   const std::vector<KeyRange> ranges = subtree.list_ranges();
   move_ranges(client, ranges, importer, move_id);
   return {ranges.size(), std::move(skipped_pins)};

@@ -56,7 +56,7 @@ run_peak() {
 
 run_move() {
   start_cluster 8
-  measure '.move | "duration_ms=\(.duration_ms) records_per_s=\(.records_per_s | floor) longest_ms=\(.longest_write_ms)"' \
+  measure '.move | "duration_ms=\(.duration_ms) files_per_s=\(.files_per_s | floor) records=\(.records_moved) longest_ms=\(.longest_write_ms)"' \
     move --files "$1" --rate 50000 --to 4 --seconds "$2"
 }
 

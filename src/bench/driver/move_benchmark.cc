@@ -9,7 +9,7 @@
 namespace canopy {
 namespace {
 
-// Short, because the creates before the move add to the files that it has to carry.
+// The files that are created before the move count toward MoveOptions::file_count.
 constexpr int64_t kMoveStartUs = 100'000;
 // Clients learn the new owner after the move, so writes in this interval still count toward it.
 constexpr int64_t kSettlingUs = 200'000;
@@ -24,6 +24,7 @@ CANOPY_FIELDS(MoveMeasurement, begin_us, end_us, record_count)
 
 WorkloadOptions make_workload_options(const MoveOptions& options) {
   const double default_seconds = 2 + options.file_count / kSlowestExpectedMoveRate;
+  const auto created_count = static_cast<uint64_t>(options.create_rate * kMoveStartUs / 1e6);
   return {.root = options.root,
           .client_count = options.client_count,
           .background_rate = options.background_rate,
@@ -33,7 +34,7 @@ WorkloadOptions make_workload_options(const MoveOptions& options) {
           .burst_rate = options.create_rate,
           .burst_seconds = options.seconds > 0 ? options.seconds : default_seconds,
           .warmup_seconds = 0,
-          .burst_file_count = options.file_count};
+          .burst_file_count = options.file_count - std::min(options.file_count, created_count)};
 }
 
 // The mapped files stay readable after their removal.
@@ -94,6 +95,7 @@ Report run_move_benchmark(const ClusterAccess& access, const MoveOptions& option
   for (const char* section : {"bursts", "worst_burst"}) report.erase(section);
   verify_final_tree(access, workload, get_default_process_count(), report);
   report["move"] = make_move_section(move, result.summary);
+  report["move"]["files_per_s"] = make_ratio(options.file_count * 1e6, move.end_us - move.begin_us);
   report["move"]["finished_under_load"] = move.end_us <= workload_options.burst_seconds * 1e6;
   return report;
 }

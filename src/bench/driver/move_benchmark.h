@@ -7,10 +7,10 @@
 namespace canopy {
 
 struct MoveOptions {
-  std::string root;  // A child of "/" that does not exist.
-  uint64_t file_count = 10'000;
-  double create_rate = 20'000;  // Into the subtree, per second.
-  double background_rate = 0;   // On the exporter's other files.
+  std::string root;              // A child of "/" that does not exist.
+  uint64_t file_count = 10'000;  // When the move starts.
+  double create_rate = 20'000;   // Into the subtree, per second.
+  double background_rate = 0;    // On the exporter's other files.
   uint32_t client_count = 2000;
   double seconds = 0;  // Of creates; 0 chooses a duration from `file_count`.
   ShardId exporter = 0;

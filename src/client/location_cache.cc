@@ -68,12 +68,6 @@ void LocationCache::predict_anchor(const Request& request, std::string& anchor) 
   anchor.append(make_slot({}, get_hash32(name_hash)));
 }
 
-void LocationCache::apply_range_hints(const std::vector<RangeRowView>& hints) {
-  if (hints.empty()) return;
-  if (ranges_.get_row_count() > kMaxRowCount) ranges_ = RangeCache();
-  ranges_.apply_hints(hints);
-}
-
 void LocationCache::apply_placement_hint(const Request& request, const PlacementHint& hint) {
   const Location& location = get_anchor_location(request);
   record_placement(location.base, std::string_view(location.path).substr(0, hint.path_size),

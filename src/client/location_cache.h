@@ -16,8 +16,10 @@ namespace canopy {
 // Holds only hints: a wrong prediction costs time, never a wrong answer. Not thread-safe.
 class LocationCache {
  public:
-  static constexpr size_t kMaxRowCount = 16384;
   static constexpr size_t kMaxPlacementCount = 4096;
+
+  explicit LocationCache(std::shared_ptr<RangeCatalog> catalog = std::make_shared<RangeCatalog>())
+      : ranges_(std::move(catalog)) {}
 
   // Sets the placement of "/" for a key that is confined to a subtree.
   void set_root_placement(std::string_view placement) { root_placement_ = placement; }
@@ -34,7 +36,9 @@ class LocationCache {
                ? 0
                : std::exchange(hint_time_ms_, logical_time_ms);
   }
-  void apply_range_hints(const std::vector<RangeRowView>& hints);
+  void apply_range_hints(const std::vector<RangeRowView>& hints) {
+    if (!hints.empty()) ranges_.apply_hints(hints);
+  }
   // `hint` came with a reply to `request`. It supersedes earlier hints for paths below its own.
   void apply_placement_hint(const Request& request, const PlacementHint& hint);
   // Records the placement of the directory that `path` names relative to `base`.

@@ -9,7 +9,7 @@ namespace {
 // Rows on each side of the anchor: enough for a whole split, and for a cold cache to learn a large
 // map in few forwards.
 constexpr size_t kStaleHintRadius = 12;
-constexpr size_t kColdHintRadius = 64;
+constexpr size_t kColdHintRadius = 256;
 
 }  // namespace
 

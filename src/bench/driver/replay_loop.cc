@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/location_cache.h"
+#include "storage/byte_strings.h"
+
 namespace canopy {
 namespace {
 
@@ -23,6 +26,7 @@ ReplayLoop::ReplayLoop(BenchClient& client, Worker& worker, const OperationTrace
   slots_.reserve(
       std::count_if(trace.operations.begin(), trace.operations.end(),
                     [&](const auto& operation) { return is_assigned(operation.client); }));
+  const auto catalog = std::make_shared<RangeCatalog>();
   absl::flat_hash_map<uint32_t, Slot*> last_slots;  // By client.
   for (const TraceOperation& operation : trace.operations) {
     if (!is_assigned(operation.client)) continue;
@@ -32,7 +36,7 @@ ReplayLoop::ReplayLoop(BenchClient& client, Worker& worker, const OperationTrace
       previous->next_slot = slots_.size() - 1;
     } else {
       slot.client_index = logical_clients_.size();
-      logical_clients_.emplace_back();
+      logical_clients_.push_back({std::make_shared<LocationCache>(catalog)});
     }
     // A forked process does not inherit the page table entries of a mapped file.
     touch_memory(operation.path);
@@ -74,7 +78,9 @@ Nanoseconds ReplayLoop::start_due_operations() {
     }
     if (++due_count_ + 2 * kPrefetchDistance < slots_.size()) {
       __builtin_prefetch(slots_[due_count_ + 2 * kPrefetchDistance].operation);
-      __builtin_prefetch(slots_[due_count_ + kPrefetchDistance].operation->path.data());
+      const Slot& upcoming = slots_[due_count_ + kPrefetchDistance];
+      __builtin_prefetch(upcoming.operation->path.data());
+      prefetch_bytes<sizeof(LocationCache)>(logical_clients_[upcoming.client_index].cache.get());
     }
     if (!logical_clients_[slot.client_index].is_busy) start_operation(slot);
   }

@@ -27,7 +27,7 @@ class ReplayLoop {
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 
   struct LogicalClient {
-    std::shared_ptr<LocationCache> cache = make_location_cache();
+    std::shared_ptr<LocationCache> cache;
     bool is_busy = false;
   };
 

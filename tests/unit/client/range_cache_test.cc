@@ -7,18 +7,22 @@
 namespace canopy {
 namespace {
 
-TEST(RangeCacheTest, MatchesRangeMapUnderRandomHints) {
+TEST(RangeCacheTest, EachCacheOfOneCatalogMatchesItsOwnRangeMap) {
   std::vector<std::string> keys = {""};
   for (char letter = 'A'; letter <= 'z'; ++letter) keys.emplace_back(1 + letter % 20, letter);
   keys.emplace_back(kKeySpaceEnd);
   std::mt19937 random(1);
-  RangeCache cache;
-  RangeMap expected;
+  std::vector<RangeCache> caches(3, RangeCache(std::make_shared<RangeCatalog>()));
+  std::vector<RangeMap> maps(caches.size());
   for (uint64_t round = 0; round < 5000; ++round) {
+    const size_t client_index = random() % caches.size();
+    RangeCache& cache = caches[client_index];
+    RangeMap& expected = maps[client_index];
     std::vector<RangeRowView> hints;
     for (size_t begin = random() % keys.size(); begin + 1 < keys.size() && random() % 8 != 0;) {
       const size_t end = std::min(begin + 1 + random() % 4, keys.size() - 1);
-      const Ownership ownership{static_cast<ShardId>(random() % 2), round / 20 + random() % 3};
+      const uint64_t generation = 1 + round / 20 + random() % 3;
+      const Ownership ownership{static_cast<ShardId>(generation % 5), generation};
       if (random() % 8 != 0) hints.push_back({keys[begin], keys[end], ownership});
       begin = end;
     }
@@ -26,14 +30,30 @@ TEST(RangeCacheTest, MatchesRangeMapUnderRandomHints) {
     for (const RangeRowView& hint : hints) {
       for (const RangeRow& part : expected.find_newer_parts(hint)) expected.assign_row(part);
     }
-    ASSERT_EQ(cache.get_row_count(), expected.get_row_count()) << "round " << round;
     for (const std::string& key : keys) ASSERT_EQ(cache.find_owner(key), expected.find_owner(key));
   }
 }
 
+TEST(RangeCacheTest, FullCatalogEmptiesEveryCache) {
+  const auto catalog = std::make_shared<RangeCatalog>();
+  RangeCache idle(catalog);
+  RangeCache active(catalog);
+  idle.apply_hints(std::vector<RangeRowView>{{"a", "b", {7, 1}}});
+  for (size_t index = 0; index <= RangeCatalog::kMaxRowCount; ++index) {
+    const std::string begin = std::to_string(1'000'000 + index);
+    active.apply_hints(std::vector<RangeRowView>{{begin, begin + "0", {1, 1}}});
+  }
+  // The last row has the id that `idle` knew before the reset.
+  const std::string last_key = std::to_string(1'000'000 + RangeCatalog::kMaxRowCount);
+  EXPECT_EQ(active.find_owner(last_key), (Ownership{1, 1}));
+  EXPECT_EQ(active.find_owner("1000000"), Ownership());
+  EXPECT_EQ(idle.find_owner(last_key), Ownership());
+  EXPECT_EQ(idle.find_owner("a"), Ownership());
+}
+
 TEST(RangeCacheTest, RejectsInvertedHint) {
   const std::vector<RangeRowView> hints = {{"b", "a", {1, 1}}};
-  EXPECT_THROW(RangeCache().apply_hints(hints), DecodeError);
+  EXPECT_THROW(RangeCache(std::make_shared<RangeCatalog>()).apply_hints(hints), DecodeError);
 }
 
 }  // namespace

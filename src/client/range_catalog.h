@@ -1,0 +1,55 @@
+// The range rows that any of a thread's logical clients has received, each stored once.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "model/range_map.h"
+
+namespace canopy {
+
+// Shares storage between RangeCaches, not knowledge. Not thread-safe.
+// See journal/client-range-cache.md.
+class RangeCatalog {
+ public:
+  static constexpr size_t kMaxRowCount = 1 << 16;
+  static constexpr size_t kMaxVersionCount = 1 << 20;
+
+  // One row that covers an interval.
+  struct Version {
+    uint64_t generation = 0;
+    ShardId shard = 0;
+    uint32_t row_id = 0;
+  };
+
+  RangeCatalog() { intervals_[""]; }
+
+  // Row ids are valid until this changes.
+  uint64_t get_reset_count() const { return reset_count_; }
+  // Discards all rows if a limit is exceeded.
+  void reset_if_full();
+  // Returns the id of `row`; ids count from 0. Throws DecodeError if its range is invalid.
+  uint32_t intern_row(const RangeRowView& row);
+  // The rows that contain `key`, from the highest generation to the lowest.
+  std::span<const Version> find_versions(std::string_view key) const {
+    return std::prev(intervals_.upper_bound(key))->second;
+  }
+
+ private:
+  using Versions = absl::InlinedVector<Version, 2>;
+
+  void add_boundary(std::string_view key);
+
+  absl::btree_map<std::string, Versions, std::less<>> intervals_;  // Keyed by their first key.
+  // Keyed by a hash. A collision makes a client learn another row, which is a valid hint too.
+  absl::flat_hash_map<uint64_t, uint32_t> row_ids_;
+  size_t version_count_ = 0;
+  uint64_t reset_count_ = 0;
+};
+
+}  // namespace canopy

@@ -14,10 +14,18 @@ std::string_view get_entry_prefix(std::string_view placement) {
   return placement.substr(0, placements[placements.size() - 2].size() + sizeof(uint32_t));
 }
 
-bool is_indivisible(const KeyRange& range, size_t sample_count, const AtomLimits& limits,
-                    const StateStore& state) {
-  return sample_count <= limits.max_sample_count ||
-         (sample_count <= limits.max_small_sample_count &&
+// A listing starts on the slot of hash 0, which practically no name has.
+bool is_listed_often(std::string_view placement, SampleSpan samples) {
+  constexpr size_t kMaxSamplesPerListing = 200;
+  const size_t listing_count = std::count(samples.begin(), samples.end(), make_slot(placement, 0));
+  return listing_count * kMaxSamplesPerListing >= samples.size();
+}
+
+bool is_indivisible(std::string_view placement, const KeyRange& range, SampleSpan samples,
+                    const AtomLimits& limits, const StateStore& state) {
+  return samples.size() <= limits.max_sample_count ||
+         ((samples.size() <= limits.max_small_sample_count ||
+           is_listed_often(placement, samples)) &&
           state.skip_entries(range.begin, range.end, UINT64_MAX).record_count <=
               limits.small_record_count);
 }
@@ -37,7 +45,7 @@ void collapse_directories(std::span<std::string_view> samples, const AtomLimits&
     const auto is_deeper = [&](std::string_view slot) { return slot.size() > slots[index].size(); };
     if (std::any_of(members.begin(), members.end(), is_deeper)) continue;
     const size_t first_index = members.data() - slots.data();
-    if (is_indivisible(range, members.size(), limits, state)) {
+    if (is_indivisible(placement, range, members, limits, state)) {
       std::fill_n(samples.begin() + first_index, members.size(), prefix);
     }
     index = first_index + members.size() - 1;

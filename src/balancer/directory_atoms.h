@@ -9,7 +9,8 @@
 
 namespace canopy {
 
-// The most samples with which a directory is indivisible.
+// The most samples with which a directory is indivisible. A small one that is listed often always
+// is, because each of its owners would serve every listing.
 struct AtomLimits {
   size_t max_sample_count = 0;
   size_t max_small_sample_count = 0;  // For a directory of at most `small_record_count` records.

@@ -83,16 +83,22 @@ inline send_attempt(task_index, request_index) {
   tasks[task_index].status = IN_TRANSIT;
   requests[request_index].latest_task = task_index;
   requests[request_index].reply = 0;
+  requests[request_index].unanswered_count++;
   inner = requests[request_index].anchor;
   send_message(TASK, INITIAL_OWNER(inner), inner, 1, task_index, 0)
 }
 
-/* A lane is reused only after the reply to a request that was sent once. */
+/* A lane is reused only after every attempt of its request has been answered. */
 #define FOLLOWS_IN_LANE(index) \
   (index > 0 && index < REQUEST_COUNT && requests[index].lane == requests[index - 1].lane)
 #define IS_SENT(index) (requests[index].latest_task != NONE)
+#ifdef NO_LANE_RETIREMENT
+#define IS_LANE_REUSABLE(index) true
+#else
+#define IS_LANE_REUSABLE(index) (requests[index].unanswered_count == 0)
+#endif
 #define CAN_START(index) \
-  (!IS_SENT(index) && requests[index - 1].reply != 0 && requests[index - 1].latest_task == index - 1)
+  (!IS_SENT(index) && requests[index - 1].reply != 0 && IS_LANE_REUSABLE(index - 1))
 #define CAN_RETRY(index) (IS_SENT(index) && !(FOLLOWS_IN_LANE(index + 1) && IS_SENT(index + 1)))
 
 /* Parked tasks run again. The others are lost, as if their client had given up. */

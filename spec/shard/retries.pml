@@ -3,6 +3,7 @@
 #define RETRY_RECORD(index) retry_tables[here].lanes[requests[index].lane]
 
 inline send_reply(outcome) {
+  operation.unanswered_count--;
   WHEN(operation.latest_task == running) operation.reply = outcome END_WHEN
 }
 
@@ -28,10 +29,15 @@ inline admit_task() {
       send_reply(RETRY_RECORD(task.request).result);
       task.status = 0
     fi
+  :: OWNS(operation.anchor) && RETRY_RECORD(task.request).request != NONE &&
+     RETRY_RECORD(task.request).request > task.request -> task.status = 0
   :: else ->
     /* The client reissues a refused first attempt, and so relies on its having had no effect. */
     WHEN(task.request < retry_tables[here].watermark)
-      WHEN(running == task.request) send_reply(FAILED) END_WHEN;
+      if
+      :: running == task.request -> send_reply(FAILED)
+      :: else -> operation.unanswered_count--
+      fi;
       task.status = 0
     END_WHEN
   fi

@@ -79,6 +79,7 @@ typedef Request {
   byte anchor = NONE;
   byte lane;
   byte latest_task = NONE; /* The client ignores replies to other attempts. */
+  byte unanswered_count;
   mtype reply;
   bool has_taken_effect; /* Not visible to the protocol. */
 }

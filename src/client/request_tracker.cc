@@ -56,7 +56,8 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   lane.cache = cache;
   lane.callback = std::move(callback);
   ++lane.message.id.request.sequence;
-  lane.message.id.attempt = 0;
+  lane.message.id.attempt = lane.unanswered_count = 0;
+  lane.send_number = 0;
   lane.message.request = std::move(request);
   cache->predict_anchor(lane.message.request, lane.message.anchor);
   next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanInterval);
@@ -95,6 +96,9 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   message.is_region_unknown = owner.generation == 0;
   lane.state = LaneState::kSent;
   lane.target = *target;
+  lane.send_number = ++send_count_;
+  ++lane.unanswered_count;
+  if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
   send_buffer_.clear();
   append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
   network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
@@ -138,6 +142,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   if (header.id.request.lane >= lanes_.size()) return;
   Lane& lane = *lanes_[header.id.request.lane];
   if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
+  record_reply(lane, header.id.attempt, now_ns);
   const Request& request = lane.message.request;
   lane.cache->apply_range_hints(header.range_hints);
   if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);
@@ -169,6 +174,24 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   }
 }
 
+void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns) {
+  --lane.unanswered_count;
+  ServerProgress& progress = server_progress_[lane.target.server];
+  progress.last_reply_ns = now_ns;
+  if (attempt != lane.message.id.attempt) return;
+  progress.max_answered_send_number =
+      std::max(progress.max_answered_send_number, std::exchange(lane.send_number, 0));
+}
+
+// While a server answers only requests that precede the attempt of `lane`, that attempt is queued
+// behind them, and a retransmission would only add load. Each such reply restarts its timeout.
+void RequestTracker::postpone_if_queued(Lane& lane) {
+  if (lane.send_number == 0) return;
+  const ServerProgress& progress = server_progress_[lane.target.server];
+  if (progress.max_answered_send_number > lane.send_number) return;
+  lane.transmit_ns = retry_policy_.get_reply_deadline(lane.start_ns, progress.last_reply_ns);
+}
+
 void RequestTracker::handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns) {
   logical_time_ms_ = header.logical_time_ms;  // The refused value may have been too high.
   if (lane.message.id.attempt > 0) {
@@ -181,16 +204,16 @@ void RequestTracker::handle_expiry(Lane& lane, const ReplyHeader& header, Nanose
   schedule_transmission(lane, now_ns);
 }
 
-// The only attempt was refused, so the next one counts as the first and does not retire the lane.
+// The only attempt was refused, so the next one counts as the first, with a new logical time.
 void RequestTracker::discard_attempt(Lane& lane) {
   lane.state = LaneState::kUnsent;
   ++lane.message.id.request.sequence;
 }
 
 void RequestTracker::complete_request(Lane& lane, Response&& response) {
-  AttemptId& id = lane.message.id;
-  const bool may_have_copies = id.attempt > 0 || response.error == kOutcomeUnknown;
-  if (may_have_copies && is_mutation(lane.message.request.operation)) id.request.client = random_();
+  if (lane.unanswered_count > 0 && is_mutation(lane.message.request.operation)) {
+    lane.message.id.request.client = random_();
+  }
   const Callback callback = std::exchange(lane.callback, nullptr);
   lane.state = LaneState::kIdle;
   lane.cache.reset();
@@ -202,6 +225,7 @@ void RequestTracker::handle_disconnect(ServerId server) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& lane : lanes_) {
     if (lane->state != LaneState::kSent || lane->target.server != server) continue;
+    lane->send_number = 0;
     const Nanoseconds backoff_ns = retry_policy_.get_backoff_deadline(lane->start_ns, now_ns);
     schedule_transmission(*lane, std::min(lane->transmit_ns, backoff_ns));
   }
@@ -214,6 +238,7 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
     // A request to another shard is lost only if it was forwarded to a replaced primary.
     const bool is_target_replaced =
         std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard);
+    if (is_target_replaced) lane->send_number = 0;
     const Nanoseconds delay_ns = is_target_replaced ? 0 : RetryPolicy::kFailoverTimeout;
     schedule_transmission(*lane, std::min(lane->transmit_ns, now_ns + delay_ns));
   }
@@ -240,6 +265,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
       complete_request(lane, {.error = kOutcomeUnknown});
       continue;
     }
+    if (now_ns >= lane.transmit_ns) postpone_if_queued(lane);
     if (now_ns >= lane.transmit_ns) transmit_request(lane, now_ns);
     oldest_start_ns = std::min(oldest_start_ns, lane.start_ns);
     const Nanoseconds delay_ns =

@@ -48,9 +48,18 @@ class RequestTracker {
     Nanoseconds start_ns = 0;
     Nanoseconds transmit_ns = 0;  // When the next attempt is due.
     RequestTarget target;         // Of the last attempt.
+    // Orders the last attempt among all of this process. 0 once it is known to be lost or refused.
+    uint64_t send_number = 0;
+    uint32_t unanswered_count = 0;  // Attempts that may still execute. Each gets at most one reply.
     std::shared_ptr<LocationCache> cache;
     Callback callback;
     ClientRequest message;
+  };
+
+  // What the replies show of the requests that were sent to one server.
+  struct ServerProgress {
+    uint64_t max_answered_send_number = 0;
+    Nanoseconds last_reply_ns = std::numeric_limits<Nanoseconds>::min() / 2;
   };
 
   struct QueuedRequest {
@@ -71,6 +80,8 @@ class RequestTracker {
   void transmit_request(Lane& lane, Nanoseconds now_ns);
   void send_attempt(Lane& lane, Nanoseconds now_ns);
   void schedule_transmission(Lane& lane, Nanoseconds transmit_ns);
+  void record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns);
+  void postpone_if_queued(Lane& lane);
   void complete_request(Lane& lane, Response&& response);
   void handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns);
   static void discard_attempt(Lane& lane);
@@ -91,6 +102,8 @@ class RequestTracker {
   std::vector<Lane*> idle_lanes_;  // A stack, so that few lanes have retry records.
   std::deque<QueuedRequest> queued_requests_;
   std::vector<Refusal> refusals_;
+  std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
+  uint64_t send_count_ = 0;
   Nanoseconds next_scan_ns_ = kNoClientDeadline;
 
   uint64_t logical_time_ms_ = 0;

@@ -41,8 +41,8 @@ CANOPY_FIELDS(Response, error, attributes, handle, created, value, entries, next
 
 // A lane has one request outstanding at a time, with rising sequence numbers, and a shard keeps one
 // retry record per lane: the next request acknowledges the previous result. A client must never
-// reuse a lane on which it retransmitted or abandoned a mutation, because a copy of that request
-// may still arrive and must find its record.
+// reuse a lane while an attempt of a mutation on it is unanswered, because that attempt may still
+// arrive and must find its record. A server must answer each attempt at most once.
 struct RequestId {
   uint64_t client = 0;  // Random.
   uint32_t lane = 0;

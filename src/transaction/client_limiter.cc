@@ -63,18 +63,30 @@ void ClientLimiter::remove_waiting_task(const Task& task) {
   if (task.charge.has_page_gather) subtract_usage(page_gather_counts_, client, 1);
 }
 
-bool ClientLimiter::may_add_lane(NodeId client) const {
+Nanoseconds ClientLimiter::compute_next_refill_time(NodeId client) const {
   const bool is_full =
       context_.get_state().get_record_count(Table::kRetry) >= kFullRetryTableRecordCount;
-  return get_usage(added_lane_counts_, client) <
-         (is_full ? kMaxAddedLaneCountIfFull : context_.settings.max_client_lane_count);
+  const auto bucket_size = static_cast<int64_t>(is_full ? kMaxAddedLaneCountIfFull
+                                                        : context_.settings.max_client_lane_count);
+  const auto entry = lane_refill_times_ns_.find(client);
+  return std::max(turn_time_ns_, entry == lane_refill_times_ns_.end() ? 0 : entry->second) +
+         context_.settings.retry_retention_ns / bucket_size;
+}
+
+bool ClientLimiter::may_add_lane(NodeId client) const {
+  return compute_next_refill_time(client) <= turn_time_ns_ + context_.settings.retry_retention_ns;
+}
+
+void ClientLimiter::record_added_lane(NodeId client) {
+  lane_refill_times_ns_.insert_or_assign(client, compute_next_refill_time(client));
 }
 
 void ClientLimiter::finish_turn(Nanoseconds now_ns) {
   long_walk_read_counts_.clear();
-  if (now_ns < lane_period_end_ns_) return;
-  lane_period_end_ns_ = now_ns + context_.settings.retry_retention_ns;
-  added_lane_counts_.clear();
+  turn_time_ns_ = now_ns;
+  if (now_ns < next_cleanup_ns_) return;
+  next_cleanup_ns_ = now_ns + context_.settings.retry_retention_ns;
+  absl::erase_if(lane_refill_times_ns_, [&](const auto& entry) { return entry.second <= now_ns; });
 }
 
 }  // namespace canopy

@@ -26,7 +26,7 @@ class ClientLimiter {
 
   // Whether a mutation of `client` may use a lane that has no retry record.
   bool may_add_lane(NodeId client) const;
-  void record_added_lane(NodeId client) { ++added_lane_counts_[client]; }
+  void record_added_lane(NodeId client);
 
   void finish_turn(Nanoseconds now_ns);
 
@@ -36,13 +36,18 @@ class ClientLimiter {
   // A client without an entry has the value 0.
   using Usage = absl::flat_hash_map<NodeId, uint64_t>;
 
+  // The refill time that `client` would have after adding one lane.
+  Nanoseconds compute_next_refill_time(NodeId client) const;
+
   const ShardContext& context_;
   Usage waiting_bytes_;
   uint64_t total_waiting_bytes_ = 0;
   Usage page_gather_counts_;
   Usage long_walk_read_counts_;  // In this turn.
-  Usage added_lane_counts_;      // In the period that ends at `lane_period_end_ns_`.
-  Nanoseconds lane_period_end_ns_ = 0;
+  // A token bucket of new lanes per client, stored as the time at which it is full again.
+  absl::flat_hash_map<NodeId, Nanoseconds> lane_refill_times_ns_;
+  Nanoseconds turn_time_ns_ = 0;
+  Nanoseconds next_cleanup_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -86,12 +86,23 @@ TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
   expected.id.attempt = 1;
   EXPECT_EQ(encode(requests[2].message), encode(expected));
 
-  send_reply(requests[0], {}, {.error = ENOENT});
   send_reply(requests[2]);
   EXPECT_THAT(responses, ElementsAre(has_error(0), has_error(0)));
   submit_create("/d/a");
   EXPECT_NE(requests[3].message.id.request.client, expected.id.request.client);
   EXPECT_TRUE(requests[3].message.anchor.starts_with(placement));
+}
+
+TEST_F(ClientCoreTest, IgnoresFirstResultAndReusesLaneOnceAllAttemptsAreAnswered) {
+  warm_cache(kOwner);
+  submit_create("/a");
+  advance_time(1100 * kMillisecond);
+  ASSERT_THAT(requests, SizeIs(2));
+  send_reply(requests[0], {}, {.error = ENOENT});
+  send_reply(requests[1]);
+  EXPECT_THAT(responses, ElementsAre(has_error(0)));
+  submit_create("/b");
+  EXPECT_EQ(requests[2].message.id.request.client, requests[0].message.id.request.client);
 }
 
 TEST_F(ClientCoreTest, AcceptsLateResultOfAnyRetransmission) {

@@ -1,0 +1,108 @@
+// A client's retransmissions must neither add to an overload nor exhaust its retry records.
+#include "simulation/scripted_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr size_t kLaneLimit = 1000;
+
+ClusterOptions make_slow_server_options() {
+  ClusterOptions options = make_scripted_options();
+  options.server_cpu.message_ns = 4 * kMillisecond;
+  options.server_cpu.max_input_count = 8;
+  return options;
+}
+
+struct ClientRetransmissionTest : ScriptedTest {
+  using ScriptedTest::ScriptedTest;
+
+  std::vector<Future<Response>> start_creates(size_t count) {
+    std::vector<Future<Response>> futures(count);
+    for (auto& future : futures) {
+      future = start_request(make_create(fmt::format("/a/{}", next_file_index++)));
+    }
+    return futures;
+  }
+
+  void expect_successes(const std::vector<Future<Response>>& futures) {
+    for (const auto& future : futures) ASSERT_EQ(wait_for_error(future), 0);
+  }
+
+  // Applies `action` to all replies to the subject client.
+  void filter_replies(FilterAction action) {
+    filter_messages(
+        action, [client = get_subject_client().get_host().get_node()](const MessageView& message) {
+          return message.destination == client;
+        });
+  }
+
+  uint64_t get_retransmission_count() {
+    return get_subject_client().get_counters().retransmission_count;
+  }
+
+  size_t next_file_index = 0;
+};
+
+struct OverloadedOwnerTest : ClientRetransmissionTest {
+  OverloadedOwnerTest() : ClientRetransmissionTest(make_slow_server_options()) {}
+};
+
+TEST_F(OverloadedOwnerTest, QueuedRequestsAreNotRetransmitted) {
+  const uint64_t initial_count = get_retransmission_count();
+  const Nanoseconds start_ns = get_now_ns();
+  expect_successes(start_creates(800));
+  ASSERT_GT(get_now_ns() - start_ns, 3 * kSecond);
+  EXPECT_EQ(get_retransmission_count(), initial_count);
+}
+
+TEST_F(OverloadedOwnerTest, RequestThatALaterOneOvertookIsRetransmitted) {
+  require_success(make_create("/a/f"));
+  cache_all_paths();
+  hold_shard_messages(kShardA, kShardB);
+  const uint64_t initial_count = get_retransmission_count();
+  start_request(make_rename("/a/f", "/b/g"));
+  const auto creates = start_creates(800);
+  run_for(1500 * kMillisecond);
+  ASSERT_FALSE(creates.back()->has_value());
+  EXPECT_EQ(get_retransmission_count(), initial_count + 1);
+}
+
+struct LaneLimitTest : ClientRetransmissionTest {
+  LaneLimitTest()
+      : ClientRetransmissionTest(make_scripted_options({.max_client_lane_count = kLaneLimit})) {}
+};
+
+TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
+  constexpr size_t kRequestCount = 100;
+  constexpr size_t kRoundCount = 12;
+  const uint64_t initial_count = count_records(kShardA, Table::kRetry);
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    filter_replies(FilterAction::kHold);
+    const auto creates = start_creates(kRequestCount);
+    run_for(1500 * kMillisecond);
+    release_messages();
+    expect_successes(creates);
+  }
+  EXPECT_GE(get_retransmission_count(), kRoundCount * kRequestCount);
+  EXPECT_EQ(count_records(kShardA, Table::kRetry), initial_count + kRequestCount);
+}
+
+TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {
+  constexpr size_t kRequestCount = 50;
+  constexpr size_t kExcessCount = 2 * kRequestCount;
+  const Nanoseconds start_ns = get_now_ns();
+  while (next_file_index < kLaneLimit + kExcessCount) {
+    filter_replies(FilterAction::kDrop);
+    const auto creates = start_creates(kRequestCount);
+    run_for(20 * kMillisecond);
+    release_messages();
+    ASSERT_NO_FATAL_FAILURE(expect_successes(creates));
+    const uint64_t refill_count =
+        (get_now_ns() - start_ns) / (ShardSettings().retry_retention_ns / kLaneLimit);
+    ASSERT_LE(count_records(kShardA, Table::kRetry), kLaneLimit + refill_count);
+  }
+  EXPECT_GT(get_trace_point_count("transaction.refused_over_limit"), 0);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

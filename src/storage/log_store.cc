@@ -10,6 +10,9 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kDisposedRecordsPerTurn = 4096;
+// With fewer uncommitted entries, a few sequential clients are writing. Pacing would delay them and
+// batch almost nothing. See journal/sync-pacing.md.
+constexpr uint64_t kMinPacedEntryCount = 4;
 
 }  // namespace
 
@@ -130,6 +133,7 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
 
 LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
                                    std::string_view redo) {
+  if (position.index - committed_index >= kMinPacedEntryCount) state_->writer.enable_pacing();
   return state_->add_entry({shard, position, committed_index, redo});
 }
 

@@ -30,7 +30,8 @@ struct LogStoreSettings {
   uint64_t checkpoint_log_bytes = 256 << 20;
   uint64_t checkpoint_slice_bytes = 256 << 10;  // Copied by one call of advance_checkpoint.
   uint64_t segment_bytes = 16 << 20;
-  // The least time between the starts of two log syncs. Raise it when servers share a disk.
+  // The least time between the starts of two log syncs while writes overlap. Raise it when servers
+  // share a disk.
   Nanoseconds sync_interval_ns = 250 * kMicrosecond;
 };
 

@@ -6,6 +6,7 @@ namespace {
 // Recovery cannot distinguish a corrupt last frame from a torn one, so after this idle time the
 // writer appends an empty frame.
 constexpr Nanoseconds kEmptyFrameDelayNs = 500 * kMillisecond;
+constexpr Nanoseconds kPacingDurationNs = 50 * kMillisecond;
 
 }  // namespace
 
@@ -18,6 +19,8 @@ LogSequence LogWriter::add_record(const LogRecord& record) {
   return ++last_sequence_;
 }
 
+void LogWriter::enable_pacing() { pacing_end_ns_ = clock_.get_monotonic_ns() + kPacingDurationNs; }
+
 void LogWriter::run_when_durable(std::function<void()> action) {
   frame_actions_.push_back(std::move(action));
 }
@@ -25,8 +28,9 @@ void LogWriter::run_when_durable(std::function<void()> action) {
 Nanoseconds LogWriter::finish_turn() {
   const bool has_records = frame_.get_payload_size() > 0;
   if (is_syncing_ || (!has_records && is_last_frame_empty_)) return INT64_MAX;
-  const Nanoseconds due_ns =
-      last_sync_start_ns_ + (has_records ? sync_interval_ns_ : kEmptyFrameDelayNs);
+  const Nanoseconds due_ns = has_records
+                                 ? std::min(last_sync_start_ns_ + sync_interval_ns_, pacing_end_ns_)
+                                 : last_sync_start_ns_ + kEmptyFrameDelayNs;
   if (clock_.get_monotonic_ns() < due_ns) return due_ns;
   start_sync();
   return INT64_MAX;

@@ -20,6 +20,8 @@ class LogWriter {
   uint64_t get_sync_count() const { return sync_count_; }
 
   LogSequence add_record(const LogRecord& record);
+  // Keeps syncs `sync_interval_ns` apart for the next 50 ms. Otherwise each starts at once.
+  void enable_pacing();
   // Calls `action` once the record that was just added is durable.
   void run_when_durable(std::function<void()> action);
   // Writes a frame at once, even an empty one. No sync may be in progress.
@@ -42,6 +44,7 @@ class LogWriter {
   uint64_t syncing_bytes_ = 0;
   uint64_t sync_count_ = 0;
   Nanoseconds last_sync_start_ns_ = 0;
+  Nanoseconds pacing_end_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -134,13 +134,24 @@ TEST_F(LogStoreTest, PacesSyncsAndSharesEachAmongReplicas) {
   run_until_idle();
   const uint64_t initial_sync_count = log->get_sync_count();
   for (uint64_t index = 1; index <= 10; ++index) {
-    append_entry(0, index);
+    const uint64_t committed_index = 4 * (index - 1);
+    for (uint64_t offset = 1; offset <= 4; ++offset) {
+      log->append_entry(0, {1, committed_index + offset}, committed_index, make_redo(index));
+    }
     EXPECT_GT(log->get_unsynced_bytes(), 0);
     wait_until_durable(append_entry(1, index));
     EXPECT_EQ(log->get_unsynced_bytes(), 0);
   }
   EXPECT_EQ(log->get_sync_count() - initial_sync_count, 10);
   EXPECT_EQ((get_monotonic_ns() - start_ns) / settings.sync_interval_ns, 10);
+}
+
+TEST_F(LogStoreTest, DoesNotPaceSequentialWrites) {
+  settings.sync_interval_ns = 20 * kMillisecond;
+  crash_and_recover();
+  const Nanoseconds start_ns = get_monotonic_ns();
+  for (uint64_t index = 1; index <= 10; ++index) wait_until_durable(append_entry(0, index));
+  EXPECT_LT(get_monotonic_ns() - start_ns, settings.sync_interval_ns);  // In simulated time.
 }
 
 TEST_F(LogStoreTest, FailedWriteIsNeverReportedAsDurable) {

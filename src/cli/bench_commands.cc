@@ -7,6 +7,7 @@ namespace canopy {
 namespace {
 
 constexpr uint32_t kMaxProcessCount = 4096;
+constexpr double kMaxUnixTimeSeconds = 9e9;
 
 }  // namespace
 
@@ -33,6 +34,14 @@ CLI::Validator make_range_validator(double minimum, double maximum) {
 void add_processes_option(CLI::App& command, uint32_t& process_count) {
   add_number_option(command, "--processes", process_count, 1, kMaxProcessCount, "Client processes")
       ->default_str(process_count == 0 ? "automatic" : std::to_string(process_count));
+}
+
+void add_start_option(CLI::App& command, std::optional<Nanoseconds>& start_wall_ns,
+                      const std::string& description) {
+  const auto set_start = [&](double seconds) { start_wall_ns = seconds * kSecond; };
+  command.add_option_function<double>("--start-at", set_start, description)
+      ->type_name("SECONDS")
+      ->check(make_range_validator(0, kMaxUnixTimeSeconds));
 }
 
 void set_report_callback(CLI::App& command, std::function<Report()> make_report) {

@@ -29,6 +29,8 @@ CLI::Option* add_number_option(CLI::App& command, const std::string& name, Numbe
 }
 
 void add_processes_option(CLI::App& command, uint32_t& process_count);
+void add_start_option(CLI::App& command, std::optional<Nanoseconds>& start_wall_ns,
+                      const std::string& description);
 
 // Adds --json, and makes `command` print the result of `make_report`. It then exits with
 // ExitCode::kInconsistent after a wrong result, and ExitCode::kUnavailable after an unknown one.

@@ -23,6 +23,8 @@ void add_background_options(CLI::App& command, WorkloadOptions& options) {
                     "Background operations per second");
   add_number_option(command, "--seconds", options.minimum_seconds, 0, kMaxBenchSeconds,
                     "Minimum duration of the background traffic");
+  add_number_option(command, "--ramp-seconds", options.ramp_seconds, 0, kMaxBenchSeconds,
+                    "Time in which the background rate rises from 0");
   add_number_option(command, "--projects", options.project_count, 1, 1e6, "Project trees");
   add_number_option(command, "--files", options.file_count, 0, kMaxBenchFileCount,
                     "Files over all project trees");

@@ -47,6 +47,7 @@ void add_peak_command(CLI::App& bench, const GlobalOptions& global_options) {
   add_number_option(command, "--files", options->file_count, 1, kMaxBenchFileCount,
                     "Files in the tree before create and stat, 10 per directory");
   command.add_option("--shard", options->shard, "Pin the tree to this shard during the run");
+  add_start_option(command, options->start_wall_ns, "Unix time at which the warm-up starts");
   add_root_option(command, options->root);
   set_report_callback(command, [=, &global_options] {
     options->kind = kKinds.at(kind->as<std::string>());

@@ -7,8 +7,6 @@
 namespace canopy {
 namespace {
 
-constexpr double kMaxUnixTimeSeconds = 9e9;
-
 struct ReplayArguments {
   std::string workload_directory;
   // Thousands of location caches in one process would otherwise miss the TLB on each request.
@@ -155,12 +153,7 @@ void add_replay_options(CLI::App& command, ReplayArguments& arguments) {
   command.add_flag("--skip-verify", arguments.skips_verification, "Do not check final.tsv");
   add_part_option(command, arguments,
                   "Run only clients whose number modulo N is I, without setup and verification");
-  const auto set_start = [&](double seconds) {
-    arguments.replay.start_wall_ns = seconds * kSecond;
-  };
-  command.add_option_function<double>("--start-at", set_start, "Unix time of time 0")
-      ->type_name("SECONDS")
-      ->check(make_range_validator(0, kMaxUnixTimeSeconds));
+  add_start_option(command, arguments.replay.start_wall_ns, "Unix time of time 0");
   command.add_option("--summary", arguments.summary_file, "Write a summary for `bench report`")
       ->type_name("FILE");
 }

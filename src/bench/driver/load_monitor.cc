@@ -6,6 +6,8 @@ namespace {
 constexpr Nanoseconds kBaselineLeadTime = 20 * kMillisecond;
 constexpr Nanoseconds kSampleTimeout = kSecond;
 constexpr int64_t kIntervalsPerLiveRow = 5;
+// Bounds the sampling traffic of a large cluster, which all passes through one process.
+constexpr size_t kServersPerInterval = 32;
 
 template <typename Status>
 struct SampledSource {
@@ -29,16 +31,22 @@ class LoadSampler {
   const ClusterLoad& get_load() const { return load_; }
   bool is_idle() const { return awaited_count_ == 0; }
 
+  // Samples the next group of at most kServersPerInterval servers and as many shards.
+  void request_next_samples() {
+    const size_t group_count = (servers_.size() + kServersPerInterval - 1) / kServersPerInterval;
+    request_samples(next_group_index_++ % group_count, group_count);
+  }
+
   // Skips a source that has not answered the previous request.
-  void request_samples() {
-    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+  void request_samples(size_t first_id = 0, size_t stride = 1) {
+    for (ShardId shard = first_id; shard < shards_.size(); shard += stride) {
       if (!begin_request(shards_[shard])) continue;
       core_.submit_admin_request(shard, GetShardStatus{}, [this, shard](AdminReply reply) {
         end_request(shards_[shard]);
         if (auto* status = std::get_if<ShardStatus>(&reply)) add_shard_sample(shard, *status);
       });
     }
-    for (ServerId server = 0; server < servers_.size(); ++server) {
+    for (ServerId server = first_id; server < servers_.size(); server += stride) {
       if (!begin_request(servers_[server])) continue;
       core_.fetch_server_status(server, kSampleTimeout, [this, server](auto status) {
         end_request(servers_[server]);
@@ -98,6 +106,7 @@ class LoadSampler {
   std::vector<SampledSource<ShardStatus>> shards_;
   std::vector<SampledSource<ServerStatus>> servers_;
   size_t awaited_count_ = 0;
+  size_t next_group_index_ = 0;
   ClusterLoad load_;
 };
 
@@ -134,7 +143,7 @@ ClusterLoad monitor_load(BenchClient& client, Worker& worker, const MonitorOptio
   const int64_t row_us = kIntervalsPerLiveRow * options.interval_us;
   for (int64_t time_us = 0; !worker.are_all_finished(); time_us += options.interval_us) {
     client.wait_until_time(options.start_ns + (time_us + options.interval_us) * kMicrosecond);
-    sampler.request_samples();
+    sampler.request_next_samples();
     // Lags by a row, so that the replies of a busy server are included.
     if (options.is_live && time_us >= 2 * row_us && time_us % row_us == 0) {
       print_live_row(load, time_us - 2 * row_us, time_us - row_us);

@@ -80,7 +80,7 @@ class ClosedLoop {
   }
 
   const PeakTotals& run_lanes(Worker& worker) {
-    const Nanoseconds start_ns = worker.wait_for_start();
+    const Nanoseconds start_ns = worker.wait_for_start(plan_.options.start_wall_ns);
     begin_ns_ = start_ns + convert_to_nanoseconds(plan_.options.warmup_seconds);
     end_ns_ = begin_ns_ + convert_to_nanoseconds(plan_.options.seconds);
     clients_.front().wait_until_time(start_ns);
@@ -178,7 +178,8 @@ std::pair<PeakTotals, ClusterLoad> apply_load(const ClusterAccess& access, const
   functions.emplace_back([&](Worker& worker) {
     BenchClient client(access);
     const MonitorOptions monitor{
-        .start_ns = worker.wait_for_start() + convert_to_nanoseconds(options.warmup_seconds),
+        .start_ns = worker.wait_for_start(options.start_wall_ns) +
+                    convert_to_nanoseconds(options.warmup_seconds),
         .interval_us = kSampleIntervalUs,
         .on_start = [&] { fmt::print(stderr, "measuring for {} s\n", options.seconds); }};
     return encode(monitor_load(client, worker, monitor));

@@ -18,6 +18,7 @@ struct PeakOptions {
   double warmup_seconds = 1;
   uint64_t file_count = 100'000;  // Before the run, for kCreate and kStat.
   std::optional<ShardId> shard;   // Pins the tree there for the run. Not for the renames.
+  std::optional<Nanoseconds> start_wall_ns;  // Of the warm-up.
 };
 
 // Checks every result, and afterwards the number of entries. Throws WrongResultError.

@@ -21,12 +21,6 @@ uint32_t choose_process_count(const OperationTrace& trace, Partition part) {
   return std::min<uint64_t>(peak_rate / kRatePerProcess + 1, std::max(1U, get_core_count() / 3));
 }
 
-std::optional<Nanoseconds> convert_to_monotonic(std::optional<Nanoseconds> wall_ns) {
-  if (!wall_ns) return std::nullopt;
-  const SystemClock clock;
-  return *wall_ns - clock.get_wall_ns() + clock.get_monotonic_ns();
-}
-
 // The functions of the worker processes.
 class ReplayWorkers {
  public:
@@ -44,7 +38,7 @@ class ReplayWorkers {
       return number % options_.part.count == options_.part.index &&
              number / options_.part.count % partition.count == partition.index;
     });
-    const Nanoseconds start_ns = wait_for_start(worker);
+    const Nanoseconds start_ns = worker.wait_for_start(options_.start_wall_ns);
     const std::clock_t start_cpu_ticks = std::clock();
     loop.run_operations(start_ns);
     const Nanoseconds cpu_ns = (std::clock() - start_cpu_ticks) * (kSecond / CLOCKS_PER_SEC);
@@ -71,7 +65,7 @@ class ReplayWorkers {
   std::string monitor_replay(Worker& worker) const {
     const auto announce_start = [] { fmt::print(stderr, "replay started\n"); };
     BenchClient client(access_);
-    const Nanoseconds start_ns = wait_for_start(worker);
+    const Nanoseconds start_ns = worker.wait_for_start(options_.start_wall_ns);
     if (options_.part.index == 0) {
       const int64_t interval_us = get_empty_summary().interval_us;
       return encode(
@@ -85,26 +79,16 @@ class ReplayWorkers {
 
   std::string run_concurrent_task(Worker& worker) const {
     BenchClient client(access_);
-    std::string output = options_.concurrent_task(client, wait_for_start(worker));
+    std::string output =
+        options_.concurrent_task(client, worker.wait_for_start(options_.start_wall_ns));
     worker.mark_finished();
     return output;
   }
 
  private:
-  Nanoseconds wait_for_start(Worker& worker) const {
-    const Nanoseconds earliest_ns = worker.wait_for_start();
-    const Nanoseconds start_ns = requested_start_ns_.value_or(earliest_ns);
-    if (start_ns < earliest_ns) {
-      throw std::runtime_error(fmt::format("the replay was ready {:.1f} s after its start time",
-                                           (earliest_ns - start_ns) / 1e9));
-    }
-    return start_ns;
-  }
-
   const ClusterAccess& access_;
   const OperationTrace& trace_;
   const ReplayOptions& options_;
-  std::optional<Nanoseconds> requested_start_ns_ = convert_to_monotonic(options_.start_wall_ns);
   SummaryRecorder recorder_;
 };
 

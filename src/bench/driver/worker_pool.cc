@@ -156,9 +156,15 @@ void Worker::add_progress(uint64_t item_count) {
   }
 }
 
-Nanoseconds Worker::wait_for_start() {
+Nanoseconds Worker::wait_for_start(std::optional<Nanoseconds> start_wall_ns) {
   if (++shared_.ready_count == worker_count_) {
-    shared_.start_ns = SystemClock().get_monotonic_ns() + kStartDelay;
+    const SystemClock clock;
+    const Nanoseconds delay_ns = start_wall_ns ? *start_wall_ns - clock.get_wall_ns() : kStartDelay;
+    if (delay_ns < kStartDelay) {
+      throw std::runtime_error(fmt::format("the run was ready {:.1f} s after its start time",
+                                           (kStartDelay - delay_ns) / 1e9));
+    }
+    shared_.start_ns = clock.get_monotonic_ns() + delay_ns;
   }
   while (shared_.start_ns == 0) std::this_thread::sleep_for(kBarrierPollInterval);
   return shared_.start_ns;

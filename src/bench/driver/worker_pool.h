@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -38,9 +39,10 @@ class Worker {
   Worker(SharedState& shared, size_t worker_count) : shared_(shared), worker_count_(worker_count) {}
 
   void add_progress(uint64_t item_count);
-  // Blocks until every worker has called it. Returns to all the same monotonic time, which is
-  // slightly in the future.
-  Nanoseconds wait_for_start();
+  // Blocks until every worker has called it. Returns to all the same monotonic time: that of the
+  // wall time `start_wall_ns`, or else one slightly in the future. Throws std::runtime_error if
+  // `start_wall_ns` has passed.
+  Nanoseconds wait_for_start(std::optional<Nanoseconds> start_wall_ns);
   void mark_finished();
   bool are_all_finished() const;
   // Calls `mark_finished` and blocks until `are_all_finished`, so that what a worker does next

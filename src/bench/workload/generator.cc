@@ -33,6 +33,12 @@ auto make_arrival_process(uint64_t seed, uint64_t count, int64_t duration_us) {
   };
 }
 
+// Maps an arrival time at a constant rate to one at a rate that rises linearly until `ramp_us`.
+int64_t apply_ramp(int64_t time_us, int64_t ramp_us) {
+  return 2 * time_us < ramp_us ? std::llround(std::sqrt(2.0 * time_us * ramp_us))
+                               : time_us + (ramp_us + 1) / 2;
+}
+
 double get_duration_seconds(const WorkloadOptions& options) {
   if (options.burst_count == 0) return options.minimum_seconds;
   return std::max(options.minimum_seconds,
@@ -51,6 +57,10 @@ void validate_options(const WorkloadKind& kind, const WorkloadOptions& options) 
     throw std::invalid_argument(fmt::format("the workload {} has no bursts", kind.name));
   }
   const double seconds = get_duration_seconds(options);
+  if (options.ramp_seconds > seconds) {
+    throw std::invalid_argument(fmt::format("the ramp lasts {:g} s, but the workload only {:g} s",
+                                            options.ramp_seconds, seconds));
+  }
   const double burst_size = options.burst_rate * options.burst_seconds + options.burst_file_count;
   const double size =
       options.background_rate * seconds + options.file_count + options.burst_count * burst_size;
@@ -164,11 +174,14 @@ class WorkloadGenerator {
 
  private:
   void add_background(TaskPool::MakeTask make_task) {
-    const double seconds = get_duration_seconds(options_);
+    // Arrivals are drawn at the full rate, and the first `ramp_us` / 2 are stretched over the ramp.
+    const double seconds = get_duration_seconds(options_) - options_.ramp_seconds / 2;
     const auto count = static_cast<uint64_t>(std::llround(options_.background_rate * seconds));
+    const int64_t ramp_us = convert_to_microseconds(options_.ramp_seconds);
     TaskPool pool(seeds_(), options_.client_count, std::move(make_task));
+    auto draw_arrival_us = make_arrival_process(seeds_(), count, convert_to_microseconds(seconds));
     streams_.push_back({std::string(kBackgroundTag), count,
-                        make_arrival_process(seeds_(), count, convert_to_microseconds(seconds)),
+                        [=]() mutable { return apply_ramp(draw_arrival_us(), ramp_us); },
                         [pool](int64_t) mutable { return pool.draw_step(); }});
   }
 

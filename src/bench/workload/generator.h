@@ -16,6 +16,7 @@ struct WorkloadOptions {
 
   double background_rate = 100'000;  // Operations per second.
   double minimum_seconds = 0;        // The background traffic also outlasts the last burst.
+  double ramp_seconds = 0;           // The background rate rises linearly from 0 during this time.
   uint32_t project_count = 64;
   uint64_t file_count = 200'000;  // Over all projects.
   double zipf_exponent = 0.99;    // Of the choice of a project, and of a directory in it.

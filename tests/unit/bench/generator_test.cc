@@ -169,6 +169,19 @@ TEST_F(GeneratorTest, BackgroundIsSkewedAndMostlyReads) {
   EXPECT_NEAR(write_count / 3000, 0.14, 0.04);
 }
 
+TEST_F(GeneratorTest, BackgroundRateRisesLinearlyDuringTheRamp) {
+  WorkloadOptions options = make_small_options("steady");
+  options.background_rate = 4000;
+  options.minimum_seconds = 3;
+  options.ramp_seconds = 2;
+  const OperationTrace trace = generate_trace("steady", options);
+  std::vector<double> counts_by_second(3);
+  for (const TraceOperation& operation : trace.operations) {
+    ++counts_by_second.at(operation.time_us / 1'000'000);
+  }
+  EXPECT_THAT(counts_by_second, testing::Pointwise(testing::DoubleNear(150), {1000, 3000, 4000}));
+}
+
 TEST_F(GeneratorTest, RemovesTheFinalTreeOfAnEarlierWorkload) {
   generate_trace("purge", make_small_options("purge"));
   generate_trace("races", make_small_options("races"));
@@ -179,6 +192,7 @@ TEST_F(GeneratorTest, RejectsInvalidOptionsBeforeWritingAnything) {
   EXPECT_THROW(generate_trace("purge", {.root = "/a/b"}), std::invalid_argument);
   EXPECT_THROW(generate_trace("purge", {.background_rate = 1e12}), std::invalid_argument);
   EXPECT_THROW(generate_trace("races", {.burst_count = 1}), std::invalid_argument);
+  EXPECT_THROW(generate_trace("purge", {.ramp_seconds = 100}), std::invalid_argument);
   EXPECT_TRUE(is_empty(get_directory()));
 }
 

@@ -21,11 +21,10 @@ struct ClientCore::State {
         admin_calls(settings, clock, network, subscriber, retry_policy),
         controller_caller(settings.controller_count, network) {}
 
-  void handle_map(NodeId source, ClusterMap map) {
-    const bool is_first_map = subscriber.get_map().version == 0;
-    const std::vector<ShardId> changed_shards = subscriber.handle_map(source, std::move(map));
+  void handle_epoch_changes(const std::vector<ShardId>& changed_shards) {
     if (changed_shards.empty()) return;
-    if (!is_first_map) retry_policy.record_failover(clock.get_monotonic_ns());
+    if (std::exchange(has_seen_epochs, true))
+      retry_policy.record_failover(clock.get_monotonic_ns());
     requests.handle_epoch_changes(changed_shards);
     admin_calls.handle_epoch_changes(changed_shards);
   }
@@ -37,6 +36,7 @@ struct ClientCore::State {
   RequestTracker requests;
   AdminCallTracker admin_calls;
   ControllerCaller controller_caller;
+  bool has_seen_epochs = false;
 };
 
 ClientCore::ClientCore(const ClientSettings& settings, const Clock& clock, Network& network)
@@ -83,7 +83,11 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
     case MessageType::kControllerReply:
       return state_->controller_caller.handle_reply(decoder);
     case MessageType::kClusterMap:
-      return state_->handle_map(sender.node, decoder.read<ClusterMap>());
+      return state_->handle_epoch_changes(
+          state_->subscriber.handle_map(sender.node, decoder.read<ClusterMap>()));
+    case MessageType::kClusterMapUpdate:
+      return state_->handle_epoch_changes(
+          state_->subscriber.handle_update(sender.node, decoder.read<MapUpdate>()));
     default:
       throw DecodeError(
           fmt::format("a client does not accept message type {}", static_cast<int>(type)));

@@ -67,6 +67,16 @@ std::vector<ShardId> ClusterMapSubscriber::handle_map(NodeId source, ClusterMap 
   return changed_shards;
 }
 
+std::vector<ShardId> ClusterMapSubscriber::handle_update(NodeId source, const MapUpdate& update) {
+  if (update.base_version > map_.version) {
+    network_.send(source, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
+    return {};
+  }
+  ClusterMap map = map_;
+  if (update.version > map.version) apply_map_update(map, update);
+  return handle_map(source, std::move(map));
+}
+
 void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
   sources_.erase(node);
   // Once every candidate has failed, the answer timeout paces further attempts.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client_core.h"
+#include "model/map_update.h"
 
 namespace canopy {
 
@@ -26,6 +27,8 @@ class ClusterMapSubscriber {
 
   // Returns the shards whose epoch is higher in `map` than in the previous version.
   std::vector<ShardId> handle_map(NodeId source, ClusterMap map);
+  // Like handle_map. Subscribes again if `update` is based on a version that this client lacks.
+  std::vector<ShardId> handle_update(NodeId source, const MapUpdate& update);
   void handle_disconnect(NodeId node, Nanoseconds now_ns);
   // The oldest outstanding request has waited for `duration_ns`.
   void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);

@@ -18,6 +18,8 @@ namespace {
 // them, the updates of a large cluster delay its reports, which causes further map changes.
 constexpr Nanoseconds kPlanIntervalPerServerNs = 100 * kMicrosecond;
 constexpr Nanoseconds kResendIntervalPerServerNs = 2 * kMillisecond;
+// One failure takes up to three versions: the server is down, a failover, and a successor.
+constexpr int kUnpacedVersionCount = 3;
 
 constexpr size_t kPrimaryChangeCount = 32;
 
@@ -155,10 +157,6 @@ class Controller::Components {
     });
   }
 
-  Nanoseconds compute_scaled_deadline(Nanoseconds interval_per_server_ns) const {
-    return clock_.get_monotonic_ns() + std::ssize(map_.servers) * interval_per_server_ns;
-  }
-
   void send_to_server(ServerId server, const ControllerMessage& message) {
     network_.send(make_server_node(server), TrafficClass::kControl,
                   encode(MessageType::kControl, message));
@@ -180,7 +178,8 @@ class Controller::Components {
     }
     if (report.map_version < map_.version &&
         clock_.get_monotonic_ns() >= resend_deadlines_ns_[server]) {
-      resend_deadlines_ns_[server] = compute_scaled_deadline(kResendIntervalPerServerNs);
+      resend_deadlines_ns_[server] =
+          clock_.get_monotonic_ns() + std::ssize(map_.servers) * kResendIntervalPerServerNs;
       send_to_server(server, make_map_update(map_, report.map_version));
     }
     needs_plan_ |= report.map_version > map_.version;
@@ -317,8 +316,15 @@ class Controller::Components {
     for (const auto& [server, report] : monitor_.get_reports()) {
       if (report.map_version < map_.version) send_to_server(server, update);
     }
-    publisher_.publish_map();
-    retry_deadline_ns_ = compute_scaled_deadline(kPlanIntervalPerServerNs);
+    publisher_.publish_update(previous_version);
+    pace_next_version();
+  }
+
+  // A token bucket with kUnpacedVersionCount tokens.
+  void pace_next_version() {
+    const Nanoseconds interval_ns = std::ssize(map_.servers) * kPlanIntervalPerServerNs;
+    bucket_refill_ns_ = std::max(bucket_refill_ns_, clock_.get_monotonic_ns()) + interval_ns;
+    retry_deadline_ns_ = bucket_refill_ns_ - (kUnpacedVersionCount - 1) * interval_ns;
   }
 
   const ControllerSettings settings_;
@@ -340,6 +346,7 @@ class Controller::Components {
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;  // No etcd request starts before it.
+  Nanoseconds bucket_refill_ns_ = 0;  // When pace_next_version has all its tokens again.
   std::map<ServerId, Nanoseconds> resend_deadlines_ns_;
   Nanoseconds takeover_deadline_ns_ = kNoDeadline;
 };

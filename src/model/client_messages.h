@@ -19,7 +19,7 @@ enum class MessageType : uint8_t {
   kShardMessages,  // ShardId, then bytes for Shard::handle_shard_messages. Between servers.
   kAdminRequest,   // ShardId, call id, AdminRequest.
   kAdminReply,     // Call id, AdminReply.
-  // No fields. A server or controller answers with kClusterMap, and sends each later version too.
+  // No fields. A server or controller answers with kClusterMap, then sends kClusterMapUpdate.
   kSubscribeClusterMap,
   kClusterMap,           // ClusterMap.
   kServerStatusRequest,  // Call id, ServerStatusRequest.
@@ -28,6 +28,7 @@ enum class MessageType : uint8_t {
   kControl,              // Between servers and controllers.
   kControllerRequest,    // Call id, ControllerRequest.
   kControllerReply,      // Call id, std::optional<AdminError>.
+  kClusterMapUpdate,     // MapUpdate.
 };
 
 CANOPY_FIELDS(Location, base, path)

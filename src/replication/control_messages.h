@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "model/capacity.h"
-#include "replication/map_update.h"
+#include "model/map_update.h"
 #include "storage/log_store.h"
 
 namespace canopy {

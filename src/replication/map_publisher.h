@@ -4,7 +4,7 @@
 #include <set>
 
 #include "model/client_messages.h"
-#include "model/cluster_map.h"
+#include "model/map_update.h"
 #include "runtime/environment.h"
 
 namespace canopy {
@@ -19,20 +19,20 @@ class MapPublisher {
         network_.get_queued_bytes(client, TrafficClass::kClient) > kMaxClientMessageSize) {
       return;
     }
-    if (map_.version > 0) network_.send(client, TrafficClass::kClient, encode_map());
+    if (map_.version == 0) return;
+    network_.send(client, TrafficClass::kClient, encode(MessageType::kClusterMap, map_));
   }
   void remove_subscriber(NodeId client) { subscribers_.erase(client); }
 
-  // Call after each change of the map.
-  void publish_map() {
+  // Call after each change of the map, with its version before the change.
+  void publish_update(uint64_t base_version) {
     if (subscribers_.empty()) return;
-    const std::string message = encode_map();
+    const std::string message =
+        encode(MessageType::kClusterMapUpdate, make_map_update(map_, base_version));
     for (const NodeId client : subscribers_) network_.send(client, TrafficClass::kClient, message);
   }
 
  private:
-  std::string encode_map() const { return encode(MessageType::kClusterMap, map_); }
-
   const ClusterMap& map_;
   Network& network_;
   std::set<NodeId> subscribers_;

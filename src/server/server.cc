@@ -17,7 +17,6 @@ namespace {
 // The load counts as concurrent for this long after a shard has held this many replies.
 constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
-constexpr size_t kMaxEagerPeerCount = 32;
 constexpr size_t kConnectionsPerHeartbeat = 4;
 
 [[noreturn]] void reject_message_type(MessageType type, std::string_view sender) {
@@ -204,6 +203,7 @@ class Server::Components {
 
   void handle_controller_message(const ControllerMessage& message) {
     process_.is_report_stale = true;
+    const uint64_t previous_version = get_map().version;
     const std::optional<MapChange> change = controller_link_.handle_message(message);
     if (!change) return;
     for (const ShardId shard : change->changed_shards) apply_shard_entry(shard);
@@ -211,7 +211,7 @@ class Server::Components {
       host->handle_map_change(change->new_epoch_shards);
       if (shard < get_map().shards.size()) connect_to_members(get_map().shards[shard]);
     }
-    publisher_.publish_map();
+    publisher_.publish_update(previous_version);
   }
 
   void apply_shard_entry(ShardId shard) {
@@ -235,11 +235,11 @@ class Server::Components {
     }
   }
 
-  // Keeps handshakes out of the first burst. A link serves both directions, so half of the ring is
-  // enough; a larger cluster opens its remaining links on demand.
+  // Keeps handshakes out of bursts, in which every shard may forward to the same owner. A link
+  // serves both directions, so half of the ring is enough.
   void connect_to_next_peers() {
     const std::vector<ServerEntry>& servers = get_map().servers;
-    const size_t peer_count = std::min(servers.size() / 2, kMaxEagerPeerCount);
+    const size_t peer_count = servers.size() / 2;
     for (size_t step = 0; step < std::min(peer_count, kConnectionsPerHeartbeat); ++step) {
       const ServerId peer =
           (settings_.server + 1 + next_peer_offset_++ % peer_count) % servers.size();

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "client/client_core.h"
+#include "model/map_update.h"
 
 namespace canopy {
 

@@ -263,6 +263,21 @@ TEST_F(ClientCoreTest, IgnoresOlderClusterMap) {
   EXPECT_EQ(core.get_cluster_map().shards[2].primary, 3U);
 }
 
+TEST_F(ClientCoreTest, AppliesMapUpdatesAndSubscribesAgainAfterAGap) {
+  publish_map();
+  const MapUpdate failover{
+      .base_version = 1, .version = 2, .shards = {{2, {.epoch = 2, .primary = 3}}}};
+  deliver_message(0, MessageType::kClusterMapUpdate, failover);
+  deliver_message(1, MessageType::kClusterMapUpdate, failover);
+  EXPECT_EQ(core.get_cluster_map().shards[2].primary, 3U);
+  EXPECT_EQ(core.get_cluster_map().shards[1].primary, 1U);
+
+  subscriptions.clear();
+  deliver_message(1, MessageType::kClusterMapUpdate, MapUpdate{.base_version = 3, .version = 4});
+  EXPECT_EQ(core.get_cluster_map().version, 2U);
+  EXPECT_THAT(subscriptions, ElementsAre(make_server_node(1)));
+}
+
 TEST_F(ClientCoreTest, AdminRequestFollowsFailover) {
   publish_map();
   std::vector<AdminReply> replies;

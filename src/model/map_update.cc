@@ -1,4 +1,4 @@
-#include "replication/map_update.h"
+#include "model/map_update.h"
 
 #include "base/check.h"
 

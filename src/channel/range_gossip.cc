@@ -5,33 +5,38 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kFloodIntervalNs = 10 * kMillisecond;
+constexpr Nanoseconds kBroadcastIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
-constexpr size_t kMaxPendingFloodCount = 256;
+constexpr size_t kMaxPendingBroadcastCount = 256;
 constexpr size_t kMaxHotRowCount = 32;
 constexpr uint64_t kHotRowLifetimeMs = 1000;
 // Shards learn a change at different times, so a client may have asked one that did not know it
 // yet.
-constexpr uint64_t kFloodDurationMs = 10;
+constexpr uint64_t kBroadcastDurationMs = 10;
 
 }  // namespace
 
 void RangeGossip::announce_range(KeyRange range, bool is_hot) {
+  queue_change({std::move(range), context_.shard_count}, is_hot);
+}
+
+void RangeGossip::queue_change(Change change, bool is_hot) {
   if (is_hot) {
+    const KeyRange& range = change.range;
     ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
       hot_rows_.push_back({row.copy_row(), clocks_.get_logical_time_ms()});
       if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
       return true;
     });
   }
-  (is_hot ? hot_ranges_ : changed_ranges_).push_back(std::move(range));
+  (is_hot ? hot_changes_ : cold_changes_).push_back(std::move(change));
 }
 
 void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const {
   const auto first =
       std::partition_point(hot_rows_.begin(), hot_rows_.end(), [&](const HotRow& hot) {
-        return hot.logical_time_ms + kFloodDurationMs < after_ms ||
+        return hot.logical_time_ms + kBroadcastDurationMs < after_ms ||
                hot.logical_time_ms + kHotRowLifetimeMs < clocks_.get_logical_time_ms();
       });
   for (auto hot = first; hot != hot_rows_.end(); ++hot) {
@@ -41,8 +46,11 @@ void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& 
 
 void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
   for (const RangeRowView& hint : hints.rows) {
-    for (RangeRow& part : ownership_.learn_hint(hint))
-      announce_range(std::move(part.range), hints.are_hot);
+    std::vector<RangeRow> parts = ownership_.learn_hint(hint);
+    if (hints.is_broadcast) parts = {hint.copy_row()};
+    for (RangeRow& part : parts) {
+      queue_change({std::move(part.range), hints.subtree_size}, hints.are_hot);
+    }
   }
   if (hints.sequence != 0) {
     messenger_.send_message(sender, RangeHintsAck{hints.epoch, hints.sequence});
@@ -69,24 +77,26 @@ void RangeGossip::handle_disconnect(ShardId shard) {
 
 Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
   if (known_shard_count_ != context_.shard_count) reset_neighbors();
-  if (!hot_ranges_.empty()) flood_changes(hot_ranges_, true);
-  if (!changed_ranges_.empty() && next_flood_ns_ <= now_ns) {
-    flood_changes(changed_ranges_, false);
-    next_flood_ns_ = now_ns + kFloodIntervalNs;
+  if (!hot_changes_.empty()) broadcast_changes(hot_changes_, true);
+  if (!cold_changes_.empty() && next_broadcast_ns_ <= now_ns) {
+    broadcast_changes(cold_changes_, false);
+    next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
   }
   if (next_repair_ns_ <= now_ns) {
     if (context_.shard_count > 1) send_repair_page();
     next_repair_ns_ = now_ns + kRepairIntervalNs;
   }
   const Nanoseconds deadline_ns = std::min(next_repair_ns_, send_overdue_hints(now_ns));
-  return changed_ranges_.empty() ? deadline_ns : std::min(deadline_ns, next_flood_ns_);
+  return cold_changes_.empty() ? deadline_ns : std::min(deadline_ns, next_broadcast_ns_);
 }
 
 void RangeGossip::reset_neighbors() {
   known_shard_count_ = context_.shard_count;
   neighbors_.clear();
   for (uint32_t offset = 1; offset < context_.shard_count; offset *= 2) {
-    queue_whole_map(neighbors_[get_neighbor(offset)]);
+    Neighbor& neighbor = neighbors_[get_neighbor(offset)];
+    neighbor.offset = offset;
+    queue_whole_map(neighbor);
   }
 }
 
@@ -102,12 +112,16 @@ void RangeGossip::queue_whole_map(Neighbor& neighbor) {
     }
     return true;
   });
-  neighbor.max_pending_count = neighbor.pending.size() + kMaxPendingFloodCount;
+  neighbor.max_pending_count = neighbor.pending.size() + kMaxPendingBroadcastCount;
 }
 
-RangeHints RangeGossip::make_hints(const std::vector<KeyRange>& ranges, uint64_t sequence) const {
-  RangeHints hints{.epoch = context_.epoch, .sequence = sequence};
-  for (const KeyRange& range : ranges) {
+RangeHints RangeGossip::make_hints(const PendingHints& pending, uint64_t sequence,
+                                   uint32_t subtree_size) const {
+  RangeHints hints{.epoch = context_.epoch,
+                   .sequence = sequence,
+                   .subtree_size = subtree_size,
+                   .is_broadcast = pending.is_broadcast};
+  for (const KeyRange& range : pending.ranges) {
     ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
       if (hints.rows.empty() || hints.rows.back().begin != row.begin) hints.rows.push_back(row);
       return true;
@@ -116,15 +130,25 @@ RangeHints RangeGossip::make_hints(const std::vector<KeyRange>& ranges, uint64_t
   return hints;
 }
 
-void RangeGossip::flood_changes(std::vector<KeyRange>& ranges, bool are_hot) {
-  RangeHints hints = make_hints(ranges, ++last_sequence_);
-  hints.are_hot = are_hot;
+void RangeGossip::broadcast_changes(std::vector<Change>& changes, bool are_hot) {
   for (auto& [shard, neighbor] : neighbors_) {
+    std::vector<KeyRange> ranges;
+    uint32_t subtree_size = 0;
+    for (const Change& change : changes) {
+      if (change.subtree_size <= neighbor.offset) continue;
+      ranges.push_back(change.range);
+      subtree_size =
+          std::clamp(change.subtree_size - neighbor.offset, subtree_size, neighbor.offset);
+    }
+    if (ranges.empty()) continue;
+    PendingHints& pending = neighbor.pending[++last_sequence_];
+    pending = {std::move(ranges), start_retransmit_timer(context_), /*is_broadcast=*/true};
+    RangeHints hints = make_hints(pending, last_sequence_, subtree_size);
+    hints.are_hot = are_hot;
     messenger_.send_message(shard, hints);
-    neighbor.pending[hints.sequence] = {ranges, start_retransmit_timer(context_)};
     if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
   }
-  ranges.clear();
+  changes.clear();
 }
 
 // Only the oldest message is sent, so an unavailable neighbor costs one message per interval, and
@@ -135,7 +159,7 @@ Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
     if (neighbor.pending.empty()) continue;
     auto& [sequence, oldest] = *neighbor.pending.begin();
     if (oldest.timer.deadline_ns <= now_ns) {
-      messenger_.send_message(shard, make_hints(oldest.ranges, sequence));
+      messenger_.send_message(shard, make_hints(oldest, sequence, neighbor.offset));
       oldest.timer.record_send(context_);
     }
     next_deadline_ns = std::min(next_deadline_ns, oldest.timer.deadline_ns);
@@ -144,7 +168,7 @@ Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
 }
 
 void RangeGossip::send_repair_page() {
-  RangeHints hints;
+  RangeHints hints{.subtree_size = repair_offset_};
   ownership_.get_map().visit_rows(repair_cursor_, kKeySpaceEnd, [&](const RangeRowView& row) {
     hints.rows.push_back(row);
     return hints.rows.size() < kRepairRowCount;

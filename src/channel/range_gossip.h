@@ -18,8 +18,11 @@ struct RangeHints {
   bool are_hot = false;   // The rows have just moved by heat.
   Epoch epoch = 0;        // Of the sender.
   uint64_t sequence = 0;  // Unique within `epoch`. 0 requests no acknowledgement.
+  // The receiver relays rows to the shards at offsets [1, subtree_size) from itself.
+  uint32_t subtree_size = 0;
+  bool is_broadcast = false;  // If false, it relays only the rows that are new to it.
 };
-CANOPY_FIELDS(RangeHints, rows, are_hot, epoch, sequence)
+CANOPY_FIELDS(RangeHints, rows, are_hot, epoch, sequence, subtree_size, is_broadcast)
 
 // Output commit delays this message until the receiver has stored the rows durably.
 struct RangeHintsAck {
@@ -29,7 +32,8 @@ struct RangeHintsAck {
 };
 CANOPY_FIELDS(RangeHintsAck, epoch, sequence)
 
-// Floods each change along the shard offsets 1, 2, 4, ..., so a shard has O(log N) neighbors.
+// Broadcasts each change over a binomial tree whose edges are the shard offsets 1, 2, 4, ..., so a
+// shard has O(log N) neighbors and receives a change once.
 // A change is retransmitted until the neighbor acknowledges it. That state is volatile, so a new
 // primary starts by sending its whole map. Changes that are not announced (merged rows, unfinished
 // exports) spread through a slow, periodic scan of the map.
@@ -39,7 +43,7 @@ class RangeGossip {
               PeerMessenger& messenger)
       : context_(context), clocks_(clocks), ownership_(ownership), messenger_(messenger) {}
 
-  // A hot change is flooded without delay, and every shard teaches it to the clients that it
+  // A hot change is broadcast without delay, and every shard teaches it to the clients that it
   // answers, so that most clients learn it without queueing at the overloaded exporter.
   void announce_range(KeyRange range, bool is_hot);
   // Appends the hot changes that a client which last asked at `after_ms` may have missed.
@@ -57,20 +61,29 @@ class RangeGossip {
     uint64_t logical_time_ms = 0;  // When this shard learned it.
   };
 
+  struct Change {
+    KeyRange range;
+    uint32_t subtree_size = 0;  // As in RangeHints.
+  };
+
   struct PendingHints {
     std::vector<KeyRange> ranges;
     RetransmitTimer timer;
+    bool is_broadcast = false;
   };
 
   struct Neighbor {
+    uint32_t offset = 0;
     std::map<uint64_t, PendingHints> pending;  // Unacknowledged, by sequence number.
     size_t max_pending_count = 0;              // Beyond this, the whole map replaces `pending`.
   };
 
+  void queue_change(Change change, bool is_hot);
   void reset_neighbors();
   void queue_whole_map(Neighbor& neighbor);
-  RangeHints make_hints(const std::vector<KeyRange>& ranges, uint64_t sequence) const;
-  void flood_changes(std::vector<KeyRange>& ranges, bool are_hot);
+  RangeHints make_hints(const PendingHints& pending, uint64_t sequence,
+                        uint32_t subtree_size) const;
+  void broadcast_changes(std::vector<Change>& changes, bool are_hot);
   // Returns the time of the next transmission.
   Nanoseconds send_overdue_hints(Nanoseconds now_ns);
   void send_repair_page();
@@ -85,10 +98,10 @@ class RangeGossip {
   std::map<ShardId, Neighbor> neighbors_;
   uint32_t known_shard_count_ = 0;  // From which `neighbors_` was computed.
   uint64_t last_sequence_ = 0;
-  std::vector<KeyRange> changed_ranges_;
-  std::vector<KeyRange> hot_ranges_;
+  std::vector<Change> cold_changes_;
+  std::vector<Change> hot_changes_;
   std::deque<HotRow> hot_rows_;  // Oldest first.
-  Nanoseconds next_flood_ns_ = 0;
+  Nanoseconds next_broadcast_ns_ = 0;
   Nanoseconds next_repair_ns_ = 0;
   std::string repair_cursor_;
   uint32_t repair_offset_ = 1;

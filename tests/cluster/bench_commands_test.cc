@@ -156,6 +156,8 @@ TEST_F(BenchCommandsTest, RejectsInvalidArgumentsWithoutLosingFiles) {
   EXPECT_THAT(run_canopy({"bench", "replay", workload, "--part=2/2"}), fails_with(2, "I/N"));
   EXPECT_THAT(run_canopy({"bench", "replay", workload, "--start-at=1"}),
               fails_with(1, "after its start time"));
+  EXPECT_THAT(run_canopy({"bench", "peak", "stat", "--files=10", "--start-at=1"}),
+              fails_with(1, "after its start time"));
   EXPECT_THAT(run_canopy({"bench", "generate", "purge", workload, "--rate=nan"}),
               fails_with(2, "--rate"));
   EXPECT_THAT(run_canopy({"bench", "generate", "prune", workload}), fails_with(2, "purge"));

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the benchmarks of docs/performance.md on local clusters and prints one line for each.
 # Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
+# RATE sets the background operations per second of many-processes, which runs only if named.
 set -euo pipefail
 
 repository=$(dirname "$(dirname "$(realpath "$0")")")
@@ -93,6 +94,11 @@ run_benchmark() {
       generate_workload task-directories "${short_bursts[@]}" --rate 400000
       start_cluster 64
       measure "$burst_figures" replay "$workload" --processes 8
+      ;;
+    many-processes)
+      generate_workload task-directories --rate "${RATE:-100000}" --ramp-seconds 2 --bursts 2 --burst-seconds 1.5 --burst-interval 2
+      start_cluster 64
+      measure "$burst_figures" replay "$workload" --processes 936
       ;;
     overlapping | pulsing) run_burst "$1" ;;
     *) run_burst "$1" "${short_bursts[@]}" ;;

@@ -106,6 +106,19 @@ class ControllerTest : public testing::Test {
   std::set<ServerId> down_servers;
 };
 
+TEST_F(ControllerTest, PacesMapVersionsOnlyAfterThreeInARow) {
+  run_for(10 * kSecond);
+  const uint64_t initial_version = get_map().version;
+  for (ServerId server = 0; server < 5; ++server) {
+    controller.handle_disconnect(make_server_node(server), "connection reset");
+    run_turns();
+  }
+  EXPECT_EQ(get_map().version, initial_version + 3);
+  environment.now_ns += kMillisecond;
+  run_turns();
+  EXPECT_EQ(get_map().version, initial_version + 4);
+}
+
 TEST_F(ControllerTest, CreatesShardsOnceAllServersHaveReportedAndThenWritesNothing) {
   down_servers = {4};
   run_for(5 * kSecond);

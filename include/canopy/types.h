@@ -91,6 +91,7 @@ enum RequestFlag : uint32_t {
   kWithContents = 1U << 16,
   // Only for `canopy mount`. kStat: looks up each name of a relative path, follows no symlink, and
   // returns in `entries` the results before the first failure. Fails if the first lookup does.
+  // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
 };
 

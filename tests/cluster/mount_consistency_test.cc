@@ -67,6 +67,40 @@ TEST_F(MountTest, SeesDirectoryThatWasReplacedByAnotherType) {
   EXPECT_EQ(read_small_file(second / "target"), "data");
 }
 
+TEST_F(MountTest, DirectoryTimesIncludeRemoteChangesToEntries) {
+  fs::create_directories(first / "project/outputs");
+  check_canopy({"subtree", "move", "/project/outputs", "--to", "1"});
+  const FileDescriptor directory = open_file(first / "project/outputs", O_RDONLY);
+  for (const std::string name : {"one", "two", "three"}) {
+    const Nanoseconds previous_ns = read_mtime_ns(first / "project/outputs");
+    write_text(second / "project/outputs" / name, "");
+    EXPECT_GT(read_mtime_ns(first / "project/outputs"), previous_ns);
+    struct stat attributes {};
+    ASSERT_EQ(fstat(directory.get(), &attributes), 0);
+    EXPECT_EQ(attributes.st_mtim.tv_nsec, read_mtime_ns(second / "project/outputs") % kSecond);
+  }
+}
+
+TEST_F(MountTest, LookupOfUnsynchronizedStatDoesNotAnswerLaterCall) {
+  const FileDescriptor file = open_file(first / "file", O_RDWR | O_CREAT);
+  for (const mode_t mode : {0640, 0604, 0644}) {
+    struct statx cached {};
+    ASSERT_EQ(statx(AT_FDCWD, (first / "file").c_str(), AT_STATX_DONT_SYNC, STATX_MODE, &cached),
+              0);
+    ASSERT_EQ(chmod((second / "file").c_str(), mode), 0);
+    struct stat attributes {};
+    ASSERT_EQ(fstat(file.get(), &attributes), 0);
+    EXPECT_EQ(attributes.st_mode, S_IFREG | mode);
+  }
+}
+
+TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {
+  write_text(first / "program", "");
+  EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), EACCES);
+  ASSERT_EQ(chmod((second / "program").c_str(), 0700), 0);
+  EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), 0);
+}
+
 TEST_F(MountTest, DescriptorsSeeRemoteChanges) {
   write_text(second / "log", "one");
   for (const int flags : {O_RDONLY, O_PATH}) {
@@ -111,6 +145,28 @@ TEST_F(MountTest, TruncatesAndWritesThroughSharedMapping) {
   EXPECT_EQ(read_small_file(first / "file"), std::string("ab\0z", 4));
 }
 
+TEST_F(MountTest, WriteToPrivateMappingLeavesFileUnchanged) {
+  write_text(first / "file", "abcd");
+  const FileDescriptor file = open_file(second / "file", O_RDONLY);
+  void* mapping = mmap(nullptr, 4, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  static_cast<char*>(mapping)[3] = 'z';
+  EXPECT_EQ(std::string(static_cast<char*>(mapping), 4), "abcz");
+  ASSERT_EQ(munmap(mapping, 4), 0);
+  EXPECT_EQ(read_small_file(first / "file"), "abcd");
+}
+
+TEST_F(MountTest, InodeNumberSurvivesRenameToAnotherOwnerAndFailover) {
+  fs::create_directory(first / "remote");
+  check_canopy({"subtree", "move", "/remote", "--to", "1"});
+  write_text(first / "file", "data");
+  const ino_t inode_number = read_attributes(first / "file").st_ino;
+  fs::rename(first / "file", first / "remote/file");
+  send_signal("server-1", SIGKILL);
+  EXPECT_EQ(read_attributes(second / "remote/file").st_ino, inode_number);
+  EXPECT_EQ(read_small_file(second / "remote/file"), "data");
+}
+
 TEST_F(MountTest, ListsEachEntryOnceWhileEntriesAreRemoved) {
   constexpr size_t kFileCount = 1500;
   run_script(first, fmt::format("mkdir wide; cd wide; seq {} | xargs touch", kFileCount));
@@ -143,8 +199,10 @@ TEST_F(MountTest, DeepPathCostsAboutOneRequest) {
     ASSERT_EQ(read_attributes(directory / "file").st_size, 4);
     ASSERT_FALSE(fs::exists(directory / std::to_string(round)));
     ASSERT_TRUE(open_file(directory / "file", O_RDONLY).is_open());
+    ASSERT_TRUE(fs::is_directory(directory));
+    ASSERT_EQ(access((directory / "file").c_str(), R_OK), 0);
   }
-  EXPECT_LT(count_requests() - initial_count, 2 * 3 * kRoundCount);
+  EXPECT_LT(count_requests() - initial_count, 2 * 5 * kRoundCount);
 }
 
 }  // namespace

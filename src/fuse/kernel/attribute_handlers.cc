@@ -8,6 +8,8 @@ namespace {
 
 // The kernel queries this before every write. A nosuid mount ignores it, so none is stored.
 constexpr std::string_view kCapabilityXattr = "security.capability";
+// SELinux labels a FUSE mount as a whole. `ls -l` queries each entry unless it gets EOPNOTSUPP.
+constexpr std::string_view kSelinuxXattr = "security.selinux";
 
 Status send_attributes(KernelRequest& request, uint64_t inode_number, bool is_removed = false) {
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
@@ -26,10 +28,8 @@ bool has_current_attributes(KernelRequest& request, uint64_t inode_number, fuse_
     return size.get_status().is_ok() && (size.get_value() == attributes.size ||
                                          get_description(info).file->has_unpublished_writes());
   }
-  // A lookup omits a part of a directory's times.
-  const std::optional<SystemCall>& call = request.walk.get_system_call();
-  return !S_ISDIR(attributes.mode) && request.walk.has_ended_at(inode_number) && call &&
-         call->is_stat();
+  return !S_ISDIR(attributes.mode) && request.walk.is_for_stat() &&
+         request.walk.has_ended_at(inode_number);
 }
 
 // Otherwise the close would later change an mtime that the caller has read or set.
@@ -42,8 +42,18 @@ Status handle_getattr(KernelRequest& request, fuse_ino_t inode_number, fuse_file
   if (info == nullptr) RETURN_IF_ERROR(publish_writes(request, inode_number));
   if (has_current_attributes(request, inode_number, info))
     return send_attributes(request, inode_number);
-  const Status status = request.refresh_inode(inode_number, {Operation::kStat});
+  // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
+  const Attributes& prefetched = request.walk.get_stat_attributes();
+  Result<Attributes> attributes =
+      request.walk.has_ended_at(inode_number) && prefetched.inode_number == inode_number
+          ? prefetched
+          : request.refresh_inode(inode_number, {Operation::kStat});
+  const Status status = attributes.get_status();
   if (!status.is_ok() && status.error != ESTALE) return status;
+  if (status.is_ok() && S_ISDIR(attributes.get_value().mode)) {
+    const struct stat converted = convert_attributes(attributes.get_value());
+    return send_reply(request, fuse_reply_attr, &converted, 0.0);
+  }
   return send_attributes(request, inode_number, /*is_removed=*/!status.is_ok());
 }
 
@@ -94,7 +104,7 @@ Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct st
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     RETURN_IF_ERROR(publish_writes(request, inode_number));
     const Request setattr = make_setattr(*values, fields);
-    const Status status = request.refresh_inode(inode_number, setattr);
+    const Status status = request.refresh_inode(inode_number, setattr).get_status();
     if (!status.is_ok() && !(status.error == EPERM && is_chmod_for_write(request, setattr)))
       return status;
   } else if (info != nullptr) {
@@ -107,6 +117,12 @@ Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct st
 }
 
 Status handle_access(KernelRequest& request, fuse_ino_t inode_number, int access) {
+  const std::optional<SystemCall>& call = request.walk.get_system_call();
+  if (call && request.walk.has_ended_at(inode_number) &&
+      call == SystemCall::read_current(request.get_thread())) {
+    ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
+    return send_status(request, request.check_access(inode.attributes, access));
+  }
   const Request check{.operation = Operation::kAccess, .mode = static_cast<uint32_t>(access)};
   return send_status(request, request.execute_at(inode_number, check).get_status());
 }
@@ -129,7 +145,8 @@ Status send_xattr_value(KernelRequest& request, uint64_t inode_number, Request q
 Status handle_getxattr(KernelRequest& request, fuse_ino_t inode_number, const char* name,
                        size_t buffer_size) {
   if (name == kCapabilityXattr) return {ENODATA};
-  if (std::string_view(name).starts_with("system.")) return {EOPNOTSUPP};  // POSIX ACLs.
+  const bool is_posix_acl = std::string_view(name).starts_with("system.");
+  if (is_posix_acl || name == kSelinuxXattr) return {EOPNOTSUPP};
   return send_xattr_value(request, inode_number, {.operation = Operation::kGetXattr, .name = name},
                           buffer_size);
 }
@@ -140,7 +157,7 @@ Status handle_listxattr(KernelRequest& request, fuse_ino_t inode_number, size_t 
 
 Status handle_setxattr(KernelRequest& request, fuse_ino_t inode_number, const char* name,
                        const char* value, size_t size, int flags) {
-  if (name == kCapabilityXattr) return {EOPNOTSUPP};
+  if (name == kCapabilityXattr || name == kSelinuxXattr) return {EOPNOTSUPP};
   Request change{.operation = Operation::kSetXattr, .name = name, .value = {value, size}};
   if ((flags & XATTR_CREATE) != 0) change.flags |= kExclusive;
   if ((flags & XATTR_REPLACE) != 0) change.flags |= kMustExist;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -91,7 +92,9 @@ bool SystemCall::is_stat() const {
 #ifdef SYS_stat
   if (number_ == SYS_stat || number_ == SYS_lstat) return true;
 #endif
-  return number_ == SYS_newfstatat || number_ == SYS_statx;
+  if (number_ == SYS_newfstatat) return (arguments_[3] & AT_STATX_DONT_SYNC) == 0;
+  return number_ == SYS_statx && (arguments_[2] & AT_STATX_DONT_SYNC) == 0 &&
+         (arguments_[3] & STATX_BASIC_STATS) != 0;
 }
 
 bool SystemCall::is_write() const {

@@ -22,6 +22,7 @@ class SystemCall {
   bool operator==(const SystemCall&) const = default;
   // The path arguments. Only a prediction: the caller's memory can change.
   std::vector<std::string> read_paths() const;
+  // Whether the kernel follows the last lookup with a getattr.
   bool is_stat() const;
   bool is_write() const;
   // The flags of an open. Connecting or sending to a socket counts as O_WRONLY.

@@ -128,7 +128,7 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
   const std::optional<SystemCall>& call = request.walk.get_system_call();
   const bool is_open = call && (call->read_open_flags().value_or(O_PATH) & O_PATH) == 0;
   if (!is_open || !request.walk.has_ended_at(inode_number))
-    RETURN_IF_ERROR(request.refresh_inode(inode_number));
+    RETURN_IF_ERROR(request.refresh_inode(inode_number).get_status());
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   return request.check_access(inode.attributes, access);
 }

@@ -21,6 +21,23 @@ timespec make_timespec(Nanoseconds time_ns) {
 
 }  // namespace
 
+struct stat convert_attributes(const Attributes& attributes) {
+  struct stat result {};
+  result.st_ino = attributes.inode_number;
+  result.st_mode = attributes.mode;
+  result.st_nlink = attributes.link_count;
+  result.st_uid = attributes.uid;
+  result.st_gid = attributes.gid;
+  result.st_rdev = attributes.device;
+  result.st_size = attributes.size;
+  result.st_blksize = kPreferredTransferSize;
+  result.st_blocks = (attributes.size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_atim = make_timespec(attributes.atime_ns);
+  result.st_mtim = make_timespec(attributes.mtime_ns);
+  result.st_ctim = make_timespec(attributes.ctime_ns);
+  return result;
+}
+
 KernelRequest::KernelRequest(fuse_req_t request)
     : native(request),
       file_system(get_connection(request).file_system),
@@ -66,12 +83,12 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
   return result;
 }
 
-Status KernelRequest::refresh_inode(uint64_t inode_number, Request request) {
+Result<Attributes> KernelRequest::refresh_inode(uint64_t inode_number, Request request) {
   const uint64_t sequence = file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, execute_at(inode_number, std::move(request)));
   file_system.inodes.update_inode(inode_number,
                                   {std::move(response.handle), response.attributes, sequence});
-  return {};
+  return response.attributes;
 }
 
 Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) const {
@@ -83,22 +100,8 @@ Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) const {
     size = object_size;
   }
   ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
-  const Attributes& attributes = inode.attributes;
-  size = std::max(size, attributes.size);
-  struct stat result {};
-  result.st_ino = inode_number;
-  result.st_mode = attributes.mode;
-  result.st_nlink = attributes.link_count;
-  result.st_uid = attributes.uid;
-  result.st_gid = attributes.gid;
-  result.st_rdev = attributes.device;
-  result.st_size = size;
-  result.st_blksize = kPreferredTransferSize;
-  result.st_blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE;
-  result.st_atim = make_timespec(attributes.atime_ns);
-  result.st_mtim = make_timespec(attributes.mtime_ns);
-  result.st_ctim = make_timespec(attributes.ctime_ns);
-  return result;
+  inode.attributes.size = std::max(size, inode.attributes.size);
+  return convert_attributes(inode.attributes);
 }
 
 Result<fuse_entry_param> KernelRequest::make_entry(uint64_t directory, KnownInode inode) const {

@@ -28,7 +28,8 @@ class KernelRequest : public Caller {
   // Executes `request` as the caller, with the handle of `inode_number` as its location's base.
   Result<Response> execute_at(uint64_t inode_number, Request request);
   // Executes a kStat or kSetattr, and stores its result in the InodeTable.
-  Status refresh_inode(uint64_t inode_number, Request request = {.flags = kSkipDirectoryTimes});
+  Result<Attributes> refresh_inode(uint64_t inode_number,
+                                   Request request = {.flags = kSkipDirectoryTimes});
   // The attributes in the InodeTable, with the size of unpublished writes.
   Result<struct stat> make_stat(uint64_t inode_number) const;
   // Adds a reference to `inode`.
@@ -49,6 +50,8 @@ class KernelRequest : public Caller {
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<Credentials> user_;
 };
+
+struct stat convert_attributes(const Attributes& attributes);
 
 // Adapts a handler to libfuse. A handler either replies and succeeds, or returns an error.
 template <auto kHandler, typename... Arguments>

@@ -8,9 +8,10 @@ Result<KnownInode> lookup_name(KernelRequest& request, uint64_t directory, std::
   PathWalk& walk = request.walk;
   if (auto prefetched = walk.take_result(directory, name)) return std::move(*prefetched);
   const uint64_t sequence = request.file_system.session.get_status().sequence;
-  const Request lookup{.location = {{}, walk.predict_path(request.get_thread(), name)},
-                       .flags = kEachName};
-  ASSIGN_OR_RETURN(response, request.execute_at(directory, lookup));
+  Request lookup{.location = {{}, walk.predict_path(request.get_thread(), name)},
+                 .flags = kEachName};
+  if (walk.is_for_stat()) lookup.flags |= kWithAttributes;
+  ASSIGN_OR_RETURN(response, request.execute_at(directory, std::move(lookup)));
   walk.store_results(directory, sequence, std::move(response));
   return std::move(*walk.take_result(directory, name));
 }

@@ -50,6 +50,7 @@ std::string PathWalk::predict_path(pid_t thread, std::string_view name) {
 
 void PathWalk::store_results(uint64_t directory, uint64_t linked_sequence, Response response) {
   position_ = directory;
+  stat_attributes_ = response.attributes;
   auto end = decode<LookupEnd>(response.value);
   if (end.error != 0) results_.emplace_back(Status{end.error});
   for (auto entry = response.entries.rbegin(); entry != response.entries.rend(); ++entry) {

@@ -29,6 +29,9 @@ class PathWalk {
     return position_ == inode_number && names_.empty();
   }
   const std::optional<SystemCall>& get_system_call() const { return system_call_; }
+  bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
+  // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
+  const Attributes& get_stat_attributes() const { return stat_attributes_; }
 
  private:
   void prepend_path(std::string_view path);
@@ -40,6 +43,7 @@ class PathWalk {
   std::vector<std::string> names_;
   std::vector<Result<KnownInode>> results_;
   uint64_t position_ = 0;  // The inode that the next result is relative to.
+  Attributes stat_attributes_;
 };
 
 // Carries a walk from one request of a thread to its next one. Thread-safe.

@@ -31,6 +31,10 @@ Status execute_lookup_names(OperationContext& context) {
     last_lookup = child.get_status();
     if (!last_lookup.is_ok()) break;
     node = std::move(child.get_value());
+    if (path.empty() && context.has_flag(kWithAttributes)) {
+      RETURN_IF_ERROR(add_entry_times(context.execution, node));
+      context.response.attributes = node.inode.attributes;
+    }
     const Attributes& attributes = node.inode.attributes;
     context.response.entries.push_back(
         {std::string(name), attributes.inode_number, attributes.mode & S_IFMT,

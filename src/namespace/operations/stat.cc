@@ -3,15 +3,19 @@
 
 namespace canopy {
 
+Status add_entry_times(Execution& execution, Node& node) {
+  Inode& inode = node.inode;
+  if (!inode.is_directory()) return {};
+  ASSIGN_OR_RETURN(scan, execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
+  if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.time_ns;
+  inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
+  return {};
+}
+
 Status execute_stat(OperationContext& context) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  Inode& inode = node.inode;
-  if (inode.is_directory() && !context.has_flag(kSkipDirectoryTimes)) {
-    ASSIGN_OR_RETURN(
-        scan, context.execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
-    if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.time_ns;
-    inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
-  }
+  if (!context.has_flag(kSkipDirectoryTimes))
+    RETURN_IF_ERROR(add_entry_times(context.execution, node));
   describe_node(node, context.response);
   return {};
 }

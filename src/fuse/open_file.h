@@ -64,6 +64,7 @@ class OpenFile {
   // Waits while the file has locks that may have expired. Precedes each access to the object.
   Status check_locks(Caller& caller);
   // Removes all locks of the selected owners. An owner's description is that of its last set_lock.
+  // Does not wait for the cluster if none is selected.
   Status unlock_owners(Caller& caller,
                        absl::FunctionRef<bool(const LockOwner&, Description)> is_selected);
 
@@ -95,16 +96,16 @@ class OpenFile {
   const uint64_t inode_number_;
   const uint64_t linked_sequence_;
   std::atomic<bool> is_lost_ = false;
-  std::atomic<bool> may_have_locks_ = false;    // Whether `lock_owners_` is not empty.
   std::atomic<SessionId> locking_session_ = 0;  // 0 without locks.
   std::atomic<uint64_t> write_count_ = 0;
   std::atomic<uint64_t> published_write_count_ = 0;
   std::atomic<bool> is_object_name_durable_ = false;
   std::atomic<int> object_descriptor_ = -1;
 
-  std::mutex data_mutex_;  // Guards the next two members.
+  std::mutex data_mutex_;  // Guards the next three members.
   FileDescriptor object_;
   Credentials last_writer_;
+  std::map<LockOwner, Description> lock_owners_;  // A change also requires the CallLock.
 
   std::timed_mutex call_mutex_;  // Guards the members below.
   PendingResponse pending_call_;
@@ -113,7 +114,6 @@ class OpenFile {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
-  std::map<LockOwner, Description> lock_owners_;
   std::optional<uint64_t> cached_content_version_;
 };
 

@@ -8,15 +8,17 @@ Result<LockOutcome> OpenFile::set_lock(Caller& caller, FileLock lock, Descriptio
   ASSIGN_OR_RETURN(call_lock, lock_calls(caller));
   RETURN_IF_ERROR(join_session(caller));
   // An interrupted request may still be granted, and must then be undone by the close.
+  std::unique_lock data_lock(data_mutex_);
   lock_owners_[lock.owner] = description;
-  may_be_registered_ = may_have_locks_ = true;
+  data_lock.unlock();
+  may_be_registered_ = true;
   ASSIGN_OR_RETURN(result, execute_lock_call(caller, lock, /*is_test=*/false));
   if (result.owner_has_locks) {
     is_registered_ = true;
     locking_session_ = registration_.session;
   } else {
+    data_lock.lock();
     lock_owners_.erase(lock.owner);
-    may_have_locks_ = !lock_owners_.empty();
     if (lock_owners_.empty()) locking_session_ = 0;
   }
   if (result.conflict || lock.type == LockType::kUnlocked) return LockOutcome{result.conflict};
@@ -33,10 +35,9 @@ Result<LockOutcome> OpenFile::test_lock(Caller& caller, FileLock lock) {
 
 Status OpenFile::unlock_owners(Caller& caller,
                                absl::FunctionRef<bool(const LockOwner&, Description)> is_selected) {
-  if (!may_have_locks_) return {};
-  ASSIGN_OR_RETURN(call_lock, lock_calls(caller));
+  std::unique_lock data_lock(data_mutex_);
   const std::map<LockOwner, Description> owners = lock_owners_;
-  call_lock.unlock();
+  data_lock.unlock();
   for (const auto& [owner, description] : owners) {
     if (is_selected(owner, description))
       RETURN_IF_ERROR(set_lock(caller, {.owner = owner}, description).get_status());

@@ -38,6 +38,10 @@ ClientRuntime::ClientRuntime(const ClientConfiguration& configuration,
 void ClientRuntime::run_loop(std::function<Nanoseconds()> finish_turn) {
   finish_turn_ = std::move(finish_turn);
   loop_.run(*this);
+  throw_if_rejected();
+}
+
+void ClientRuntime::throw_if_rejected() {
   if (!rejection_.empty()) throw ConfigurationError(std::exchange(rejection_, {}));
 }
 
@@ -58,7 +62,9 @@ void ClientRuntime::run_until(const std::function<bool()>& is_done, Nanoseconds 
 
 Nanoseconds ClientRuntime::poll_once() {
   finish_turn_ = [this] { return core_.finish_turn(); };
-  return loop_.poll_once(*this);
+  const Nanoseconds deadline_ns = loop_.poll_once(*this);
+  throw_if_rejected();
+  return deadline_ns;
 }
 
 void ClientRuntime::wait_for_cluster_map(Nanoseconds timeout_ns) {

@@ -47,6 +47,7 @@ class ClientRuntime : private Process {
   Nanoseconds finish_turn() override { return finish_turn_(); }
 
   void run_loop(std::function<Nanoseconds()> finish_turn);
+  void throw_if_rejected();
 
   EventLoop loop_;
   const NodeId node_ = make_client_node();

@@ -2,8 +2,9 @@
 
 namespace canopy::fuse {
 
-Result<Response> wait_for_response(Caller& caller, PendingResponse& pending, bool is_repeatable) {
-  while (pending.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
+Result<Response> MetadataService::wait_for_response(Caller& caller, PendingResponse& pending,
+                                                    bool is_repeatable) {
+  while (!wait_until_ready(pending)) {
     if (caller.is_interrupted(is_repeatable)) return Status{EINTR};
   }
   Response response = pending.get();

@@ -21,9 +21,6 @@ class Caller {
 
 using PendingResponse = std::future<Response>;
 
-// Leaves `pending` valid if the wait is interrupted. Reports kOutcomeUnknown as EIO.
-Result<Response> wait_for_response(Caller& caller, PendingResponse& pending, bool is_repeatable);
-
 // Thread-safe.
 class MetadataService {
  public:
@@ -31,12 +28,20 @@ class MetadataService {
   // The request is retransmitted until it gets a response.
   virtual PendingResponse start_request(Request request) = 0;
 
+  // Leaves `pending` valid if the wait is interrupted. Reports kOutcomeUnknown as EIO.
+  Result<Response> wait_for_response(Caller& caller, PendingResponse& pending, bool is_repeatable);
   Result<Response> execute_request(Caller& caller, Request request);
   Result<Response> execute_call(Caller& caller, Handle handle, const MountCall& call) {
     return execute_request(caller, make_mount_request(std::move(handle), call));
   }
   // Removes what `session` holds on `file`, if it has ended. Returns whether it has.
   Result<bool> evict_ended_session(Caller& caller, const Handle& file, SessionId session);
+
+ protected:
+  // Returns false after kInterruptPollInterval.
+  virtual bool wait_until_ready(const PendingResponse& pending) {
+    return pending.wait_for(kInterruptPollInterval) == std::future_status::ready;
+  }
 };
 
 }  // namespace canopy::fuse

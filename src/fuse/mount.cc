@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "client/client_thread.h"
+#include "fuse/cluster_service.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/reclaimer.h"
 
@@ -14,28 +14,7 @@ namespace {
 
 constexpr Nanoseconds kStartTimeout = 30 * kSecond;
 constexpr Nanoseconds kShutdownTimeout = 5 * kSecond;
-constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
 constexpr std::chrono::milliseconds kScanPageInterval{2};
-
-class ClusterService : public MetadataService {
- public:
-  explicit ClusterService(const ClientConfiguration& configuration)
-      : thread_(configuration, kStartTimeout, kRequestTimeout) {}
-  ~ClusterService() override { thread_.abandon_requests(); }
-
-  PendingResponse start_request(Request request) override {
-    const auto promise = std::make_shared<std::promise<Response>>();
-    PendingResponse pending = promise->get_future();
-    thread_.submit_request(cache_, std::move(request), [promise](Response response) {
-      promise->set_value(std::move(response));
-    });
-    return pending;
-  }
-
- private:
-  std::shared_ptr<LocationCache> cache_ = make_location_cache();
-  ClientThread thread_;
-};
 
 class DeadlineCaller : public Caller {
  public:
@@ -124,7 +103,7 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const TlsContext tls_context(configuration.tls);
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
   const SystemClock clock;
-  ClusterService metadata(configuration);
+  ClusterService metadata(configuration, tls_context, kStartTimeout);
   InodeTable inodes(fetch_root(metadata));
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());
   open_session(session, data, options);

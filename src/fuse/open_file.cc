@@ -28,7 +28,8 @@ Result<OpenFile::CallLock> OpenFile::lock_calls(Caller& caller) {
   while (!lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval)) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return Status{EINTR};
   }
-  if (pending_call_.valid()) std::ignore = wait_for_response(caller, pending_call_, false);
+  if (pending_call_.valid())
+    std::ignore = services_.metadata.wait_for_response(caller, pending_call_, false);
   if (pending_call_.valid()) return Status{EINTR};
   return lock;
 }
@@ -45,7 +46,8 @@ Result<Response> OpenFile::execute_call(Caller& caller, const MountCall& call) {
     request.credentials = last_writer_;
   }
   pending_call_ = services_.metadata.start_request(std::move(request));
-  Result<Response> result = wait_for_response(caller, pending_call_, /*is_repeatable=*/false);
+  Result<Response> result =
+      services_.metadata.wait_for_response(caller, pending_call_, /*is_repeatable=*/false);
   if (result.get_status().error == ESTALE) return mark_lost();
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;

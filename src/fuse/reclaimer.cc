@@ -53,7 +53,8 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
     }
   }
   for (PendingResponse& erasure : erasures) {
-    if (wait_for_response(caller, erasure, false).get_status().error == EINTR) return {EINTR};
+    if (metadata.wait_for_response(caller, erasure, false).get_status().error == EINTR)
+      return {EINTR};
   }
   return {};
 }

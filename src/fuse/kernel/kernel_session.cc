@@ -3,13 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/kernel/handlers.h"
+#include "fuse/kernel/worker_pool.h"
 
 namespace canopy::fuse {
 namespace {
 
-// Every blocked call, a waiting lock included, occupies a thread.
-constexpr unsigned kMaxThreadCount = 8192;
-constexpr unsigned kMaxIdleThreadCount = 64;
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
 
@@ -45,14 +43,10 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
                            const std::function<void()>& on_mounted) {
   KernelConnection connection{file_system};
   fuse_session* session = connection.session = create_session(connection, options);
-  fuse_loop_config* loop = fuse_loop_cfg_create();
   const absl::Cleanup destroy_session = [&] {
-    fuse_loop_cfg_destroy(loop);
     fuse_remove_signal_handlers(session);
     fuse_session_destroy(session);
   };
-  fuse_loop_cfg_set_max_threads(loop, kMaxThreadCount);
-  fuse_loop_cfg_set_idle_threads(loop, kMaxIdleThreadCount);
   // libfuse prints the cause of a failure.
   if (fuse_set_signal_handlers(session) != 0 ||
       fuse_session_mount(session, options.mount_point.c_str()) != 0) {
@@ -60,8 +54,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
   on_mounted();
-  if (const int result = fuse_session_loop_mt(session, loop); result < 0)
-    throw std::system_error(-result, std::generic_category(), "/dev/fuse");
+  run_worker_pool(session);
 }
 
 }  // namespace canopy::fuse

@@ -1,0 +1,45 @@
+#include "fuse/busy_poller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy::fuse {
+namespace {
+
+// Every burst of requests ends with a timeout, so the first ones cause no backoff.
+constexpr uint32_t kFirstSkippingExponent = 4;
+constexpr uint32_t kMaxBackoffExponent = kFirstSkippingExponent + 6;
+// A poll that takes this long has lost its core to another thread for a time slice.
+constexpr Nanoseconds kMinPreemptionDuration = 2 * kMillisecond;
+
+}  // namespace
+
+bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done) {
+  if (is_done()) return true;
+  if (skip_count_ > 0) {
+    --skip_count_;
+    return false;
+  }
+  const Nanoseconds start_ns = clock_.get_monotonic_ns();
+  for (Nanoseconds now_ns = start_ns; now_ns - start_ns < timeout_ns_;) {
+    const bool result = is_done();
+    const Nanoseconds previous_ns = std::exchange(now_ns, clock_.get_monotonic_ns());
+    if (now_ns - previous_ns >= kMinPreemptionDuration) {
+      start_backoff(kMaxBackoffExponent);
+      return result;
+    }
+    if (result) {
+      backoff_exponent_ /= 2;
+      return true;
+    }
+  }
+  start_backoff(std::min(backoff_exponent_ + 1, kMaxBackoffExponent));
+  return false;
+}
+
+void BusyPoller::start_backoff(uint32_t exponent) {
+  backoff_exponent_ = exponent;
+  skip_count_ = (1U << exponent) >> kFirstSkippingExponent;
+}
+
+}  // namespace canopy::fuse

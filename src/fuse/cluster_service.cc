@@ -1,0 +1,108 @@
+#include "fuse/cluster_service.h"
+
+#include <poll.h>
+
+namespace canopy::fuse {
+namespace {
+
+constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
+// Longer than most commits on a local network.
+constexpr Nanoseconds kBusyPollTimeout = 1500 * kMicrosecond;
+
+bool is_ready(const PendingResponse& pending) {
+  return pending.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+}  // namespace
+
+ClusterService::ClusterService(const ClientConfiguration& configuration,
+                               const TlsContext& tls_context, Nanoseconds connect_timeout_ns)
+    : runtime_(configuration, tls_context, kRequestTimeout),
+      poller_(runtime_.get_clock(), kBusyPollTimeout) {
+  runtime_.wait_for_cluster_map(connect_timeout_ns);
+  background_thread_ = std::thread([this] { run_background_turns(); });
+}
+
+ClusterService::~ClusterService() {
+  std::unique_lock lock(loop_mutex_);
+  is_closing_ = true;
+  background_waiter_.set_deadline(0);
+  lock.unlock();
+  background_thread_.join();
+}
+
+PendingResponse ClusterService::start_request(Request request) {
+  const auto promise = std::make_shared<std::promise<Response>>();
+  PendingResponse pending = promise->get_future();
+  auto submit_request = [this, promise, request = std::move(request)]() mutable {
+    runtime_.get_core().submit_request(cache_, std::move(request), [promise](Response response) {
+      promise->set_value(std::move(response));
+    });
+  };
+  if (const std::unique_lock lock(loop_mutex_, std::try_to_lock); lock.owns_lock()) {
+    submit_request();
+    run_turn();
+    schedule_background_turn();
+  } else {
+    runtime_.get_loop().post(std::move(submit_request));
+  }
+  return pending;
+}
+
+bool ClusterService::wait_until_ready(const PendingResponse& pending) {
+  const std::unique_lock lock(loop_mutex_, std::try_to_lock);
+  if (!lock.owns_lock()) return MetadataService::wait_until_ready(pending);
+  background_waiter_.disable_wakeups();
+  const bool has_response = run_turns_until_ready(pending);
+  schedule_background_turn();
+  background_waiter_.enable_wakeups();
+  return has_response;
+}
+
+bool ClusterService::run_turns_until_ready(const PendingResponse& pending) {
+  const auto receive_response = [&] {
+    run_turn();
+    return is_ready(pending);
+  };
+  if (poller_.poll_until(receive_response)) return true;
+  const Clock& clock = runtime_.get_clock();
+  const Nanoseconds deadline_ns =
+      clock.get_monotonic_ns() + std::chrono::nanoseconds(kInterruptPollInterval).count();
+  do {
+    const Nanoseconds now_ns = clock.get_monotonic_ns();
+    if (now_ns >= deadline_ns) return false;
+    const timespec timeout{.tv_nsec = std::clamp(next_turn_ns_, now_ns, deadline_ns) - now_ns};
+    pollfd input{runtime_.get_loop().get_descriptor(), POLLIN};
+    ppoll(&input, 1, &timeout, nullptr);
+  } while (!receive_response());
+  return true;
+}
+
+void ClusterService::run_background_turns() {
+  std::unique_lock lock(loop_mutex_);
+  while (!is_closing_) {
+    run_turn();
+    background_waiter_.set_deadline(next_background_turn_ns_ = next_turn_ns_);
+    background_waiter_.enable_wakeups();
+    lock.unlock();
+    background_waiter_.wait_for_input();
+    lock.lock();
+  }
+}
+
+void ClusterService::run_turn() {
+  try {
+    next_turn_ns_ = runtime_.poll_once();
+  } catch (const ConfigurationError&) {  // The cluster rejects the key.
+    runtime_.get_core().abandon_requests();
+    next_turn_ns_ = 0;
+  }
+}
+
+void ClusterService::schedule_background_turn() {
+  if (next_turn_ns_ >= next_background_turn_ns_) return;
+  next_background_turn_ns_ = next_turn_ns_;
+  background_waiter_.set_deadline(next_turn_ns_);
+}
+
+}  // namespace canopy::fuse

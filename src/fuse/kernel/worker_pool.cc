@@ -1,0 +1,133 @@
+#include "fuse/kernel/worker_pool.h"
+
+#include <fcntl.h>
+#include <fuse_lowlevel.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "fuse/busy_poller.h"
+#include "fuse/input_waiter.h"
+#include "io/system_clock.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Every blocked call, a waiting lock included, occupies a thread.
+constexpr size_t kMaxThreadCount = 8192;
+constexpr size_t kMaxIdleThreadCount = 64;
+// Covers the time between most system calls of a program that is bound by the file system.
+constexpr Nanoseconds kBusyPollTimeout = 300 * kMicrosecond;
+// libfuse's signal handler only sets a flag.
+constexpr std::chrono::milliseconds kExitPollInterval{250};
+
+class WorkerPool {
+ public:
+  explicit WorkerPool(fuse_session* session)
+      : session_(session), waiter_(fuse_session_fd(session)) {}
+
+  void serve_until_exit() {
+    std::unique_lock lock(mutex_);
+    start_thread();
+    while (!has_exited()) thread_ended_.wait_for(lock, kExitPollInterval);
+    waiter_.set_deadline(0);
+    thread_ended_.wait(lock, [&] { return thread_count_ == 0; });
+    if (error_ != 0) throw std::system_error(error_, std::generic_category(), "/dev/fuse");
+  }
+
+ private:
+  bool has_exited() const { return fuse_session_exited(session_) != 0; }
+
+  // Requires `mutex_`.
+  void start_thread() {
+    std::thread([this] { serve_requests(); }).detach();
+    ++thread_count_;
+    ++idle_count_;
+  }
+
+  void serve_requests() {
+    fuse_buf buffer{};
+    bool is_needed = true;
+    while (is_needed && receive_request(buffer)) {
+      begin_request();
+      fuse_session_process_buf(session_, &buffer);
+      is_needed = end_request();
+    }
+    std::free(buffer.mem);
+    const std::lock_guard lock(mutex_);
+    --thread_count_;
+    thread_ended_.notify_one();
+  }
+
+  // The handler may block, so another thread must be available for the next request.
+  void begin_request() {
+    const std::lock_guard lock(mutex_);
+    if (--idle_count_ > 0 || thread_count_ == kMaxThreadCount) return;
+    try {
+      start_thread();
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot start thread {}: {}", thread_count_ + 1, error.what());
+    }
+  }
+
+  // Returns false if the calling thread must end.
+  bool end_request() {
+    const std::lock_guard lock(mutex_);
+    if (idle_count_ >= kMaxIdleThreadCount) return false;
+    ++idle_count_;
+    return true;
+  }
+
+  // Returns false once the session has exited.
+  bool receive_request(fuse_buf& buffer) {
+    bool has_request = !has_exited() && poll_for_request(buffer);
+    while (!has_request && !has_exited()) {
+      waiter_.wait_for_input();
+      has_request = read_request(buffer);
+      waiter_.enable_wakeups();
+    }
+    return has_request;
+  }
+
+  bool poll_for_request(fuse_buf& buffer) {
+    const std::unique_lock lock(poller_mutex_, std::try_to_lock);
+    if (!lock.owns_lock()) return false;
+    waiter_.disable_wakeups();
+    const bool has_request = poller_.poll_until([&] { return read_request(buffer); });
+    waiter_.enable_wakeups();
+    return has_request;
+  }
+
+  bool read_request(fuse_buf& buffer) {
+    const int result = fuse_session_receive_buf(session_, &buffer);
+    if (result < 0 && result != -EAGAIN && result != -EINTR) {
+      error_ = -result;
+      fuse_session_exit(session_);
+    }
+    return result > 0;
+  }
+
+  fuse_session* const session_;
+  const SystemClock clock_;
+  InputWaiter waiter_;
+  std::atomic<int> error_ = 0;
+
+  std::mutex poller_mutex_;
+  BusyPoller poller_{clock_, kBusyPollTimeout};
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable thread_ended_;
+  size_t thread_count_ = 0;
+  size_t idle_count_ = 0;
+};
+
+}  // namespace
+
+void run_worker_pool(fuse_session* session) {
+  check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
+  WorkerPool(session).serve_until_exit();
+}
+
+}  // namespace canopy::fuse

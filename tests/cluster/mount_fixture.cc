@@ -34,32 +34,36 @@ void MountTest::SetUp() {
 }
 
 void MountTest::TearDown() {
-  while (!mounts_.empty()) remove_mount(mounts_.begin()->first);
+  while (!mounts_.empty()) remove_mount(std::filesystem::path(mounts_.begin()->first));
   ClusterTest::TearDown();
 }
 
-std::filesystem::path MountTest::add_mount(const std::string& name, const Arguments& options) {
+std::filesystem::path MountTest::add_mount(const std::string& name, const Arguments& options,
+                                           const Arguments& command_prefix) {
   std::filesystem::path mount_point = get_scratch().get_path() / name;
   std::filesystem::create_directory(mount_point);
   Arguments command{"env", "CANOPY_CONFIG=" + get_client_configuration().string()};
   command.insert(command.end(), {CANOPY_PROGRAM, "mount", mount_point, "--foreground",
                                  "--data-directory", get_data_directory()});
+  command.insert(command.begin(), command_prefix.begin(), command_prefix.end());
   command.insert(command.end(), options.begin(), options.end());
   Subprocess& process = mounts_.try_emplace(mount_point, command).first->second;
   if (process.wait_for_error_text("mounted on")) return mount_point;
-  throw std::runtime_error(
-      testing::PrintToString(mounts_.extract(mount_point).mapped().wait_for_exit()));
+  throw std::runtime_error(testing::PrintToString(wait_for_mount_exit(mount_point)));
 }
 
 void MountTest::signal_mount(const std::filesystem::path& mount_point, int signal) const {
   check_system_call(kill(mounts_.at(mount_point).get_pid(), signal), "kill");
 }
 
+CommandResult MountTest::wait_for_mount_exit(const std::filesystem::path& mount_point) {
+  return mounts_.extract(mount_point).mapped().wait_for_exit();
+}
+
 void MountTest::remove_mount(const std::filesystem::path& mount_point) {
   signal_mount(mount_point, SIGCONT);
-  auto mount = mounts_.extract(mount_point);
-  ASSERT_EQ(Subprocess({"fusermount3", "-uz", mount.key()}).wait_for_exit().exit_code, 0);
-  const CommandResult result = mount.mapped().wait_for_exit();
+  ASSERT_EQ(Subprocess({"fusermount3", "-uz", mount_point}).wait_for_exit().exit_code, 0);
+  const CommandResult result = wait_for_mount_exit(mount_point);
   EXPECT_THAT(result.exit_code, testing::AnyOf(0, 128 + SIGKILL)) << result;
 }
 

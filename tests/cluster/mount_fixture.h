@@ -25,9 +25,11 @@ class MountTest : public ClusterTest {
   void SetUp() override;
   void TearDown() override;
 
-  // Mounts on a new directory of the scratch directory.
-  std::filesystem::path add_mount(const std::string& name, const Arguments& options = {});
+  // Mounts on a subdirectory of the scratch directory. `command_prefix` must exec its arguments.
+  std::filesystem::path add_mount(const std::string& name, const Arguments& options = {},
+                                  const Arguments& command_prefix = {});
   void signal_mount(const std::filesystem::path& mount_point, int signal) const;
+  CommandResult wait_for_mount_exit(const std::filesystem::path& mount_point);
   void remove_mount(const std::filesystem::path& mount_point);
   std::filesystem::path get_data_directory() const { return get_scratch().get_path() / "data"; }
   size_t count_objects() const;

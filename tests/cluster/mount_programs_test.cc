@@ -89,6 +89,32 @@ TEST_F(MountTest, EnforcesPermissionsAndSquashesRoot) {
             "yes\nno\nno\nno\nno\nno\nyes\n1001:500\n65534:65534\n");
 }
 
+TEST_F(MountTest, UnprivilegedMountServesOnlyItsUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "the other tests already mount without root";
+  ASSERT_EQ(chown(first.c_str(), 65534, 65534), 0);
+  remove_mount(first);
+  remove_mount(second);
+  fs::copy_file(CANOPY_PROGRAM, get_scratch().get_path() / "canopy");
+  // Runs in its own mount namespace, where /dev/fuse has the mode that udev would give it.
+  write_text(get_scratch().get_path() / "script", R"(
+    chown -R 65534:65534 .
+    mount -t tmpfs devices second; cp -a /dev/fuse second; chmod 666 second/fuse
+    mount --bind second/fuse /dev/fuse
+    run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups "$@"; }
+    run_as_user ./canopy mount first --data-directory data --config cluster/unprivileged-client.toml
+    trap 'run_as_user fusermount3 -u first' EXIT
+    run_as_user sh -ec 'cd first; mkdir -p a/b; echo data > a/b/file; flock a/b/file cat a/b/file'
+    run_as_user stat -c %u first/a
+    ls first || echo refused)");
+  EXPECT_EQ(run_script(get_scratch().get_path(), "unshare --mount bash -e script"),
+            "data\n65534\nrefused\n");
+}
+
+TEST_F(MountTest, ReportsCapacityOfDataDirectory) {
+  const std::string command = "stat -f -c '%S %b %l' .";
+  EXPECT_EQ(run_script(first, command), run_script(get_data_directory(), command));
+}
+
 TEST_F(MountTest, MissingObjectIsAnError) {
   write_text(first / "file", "data");
   run_script(get_data_directory(), "find -type f -delete");

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 
 #include <future>
+#include <latch>
 
 #include "cluster/mount_fixture.h"
 
@@ -72,6 +73,35 @@ TEST_F(MountTest, BlockingLockProtectsSharedCounter) {
   EXPECT_EQ(read_small_file(first / "counter"), "200");
 }
 
+TEST_F(MountTest, ServesOtherCallsWhileManyAreBlocked) {
+  FileDescriptor holder = open_file(first / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_flock(holder), 0);
+  constexpr int kWaiterCount = 100;
+  std::latch opened(kWaiterCount);
+  std::vector<std::future<int>> waiters(kWaiterCount);
+  for (auto& waiter : waiters) {
+    waiter = std::async(std::launch::async, [&] {
+      const FileDescriptor file = open_file(first / "lock", O_RDONLY);
+      opened.count_down();
+      return get_errno(flock(file.get(), LOCK_SH));
+    });
+  }
+  opened.wait();
+  write_text(first / "other", "data");
+  holder = {};
+  for (auto& waiter : waiters) EXPECT_EQ(waiter.get(), 0);
+}
+
+TEST_F(MountTest, TerminationSignalPublishesWritesAndUnmounts) {
+  const FileDescriptor file = open_file(first / "file", O_RDWR | O_CREAT);
+  write_text(file, "data");
+  signal_mount(first, SIGTERM);
+  EXPECT_TRUE(
+      wait_until([&] { return get_errno(access((first / "file").c_str(), F_OK)) == ENOENT; }));
+  EXPECT_EQ(wait_for_mount_exit(first).exit_code, 0);
+  EXPECT_EQ(read_small_file(second / "file"), "data");
+}
+
 TEST_F(MountTest, SignalInterruptsLockWait) {
   const FileDescriptor holder = open_file(first / "lock", O_RDWR | O_CREAT);
   ASSERT_EQ(try_flock(holder), 0);
@@ -96,8 +126,7 @@ TEST_F(MountTest, CrashedMountLosesItsLocksAndUnlinkedFiles) {
   EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
 }
 
-// To the cluster, a stopped process is a partitioned one.
-TEST_F(MountTest, MountRecoversAfterItsSessionHasExpired) {
+TEST_F(MountTest, StoppedMountRecoversAfterItsSessionHasExpired) {
   const fs::path isolated = add_mount("isolated", kShortTimeout);
   const FileDescriptor holder = open_file(isolated / "lock", O_RDWR | O_CREAT);
   const FileDescriptor unlocked = open_file(isolated / "log", O_RDWR | O_CREAT);

@@ -1,0 +1,75 @@
+// A network partition of one mount. The test has its own network namespace, whose packet filter
+// selects that mount's sockets by their group id.
+#include <sched.h>
+#include <sys/file.h>
+
+#include "cluster/mount_fixture.h"
+
+namespace canopy {
+namespace {
+
+constexpr const char* kIsolatedGroupId = "4242";
+
+class MountPartitionTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0)
+      GTEST_SKIP() << "creating a network namespace needs CAP_SYS_ADMIN: errno=" << errno;
+    has_own_namespace_ = true;
+    run_script("/", "ip link set lo up");
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    isolated = add_mount("isolated", {"--session-timeout", "2"},
+                         {"setpriv", "--regid", kIsolatedGroupId, "--clear-groups"});
+  }
+
+  void TearDown() override {
+    if (!has_own_namespace_) return;
+    MountTest::TearDown();
+    check_system_call(setns(original_namespace_.get(), CLONE_NEWNET), "setns");
+  }
+
+  // Discards the packets on input, so that their sender gets no error.
+  static void start_partition() {
+    run_script("/", fmt::format(R"(nft '
+        add table ip partition
+        add chain ip partition sent {{ type filter hook output priority 0; }}
+        add chain ip partition received {{ type filter hook input priority 0; }}
+        add rule ip partition sent meta skgid {} meta mark set 1
+        add rule ip partition received meta mark 1 drop')",
+                                kIsolatedGroupId));
+  }
+  static void end_partition() { run_script("/", "nft delete table ip partition"); }
+
+  std::filesystem::path isolated;
+
+ private:
+  const FileDescriptor original_namespace_ = open_file("/proc/thread-self/ns/net", O_RDONLY);
+  bool has_own_namespace_ = false;
+};
+
+TEST_F(MountPartitionTest, OthersProceedAndMountRecoversAfterItsSessionHasExpired) {
+  const FileDescriptor holder = open_file(isolated / "lock", O_RDWR | O_CREAT);
+  const FileDescriptor unlocked = open_file(isolated / "log", O_RDWR | O_CREAT);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  start_partition();
+  Subprocess waiting({"mkdir", isolated / "made"});
+  const FileDescriptor contender = open_file(first / "lock", O_RDWR);
+  EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+  write_text(first / "output", "written during the partition");
+  EXPECT_EQ(Subprocess({"timeout", "0.5", "stat", isolated / "log"}).wait_for_exit().exit_code,
+            124);
+  EXPECT_FALSE(std::filesystem::exists(first / "made"));
+  end_partition();
+
+  EXPECT_EQ(waiting.wait_for_exit().exit_code, 0);
+  EXPECT_TRUE(std::filesystem::is_directory(first / "made"));
+  EXPECT_EQ(read_small_file(isolated / "output"), "written during the partition");
+  EXPECT_EQ(get_errno(write(holder.get(), "x", 1)), EIO);
+  write_text(unlocked, "continued");
+  EXPECT_EQ(fsync(unlocked.get()), 0);
+  EXPECT_EQ(read_small_file(first / "log"), "continued");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -30,7 +30,9 @@ TEST(RangeCacheTest, EachCacheOfOneCatalogMatchesItsOwnRangeMap) {
     for (const RangeRowView& hint : hints) {
       for (const RangeRow& part : expected.find_newer_parts(hint)) expected.assign_row(part);
     }
-    for (const std::string& key : keys) ASSERT_EQ(cache.find_owner(key), expected.find_owner(key));
+    for (const std::string& key : std::span(keys).first(keys.size() - 1)) {  // The end is no key.
+      ASSERT_EQ(cache.find_owner(key), expected.find_owner(key));
+    }
   }
 }
 

@@ -61,6 +61,13 @@ run_move() {
     move --files "$1" --rate 50000 --to 4 --seconds "$2"
 }
 
+# Prints the table of docs/operation-latency.md for a directory of $1 entries.
+run_operations() {
+  start_cluster 8
+  echo
+  "$(dirname "$canopy")/operation_benchmark" "$canopy" "$1"
+}
+
 # Sends the signal $1 to a loaded owner. The longest write is the outage.
 run_failover() {
   generate_workload creates --rate 0 --bursts 1 --warmup-seconds 0 --burst-seconds 3 --clients 2000
@@ -78,6 +85,8 @@ run_benchmark() {
     overload) run_burst creates --burst-rate 600000 --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2 ;;
     move-small) run_move 10000 1 ;;
     move-large) run_move 1000000 4 ;;
+    operations-small) run_operations 500000 ;;
+    operations-large) run_operations 5000000 ;;
     kill) run_failover KILL ;;
     silence) run_failover STOP ;;
     single) run_peak 3 create --shard 0 --one-per-message ;;

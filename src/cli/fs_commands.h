@@ -36,6 +36,13 @@ using FsCommands = SessionCommands<FsArguments>;
 CLI::Option* add_request_flag(CLI::App& command, FsArguments& arguments, const std::string& names,
                               RequestFlag flag, const std::string& description);
 
+using ResponseVisitor = std::function<void(const std::string& path, const Response& response)>;
+
+// Executes `request` on each of `paths`, and visits the responses in order. Consecutive paths with
+// distinct names in one directory run concurrently.
+void execute_on_paths(ClientSession& session, const std::vector<std::string>& paths,
+                      Request request, const ResponseVisitor& visit);
+
 void add_fs_read_commands(const FsCommands& commands);
 void add_fs_write_commands(const FsCommands& commands);
 void add_fs_xattr_commands(const FsCommands& commands);

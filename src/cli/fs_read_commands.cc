@@ -1,11 +1,12 @@
 // canopy fs stat | ls | find | readlink.
 #include <fmt/chrono.h>
+#include <fmt/compile.h>
 #include <sys/stat.h>
-
-#include <algorithm>
 
 #include "bench/trace_format.h"
 #include "cli/fs_commands.h"
+#include "cli/sorted_listing.h"
+#include "client/directory_reader.h"
 #include "client/tree_walker.h"
 
 namespace canopy {
@@ -40,25 +41,29 @@ std::string format_mode(uint32_t mode) {
 std::string format_timestamp(int64_t time_ns) {
   const int64_t remainder_ns = time_ns % kSecond;
   const std::time_t seconds = time_ns / kSecond - (remainder_ns < 0 ? 1 : 0);
-  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(seconds), (remainder_ns + kSecond) % kSecond);
+  return fmt::format(FMT_COMPILE("{:%FT%T}.{:09}Z"), fmt::gmtime(seconds),
+                     (remainder_ns + kSecond) % kSecond);
 }
 
-ReportJson make_attributes_json(const std::string& name_field, const std::string& name,
-                                const Attributes& attributes) {
+// A JSON object with one field, and without its closing brace.
+std::string begin_json_object(const std::string& field, const std::string& bytes) {
   ReportJson object;
-  set_bytes_field(object, name_field, name);
-  object.update({{"type", get_file_type_name(attributes.mode).word},
-                 {"inode", attributes.inode_number},
-                 {"mode", fmt::format("{:04o}", attributes.mode & ALLPERMS)},
-                 {"nlink", attributes.link_count},
-                 {"uid", attributes.uid},
-                 {"gid", attributes.gid},
-                 {"size", attributes.size},
-                 {"device", attributes.device},
-                 {"atime_ns", attributes.atime_ns},
-                 {"mtime_ns", attributes.mtime_ns},
-                 {"ctime_ns", attributes.ctime_ns}});
-  return object;
+  set_bytes_field(object, field, bytes);
+  std::string text = format_json(object);
+  text.pop_back();
+  return text;
+}
+
+// Builds no ReportJson of the attributes, which would dominate the time of a large listing.
+std::string format_attributes_json(const std::string& name_field, const std::string& name,
+                                   const Attributes& attributes) {
+  return fmt::format(
+      FMT_COMPILE(R"({},"type":"{}","inode":{},"mode":"{:04o}","nlink":{},"uid":{},"gid":{},)"
+                  R"("size":{},"device":{},"atime_ns":{},"mtime_ns":{},"ctime_ns":{}}})"),
+      begin_json_object(name_field, name), get_file_type_name(attributes.mode).word,
+      attributes.inode_number, attributes.mode & ALLPERMS, attributes.link_count, attributes.uid,
+      attributes.gid, attributes.size, attributes.device, attributes.atime_ns, attributes.mtime_ns,
+      attributes.ctime_ns);
 }
 
 std::string format_attributes(const std::string& path, const Attributes& attributes) {
@@ -77,73 +82,73 @@ std::string format_long_entry(const DirectoryEntry& entry) {
                        format_name(entry.name));
   }
   const Attributes& attributes = *entry.attributes;
-  return fmt::format("{} {:3} {:5} {:5} {:10} {} {}", format_mode(attributes.mode),
+  return fmt::format(FMT_COMPILE("{} {:3} {:5} {:5} {:10} {} {}"), format_mode(attributes.mode),
                      attributes.link_count, attributes.uid, attributes.gid, attributes.size,
                      format_timestamp(attributes.mtime_ns), format_name(entry.name));
 }
 
 void run_stat(ClientSession& session, const FsArguments& arguments) {
-  for (const std::string& path : arguments.paths) {
-    const Response stat =
-        session.execute_and_report({.location = {{}, path}, .flags = arguments.flags});
-    if (stat.error != 0) continue;
-    session.print_line(arguments.is_json
-                           ? format_json(make_attributes_json("path", path, stat.attributes))
-                           : format_attributes(path, stat.attributes));
-  }
+  const auto print_attributes = [&](const std::string& path, const Response& stat) {
+    if (stat.error != 0) return session.report_error(path, stat.error);
+    session.print_line(arguments.is_json ? format_attributes_json("path", path, stat.attributes)
+                                         : format_attributes(path, stat.attributes));
+  };
+  execute_on_paths(session, arguments.paths, {.flags = arguments.flags}, print_attributes);
 }
 
-// The entries of the directory `path`, sorted by name, or the one entry of any other file.
-Response read_listing(ClientSession& session, const std::string& path, bool with_attributes) {
+// Adds the entries of the directory `path`, or the one entry of any other file. Returns an errno
+// value.
+int read_listing(ClientSession& session, const std::string& path, bool with_attributes,
+                 SortedListing& listing) {
   const Location location{{}, path};
   const Response own =
       session.execute_request({.location = location, .flags = kSkipDirectoryTimes});
-  if (own.error != 0) return {.error = own.error};
+  if (own.error != 0) return own.error;
   const Response target =
       S_ISLNK(own.attributes.mode) && !with_attributes
           ? session.execute_request(
                 {.location = location, .flags = kSkipDirectoryTimes | kFollowSymlink})
           : own;
-  if (!S_ISDIR(target.attributes.mode))
-    return {.entries = {{.name = path, .attributes = own.attributes}}};
-  Response listing = read_all_pages([&](uint64_t cookie) {
-    return session.execute_request({.operation = Operation::kReaddir,
-                                    .location = {target.handle, {}},
-                                    .flags = with_attributes ? kWithAttributes : 0U,
-                                    .cookie = cookie});
-  });
-  std::sort(listing.entries.begin(), listing.entries.end(),
-            [](const auto& left, const auto& right) { return left.name < right.name; });
-  return listing;
+  if (!S_ISDIR(target.attributes.mode)) {
+    listing.add_entries({{.name = path, .attributes = own.attributes}});
+    return 0;
+  }
+  return read_all_pages(
+      {.operation = Operation::kReaddir,
+       .location = {target.handle, {}},
+       .flags = with_attributes ? kWithAttributes : 0U,
+       .credentials = session.get_credentials()},
+      std::bind_front(&BlockingClient::execute_requests, &session.get_client()),
+      [&](std::vector<DirectoryEntry>& page, uint64_t) { listing.add_entries(page); });
 }
 
-ReportJson make_listing_json(const std::string& path, const Response& listing) {
-  ReportJson object;
-  set_bytes_field(object, "path", path);
-  ReportJson& entries = object["entries"] = ReportJson::array();
-  for (const DirectoryEntry& entry : listing.entries) {
-    if (entry.attributes) {
-      entries.push_back(make_attributes_json("name", entry.name, *entry.attributes));
-    } else {
-      set_bytes_field(entries.emplace_back(), "name", entry.name);
-    }
-  }
-  return object;
+void print_listing_json(ClientSession& session, const std::string& path,
+                        const SortedListing& listing) {
+  session.print_text(begin_json_object("path", path) + R"(,"entries":[)");
+  std::string_view separator;
+  listing.visit_entries([&](const DirectoryEntry& entry) {
+    session.print_text(std::exchange(separator, ","));
+    session.print_text(entry.attributes
+                           ? format_attributes_json("name", entry.name, *entry.attributes)
+                           : begin_json_object("name", entry.name) + "}");
+  });
+  session.print_line("]}");
 }
 
 void run_ls(ClientSession& session, const FsArguments& arguments) {
   for (const std::string& path :
        arguments.paths.empty() ? std::vector<std::string>{"/"} : arguments.paths) {
-    const Response listing = read_listing(session, path, arguments.is_long || arguments.is_json);
-    if (listing.error != 0) {
-      session.report_error(path, listing.error);
+    SortedListing listing;
+    if (const int error =
+            read_listing(session, path, arguments.is_long || arguments.is_json, listing)) {
+      session.report_error(path, error);
     } else if (arguments.is_json) {
-      session.print_json(make_listing_json(path, listing));
+      print_listing_json(session, path, listing);
     } else {
       if (arguments.paths.size() > 1) session.print_line(format_name(path) + ":");
-      for (const DirectoryEntry& entry : listing.entries) {
+      listing.visit_entries([&](const DirectoryEntry& entry) {
         session.print_line(arguments.is_long ? format_long_entry(entry) : format_name(entry.name));
-      }
+      });
     }
   }
 }
@@ -171,14 +176,14 @@ void run_find(ClientSession& session, const FsArguments& arguments) {
 }
 
 void run_readlink(ClientSession& session, const FsArguments& arguments) {
-  for (const std::string& path : arguments.paths) {
-    const Response link = session.execute_and_report({Operation::kReadlink, {{}, path}});
-    if (link.error != 0) continue;
+  const auto print_target = [&](const std::string& path, const Response& link) {
+    if (link.error != 0) return session.report_error(path, link.error);
     ReportJson object;
     set_bytes_field(object, "path", path);
     set_bytes_field(object, "target", link.value);
     session.print_line(arguments.is_json ? format_json(object) : format_name(link.value));
-  }
+  };
+  execute_on_paths(session, arguments.paths, {Operation::kReadlink}, print_target);
 }
 
 }  // namespace

@@ -23,10 +23,10 @@ uint64_t parse_number(std::string_view text, int base, uint64_t maximum,
 }
 
 void execute_on_each_path(ClientSession& session, const FsArguments& arguments, Request request) {
-  for (const std::string& path : arguments.paths) {
-    request.location.path = path;
-    session.execute_and_report(request);
-  }
+  execute_on_paths(session, arguments.paths, std::move(request),
+                   [&](const std::string& path, const Response& response) {
+                     if (response.error != 0) session.report_error(path, response.error);
+                   });
 }
 
 // Returns an errno value. An existing directory is not an error.
@@ -89,15 +89,16 @@ void run_rm(ClientSession& session, const FsArguments& arguments) {
   const TreeObserver observer{
       [&](const std::string&, uint32_t) { session.show_entry_count("removing", ++entry_count); },
       std::bind_front(&ClientSession::report_error, &session)};
-  for (const std::string& path : arguments.paths) {
-    const int error = session.execute_request({Operation::kUnlink, {{}, path}}).error;
-    if (error == EISDIR && arguments.is_recursive) {
-      check_removable_path(path);
-      remove_tree(session.get_client(), session.get_credentials(), path, observer);
-    } else if (error != 0 && (error != ENOENT || !arguments.is_forced)) {
-      session.report_error(path, error);
-    }
-  }
+  execute_on_paths(session, arguments.paths, {Operation::kUnlink},
+                   [&](const std::string& path, const Response& response) {
+                     const int error = response.error;
+                     if (error == EISDIR && arguments.is_recursive) {
+                       check_removable_path(path);
+                       remove_tree(session.get_client(), session.get_credentials(), path, observer);
+                     } else if (error != 0 && (error != ENOENT || !arguments.is_forced)) {
+                       session.report_error(path, error);
+                     }
+                   });
 }
 
 void run_rmdir(ClientSession& session, const FsArguments& arguments) {

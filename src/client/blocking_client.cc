@@ -40,11 +40,21 @@ const ClusterMap& BlockingClient::wait_for_cluster_map() {
 }
 
 Response BlockingClient::execute_request(Request request) {
-  const auto results = std::make_shared<std::vector<Response>>();
-  core_.submit_request(cache_, std::move(request),
-                       [results](Response response) { results->push_back(std::move(response)); });
-  wait_until([&] { return !results->empty(); });
-  return std::move(results->front());
+  return std::move(execute_requests({std::move(request)}).front());
+}
+
+std::vector<Response> BlockingClient::execute_requests(std::vector<Request> requests) {
+  const auto results = std::make_shared<PendingResults<Response>>();
+  results->values.resize(requests.size());
+  results->outstanding_count = requests.size();
+  for (size_t index = 0; index < requests.size(); ++index) {
+    core_.submit_request(cache_, std::move(requests[index]), [results, index](Response response) {
+      results->values[index] = std::move(response);
+      --results->outstanding_count;
+    });
+  }
+  wait_until([&] { return results->outstanding_count == 0; });
+  return std::move(results->values);
 }
 
 std::vector<AdminReply> BlockingClient::call_shards(const std::vector<ShardCall>& calls) {

@@ -37,6 +37,8 @@ class BlockingClient {
       : core_(core), clock_(clock), run_until_(std::move(run_until)) {}
 
   Response execute_request(Request request);
+  // Runs `requests` concurrently and returns their responses in order.
+  std::vector<Response> execute_requests(std::vector<Request> requests);
   // Runs `calls` concurrently and returns their replies in order. Throws UnavailableError on the
   // first AdminError.
   std::vector<AdminReply> call_shards(const std::vector<ShardCall>& calls);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/client_thread.h"
-#include "client/tree_walker.h"
+#include "client/directory_reader.h"
 #include "io/file_descriptor.h"
 
 namespace canopy {
@@ -40,9 +40,15 @@ Response Client::list_directory(const PathArgument& path, uint32_t flags) {
   // By handle, so that all pages come from one directory even if it is renamed.
   const Response directory = get_attributes(path, kFollowSymlink | kSkipDirectoryTimes);
   if (directory.error != 0) return {.error = directory.error};
-  return read_all_pages([&](uint64_t cookie) {
-    return read_directory_page({directory.handle, ""}, cookie, flags);
-  });
+  std::vector<DirectoryEntry> entries;
+  const int error = read_all_pages(
+      {.operation = Operation::kReaddir, .location = {directory.handle, ""}, .flags = flags},
+      [this](std::vector<Request> requests) { return execute_requests(std::move(requests)); },
+      [&](std::vector<DirectoryEntry>& page, uint64_t expected_count) {
+        if (expected_count > entries.capacity()) entries.reserve(expected_count * 3 / 2);
+        std::move(page.begin(), page.end(), std::back_inserter(entries));
+      });
+  return error == 0 ? Response{.entries = std::move(entries)} : Response{.error = error};
 }
 
 std::vector<Response> Client::execute_batch(const Batch& batch) {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "client/directory_reader.h"
 #include "client/path.h"
 
 namespace canopy {
@@ -20,14 +21,16 @@ struct TreeNode {
   std::string path;
   std::string name;  // The whole path for the top node.
   Handle handle;
-  size_t pending_count = 1;  // Unfinished children, plus one until its own listing ends.
+  uint64_t listed_count = 0;
+  size_t pending_count = 1;  // Unfinished children and pages.
   bool has_failed = false;   // It or a descendant remains.
+  bool has_reported_error = false;
 };
 
 struct Task {
   std::shared_ptr<TreeNode> node;
   Operation operation = Operation::kStat;
-  uint64_t cookie = 0;
+  CookieInterval interval;
 };
 
 class TreeWalker {
@@ -46,7 +49,7 @@ class TreeWalker {
         submit_task(tasks_.back());
       }
       client_.wait_until([&] { return !completions_->empty(); });
-      for (const auto& [task, response] : std::exchange(*completions_, {})) {
+      for (auto& [task, response] : std::exchange(*completions_, {})) {
         outstanding_cost_ -= get_cost(task.operation);
         handle_response(task, response);
         // Every remaining task could take another whole timeout.
@@ -61,7 +64,7 @@ class TreeWalker {
   void submit_task(const Task& task) {
     const TreeNode& node = *task.node;
     Request request{
-        .operation = task.operation, .cookie = task.cookie, .credentials = credentials_};
+        .operation = task.operation, .cookie = task.interval.cookie, .credentials = credentials_};
     if (task.operation == Operation::kStat) request.flags = kSkipDirectoryTimes;
     if (task.operation == Operation::kReaddir) {
       request.location.base = node.handle;
@@ -75,15 +78,17 @@ class TreeWalker {
                                       });
   }
 
-  void handle_response(const Task& task, const Response& response) {
+  void handle_response(const Task& task, Response& response) {
     const std::shared_ptr<TreeNode>& node = task.node;
     if (response.error != 0) {
       const bool is_removed = response.error == ENOENT || response.error == ESTALE;
-      node->has_failed = !is_removed || !node->parent;
-      if (node->has_failed) observer_.on_error(node->path, response.error);
+      if ((!is_removed || !node->parent) && !std::exchange(node->has_reported_error, true)) {
+        node->has_failed = true;
+        observer_.on_error(node->path, response.error);
+      }
     }
     if (task.operation == Operation::kReaddir) {
-      handle_page(node, response);
+      handle_page(node, task.interval.end_cookie, response);
     } else if (task.operation == Operation::kStat && response.error == 0) {
       handle_attributes(node, response);
     } else {
@@ -101,8 +106,11 @@ class TreeWalker {
     }
   }
 
-  void handle_page(const std::shared_ptr<TreeNode>& directory, const Response& page) {
-    if (page.next_cookie != 0) tasks_.push_back({directory, Operation::kReaddir, page.next_cookie});
+  void handle_page(const std::shared_ptr<TreeNode>& directory, uint64_t end_cookie,
+                   Response& page) {
+    clip_page(page, end_cookie);
+    directory->listed_count += page.entries.size();
+    if (page.next_cookie != 0) queue_pages(directory, {page.next_cookie, end_cookie});
     for (const DirectoryEntry& entry : page.entries) {
       std::string path = join_path(directory->path, entry.name);
       observer_.on_entry(path, entry.file_type);
@@ -112,7 +120,16 @@ class TreeWalker {
           {std::make_shared<TreeNode>(TreeNode{directory, std::move(path), entry.name}),
            S_ISDIR(entry.file_type) ? Operation::kStat : Operation::kUnlink});
     }
-    if (page.next_cookie == 0) release_directory(directory);
+    release_directory(directory);
+  }
+
+  void queue_pages(const std::shared_ptr<TreeNode>& directory, const CookieInterval& unread) {
+    auto intervals = unread.end_cookie == 0 ? plan_intervals(unread.cookie, directory->listed_count)
+                                            : std::vector{unread};
+    directory->pending_count += intervals.size();
+    for (; !intervals.empty(); intervals.pop_back()) {
+      tasks_.push_back({directory, Operation::kReaddir, intervals.back()});
+    }
   }
 
   void finish_node(const TreeNode& node) {
@@ -140,17 +157,6 @@ class TreeWalker {
 };
 
 }  // namespace
-
-Response read_all_pages(const std::function<Response(uint64_t cookie)>& read_page) {
-  Response listing;
-  do {
-    Response page = read_page(listing.next_cookie);
-    if (page.error != 0) return page;
-    for (DirectoryEntry& entry : page.entries) listing.entries.push_back(std::move(entry));
-    listing.next_cookie = page.next_cookie;
-  } while (listing.next_cookie != 0);
-  return listing;
-}
 
 void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
                const TreeObserver& observer) {

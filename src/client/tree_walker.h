@@ -8,9 +8,6 @@
 
 namespace canopy {
 
-// Concatenates the pages that `read_page` returns for each cookie, or returns its first error.
-Response read_all_pages(const std::function<Response(uint64_t cookie)>& read_page);
-
 struct TreeObserver {
   // `file_type` holds the S_IFMT bits.
   std::function<void(const std::string& path, uint32_t file_type)> on_entry;

@@ -47,6 +47,32 @@ TEST_F(FsCommandsTest, BuildsListsAndRemovesTree) {
   EXPECT_THAT(check_canopy({"fsck"}), HasSubstr("clean: 0 paths"));
 }
 
+TEST_F(FsCommandsTest, ProcessesDependentPathsInOrder) {
+  check_canopy({"fs", "mkdir", "/a/x", "/a/y", "/a/y/1", "/a/y/2", "/a/y/2/z"});
+  check_canopy({"fs", "rmdir", "/a/y/2/z", "/a/y/1", "/a/y/2", "/a/y/", "/a/x"});
+  EXPECT_THAT(find_paths("/a"), testing::ElementsAre("d\t/a"));
+}
+
+TEST_F(FsCommandsTest, SortsFindsAndRemovesADirectoryOfManyPages) {
+  std::set<std::string> names = {"common-p", "common-prefix-of", "\xc3\xa9"};
+  for (int index = 0; index < 9000; ++index)
+    names.insert("common-prefix-of" + std::to_string(index));
+  std::vector<std::string> arguments = {"fs", "create"};
+  std::string expected;
+  for (const std::string& name : names) {
+    arguments.push_back("/b/" + name);
+    expected += name + "\n";
+  }
+  check_canopy(arguments);
+  EXPECT_TRUE(check_canopy({"fs", "ls", "/b"}) == expected);
+  const json entries = json::parse(check_canopy({"fs", "ls", "--json", "/b"}))["entries"];
+  ASSERT_EQ(entries.size(), names.size());
+  EXPECT_EQ(entries.back()["name"], *names.rbegin());
+  EXPECT_EQ(find_paths("/b").size(), names.size() + 1);
+  check_canopy({"fs", "rm", "-r", "/b"});
+  EXPECT_THAT(find_paths("/"), testing::ElementsAre("d\t/a"));
+}
+
 TEST_F(FsCommandsTest, ChangesAttributes) {
   check_canopy({"fs", "create", "-m", "600", "/b/file"});
   EXPECT_EQ(stat_path("/b/file")["mode"], "0600");

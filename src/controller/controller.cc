@@ -7,6 +7,7 @@
 #include <map>
 
 #include "controller/request_planner.h"
+#include "controller/stored_map.h"
 #include "model/admin_messages.h"
 #include "replication/map_publisher.h"
 #include "runtime/trace_point.h"
@@ -220,7 +221,7 @@ class Controller::Components {
     mark_trace_point("controller.begin_swap");
     is_request_pending_ = true;
     store_.compare_and_swap(
-        key_, revision_, encode(plan.map),
+        key_, stored_.revision, encode(plan.map),
         [this, events = std::move(plan.events),
          on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
           handle_swap_result(result, events);
@@ -230,7 +231,10 @@ class Controller::Components {
 
   void handle_swap_result(const std::optional<SwapResult>& result,
                           const std::vector<std::string>& events) {
-    if (!result) return fail_request("a write to etcd failed or timed out");
+    if (!result) {
+      return fail_request(
+          "a write to etcd failed or timed out; the controller's log has the cause");
+    }
     mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
     if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
     finish_request(result->current);
@@ -250,7 +254,7 @@ class Controller::Components {
                           std::optional<ServerId> server_ahead) {
     if (!result) return fail_request("a read from etcd failed or timed out");
     // The read is linearizable, so it returns every map that a server had seen before it began.
-    if (server_ahead && result->revision == revision_) return report_lost_map(*server_ahead);
+    if (server_ahead && *result == stored_) return report_lost_map(*server_ahead);
     finish_request(*result);
   }
 
@@ -278,10 +282,10 @@ class Controller::Components {
 
   void finish_request(const VersionedValue& current) {
     try {
-      if (current.revision != revision_) adopt_map(current);
+      if (current != stored_) adopt_map(current);
     } catch (const DecodeError& error) {
       return fail_request(
-          fmt::format("the etcd key {} is not a cluster map: {}", key_, error.what()));
+          fmt::format("the etcd key {} is not a usable cluster map: {}", key_, error.what()));
     }
     failure_cause_.clear();
     is_request_pending_ = false;
@@ -306,10 +310,10 @@ class Controller::Components {
   // Every controller distributes what it learns, because the writer may have failed.
   void adopt_map(const VersionedValue& current) {
     const uint64_t previous_version = map_.version;
-    ClusterMap next = current.revision == 0 ? ClusterMap{} : decode<ClusterMap>(current.value);
+    ClusterMap next = current.revision == 0 ? ClusterMap{} : decode_stored_map(current.value);
     record_primary_changes(next);
     map_ = std::move(next);
-    revision_ = current.revision;
+    stored_ = current;
     if (map_.version <= previous_version) return;
     network_.set_revoked_keys(map_.revoked_key_ids);
     const ControllerMessage update = make_map_update(map_, previous_version);
@@ -334,7 +338,8 @@ class Controller::Components {
   ConsensusStore& store_;
 
   ClusterMap map_;
-  int64_t revision_ = 0;
+  // The revision alone does not identify `map_`, because a replaced etcd repeats revisions.
+  VersionedValue stored_;
   ControllerStatus status_;
   ServerMonitor monitor_;
   MapPublisher publisher_;

@@ -11,6 +11,8 @@ namespace canopy {
 struct VersionedValue {
   std::string value;
   int64_t revision = 0;  // etcd's mod_revision; 0 if the key does not exist.
+
+  bool operator==(const VersionedValue&) const = default;
 };
 
 struct SwapResult {

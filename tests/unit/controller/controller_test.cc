@@ -1,11 +1,13 @@
 #include "controller/controller.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "controller/placement.h"
+#include "controller/stored_map.h"
 #include "model/client_messages.h"
 #include "replication/control_messages.h"
 #include "replication/membership.h"
@@ -189,6 +191,41 @@ TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
   environment.stored = {"\xff", 3};
   run_for(5 * kSecond);
   EXPECT_EQ(environment.stored.revision, 3);
+}
+
+TEST_F(ControllerTest, KeepsMapOfLaterFormatAndNamesThatFormat) {
+  const std::string value = std::string(kMapFormatMarker) + encode(uint64_t{2}, ClusterMap{7});
+  environment.stored = {value, 3};
+  run_for(5 * kSecond);
+  EXPECT_EQ(environment.stored.revision, 3);
+  EXPECT_THAT(controller.get_status().problem, HasSubstr("it has format 2"));
+  EXPECT_THROW(decode<ClusterMap>(value), DecodeError);  // As in release 0.1.0.
+}
+
+// A failure means that ClusterMap has changed: add a format, and keep a decoder for these bytes.
+TEST(StoredMapTest, ReadsEveryFieldOfFormat1) {
+  const ClusterMap map =
+      decode_stored_map(absl::HexStringToBytes("09"                                  // version
+                                               "0103683a31017201070802"              // servers
+                                               "0104000200010702010001010102010506"  // shards
+                                               "02"         // active_controller
+                                               "01ac02"));  // revoked_key_ids
+  EXPECT_EQ(map.version, 9);
+  EXPECT_EQ(map.servers,
+            (std::vector<ServerEntry>{{"h:1", "r", true, 7, 8, ServerMode::kDrained}}));
+  EXPECT_EQ(map.shards,
+            (std::vector<ShardEntry>{{4, 0, {0, 1}, 7, {1, 0}, MemberChange{1, 2, true}, 5, 6}}));
+  EXPECT_EQ(map.active_controller, 2);
+  EXPECT_THAT(map.revoked_key_ids, testing::ElementsAre(300));
+}
+
+TEST_F(ControllerTest, AdoptsMapThatAReplacedEtcdStoresAtTheSameRevision) {
+  run_for(5 * kSecond);
+  ClusterMap map = get_map();
+  map.version += 1000;
+  environment.stored.value = encode(map);
+  run_for(5 * kSecond);
+  EXPECT_EQ(get_map().version, map.version);
 }
 
 TEST_F(ControllerTest, RefusesUnknownServerAndOtherCluster) {

@@ -43,6 +43,11 @@ void load_tls_files(SSL_CTX* context, const TlsFiles& files) {
   check_file_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
                     "key_file", files.key_file);
   check_file_loaded(SSL_CTX_check_private_key(context), "key_file", files.key_file);
+  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) < 0) {
+    throw ConfigurationError(fmt::format(
+        "certificate_file {} has expired; issue a new key, or correct this host's clock",
+        files.certificate_file.string()));
+  }
 }
 
 TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {

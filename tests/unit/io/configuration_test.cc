@@ -116,6 +116,14 @@ TEST_F(ConfigurationTest, GeneratesPrivateKeyForEachRole) {
   }
 }
 
+TEST_F(ConfigurationTest, NamesExpiredCertificate) {
+  const auto& keys = directory_.get_path();
+  generate_cluster_keys(keys);
+  issue_cluster_key(keys, keys, "old", {.role = Role::kClient}, /*validity_days=*/-1);
+  EXPECT_THAT([&] { return TlsContext(get_key_files(keys, "old")); },
+              throws_error("old.crt has expired"));
+}
+
 TEST_F(ConfigurationTest, NamesUnusableKeyFile) {
   const auto& keys = directory_.get_path();
   generate_cluster_keys(keys);

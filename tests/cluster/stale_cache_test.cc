@@ -2,6 +2,7 @@
 #include "canopy/client.h"
 #include "client/blocking_client.h"
 #include "client/client_runtime.h"
+#include "client/location_cache.h"
 #include "cluster/cluster_fixture.h"
 
 namespace canopy {
@@ -12,10 +13,15 @@ constexpr size_t kClientCount = 20'000;
 
 using Caches = std::vector<std::shared_ptr<LocationCache>>;
 
-// Sends one exclusive create from each cache at once. Returns the total number of forwards.
-uint64_t create_files(BlockingClient& client, const Caches& caches, const std::string& prefix) {
+struct RoundCounts {
+  uint64_t forward_count = 0;
+  uint64_t retransmission_count = 0;
+};
+
+// Sends one exclusive create from each cache at once.
+RoundCounts create_files(BlockingClient& client, const Caches& caches, const std::string& prefix) {
   ClientCore& core = client.get_core();
-  const uint64_t initial_forward_count = core.get_counters().forward_count;
+  const ClientCounters initial = core.get_counters();
   Request request{.operation = Operation::kCreate,
                   .flags = kExclusive,
                   .credentials = get_process_credentials()};
@@ -27,7 +33,22 @@ uint64_t create_files(BlockingClient& client, const Caches& caches, const std::s
   }
   client.wait_until([&] { return errors.size() == caches.size(); });
   EXPECT_THAT(errors, testing::Each(0));
-  return core.get_counters().forward_count - initial_forward_count;
+  return {core.get_counters().forward_count - initial.forward_count,
+          core.get_counters().retransmission_count - initial.retransmission_count};
+}
+
+// Every fourth attempt of a request ignores the cache and so costs one forward. No other may.
+void expect_current_caches(BlockingClient& client, const Caches& caches, const std::string& prefix,
+                           ShardId expected_owner) {
+  std::string anchor;
+  for (size_t index = 0; index < caches.size(); ++index) {
+    caches[index]->predict_anchor({Operation::kCreate, {{}, prefix + std::to_string(index)}},
+                                  anchor);
+    ASSERT_EQ(caches[index]->find_owner(anchor).shard, expected_owner) << "index=" << index;
+  }
+  const RoundCounts counts = create_files(client, caches, prefix);
+  EXPECT_LE(counts.forward_count, counts.retransmission_count / 3);
+  fmt::print("retransmission_count={}\n", counts.retransmission_count);
 }
 
 // A move has settled when every shard has the same range map.
@@ -43,10 +64,6 @@ bool has_equal_range_maps(BlockingClient& client) {
 }
 
 TEST_F(ClusterTest, StaleCachesCostAtMostTwoForwardsOnce) {
-#ifdef CANOPY_HAS_SANITIZERS
-  GTEST_SKIP() << "20,000 concurrent requests overload a sanitized server, and retransmissions to "
-                  "random shards then count as forwards";
-#endif
   start_cluster(kServerCount, {"--balancer", "off"});
   const auto configuration = load_client_configuration(get_client_configuration());
   const TlsContext tls_context(configuration.tls);
@@ -62,12 +79,12 @@ TEST_F(ClusterTest, StaleCachesCostAtMostTwoForwardsOnce) {
   check_canopy({"fs", "mkdir", "/hot"});
   move_through({"1"});
   create_files(client, caches, "/hot/first-");
-  ASSERT_EQ(create_files(client, caches, "/hot/cached-"), 0);
+  expect_current_caches(client, caches, "/hot/cached-", 1);
 
   move_through({"2", "1", "3", "4", "2", "5"});
-  EXPECT_GT(create_files(client, caches, "/hot/stale-"), 0);
+  EXPECT_GT(create_files(client, caches, "/hot/stale-").forward_count, 0);
   EXPECT_LE(runtime.get_core().get_counters().max_forward_count, 2);
-  EXPECT_EQ(create_files(client, caches, "/hot/corrected-"), 0);
+  expect_current_caches(client, caches, "/hot/corrected-", 5);
   EXPECT_THAT(check_canopy({"fsck", "--json"}),
               testing::HasSubstr(fmt::format("\"file_count\":{},", 4 * kClientCount)));
   fmt::print("max_forward_count={}\n", runtime.get_core().get_counters().max_forward_count);

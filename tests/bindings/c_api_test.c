@@ -2,6 +2,7 @@
 #include <assert.h>
 #include <canopy/canopy.h>
 #include <errno.h>
+#include <stdlib.h>
 #include <string.h>
 
 static CanopyResults* execute_request(CanopyClient* client, CanopyRequest request, int error) {
@@ -43,8 +44,21 @@ static void test_invalid_batch_executes_nothing(CanopyClient* client) {
   canopy_free_results(execute_request(client, (CanopyRequest){.path = "/c-invalid"}, ENOENT));
 }
 
+static const char* configuration_file;
+
+// Runs after the exit handlers that libraries register on first use, as a global destructor does.
+static void test_request_during_exit(void) {
+  CanopyClient* client = canopy_open_client(configuration_file, 120000, NULL, 0);
+  assert(client != NULL);
+  canopy_free_results(
+      execute_request(client, (CanopyRequest){.operation = kCanopyMkdir, .path = "/c-exit"}, 0));
+  canopy_close_client(client);
+}
+
 int main(int argc, char** argv) {
   assert(argc == 2);
+  configuration_file = argv[1];
+  atexit(test_request_during_exit);
   char error[8];
   assert(canopy_open_client("absent.toml", 1000, error, sizeof(error)) == NULL);
   assert(strlen(error) == sizeof(error) - 1);

@@ -43,6 +43,24 @@ struct ClientRetransmissionTest : ScriptedTest {
   size_t next_file_index = 0;
 };
 
+// A host without power sends no reset, and a restarted one sends it only in answer to a packet.
+TEST_F(ClientRetransmissionTest, WritesResumeSoonAfterATotalPowerLoss) {
+  for (Nanoseconds outage_ns = 0; outage_ns < 12 * kSecond; outage_ns += 430 * kMillisecond) {
+    const auto creates = start_creates(20);
+    crash_controller(0, CrashKind::kPowerLoss);
+    for (ServerId server = 0; server < get_server_count(); ++server) {
+      crash_server(server, CrashKind::kPowerLoss);
+    }
+    run_for(outage_ns);
+    restart_controller(0);
+    for (ServerId server = 0; server < get_server_count(); ++server) restart_server(server);
+    const Nanoseconds restart_ns = get_now_ns();
+    expect_successes(creates);
+    EXPECT_LT(get_now_ns() - restart_ns, 300 * kMillisecond) << "outage_ns=" << outage_ns;
+    run_for(5 * kSecond);
+  }
+}
+
 struct OverloadedOwnerTest : ClientRetransmissionTest {
   OverloadedOwnerTest() : ClientRetransmissionTest(make_slow_server_options()) {}
 };

@@ -23,6 +23,7 @@ enum class KeyedType : uint8_t {
   kGrantRequest,
   kGrantRelease,
   kProbe,
+  kSlotRequest,
 };
 
 struct KeyedMessage {

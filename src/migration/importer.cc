@@ -1,5 +1,6 @@
 #include "migration/importer.h"
 
+#include "base/experiment.h"
 #include "migration/slice.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
@@ -19,7 +20,7 @@ void import_handoff(Participant& participant, const Handoff& handoff) {
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
   transport.ownership.record_import(handoff.row);
   context.counters.imported_record_count += handoff.record_count;
-  transport.router.route_held_messages();
+  if (get_design() != Design::kSlotsAhead) transport.router.route_held_messages();
 }
 
 }  // namespace canopy

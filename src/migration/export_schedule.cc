@@ -7,6 +7,8 @@ namespace {
 
 // Each importer may have one handoff in flight even if that exceeds its part of the window.
 constexpr size_t kMaxImporterCount = 32;
+// About 50 ms of the event loop, during which requests get a tenth of it.
+constexpr uint64_t kMaxPriorityHandoffCount = 96;
 
 // In multiples of ShardSettings::handoff_window_bytes and handoff_record_count.
 struct ExportLimits {
@@ -17,13 +19,19 @@ struct ExportLimits {
 
 // Requests queue behind the handoffs in flight. During an export by heat they queue at the exporter
 // anyway, and the queue grows until the export ends. See journal/handoff-pipeline.md.
-ExportLimits get_limits(MoveReason reason) {
-  if (reason == MoveReason::kHeat) return {16, 4, 16};
+ExportLimits get_limits(MoveReason reason, uint64_t hot_handoff_count) {
+  if (reason == MoveReason::kHeat)
+    return {16, 4, hot_handoff_count <= kMaxPriorityHandoffCount ? 16U : 2U};
   if (is_background_move(reason)) return {0.125, 0.125, 2};
   return {1, 1, 2};
 }
 
-std::vector<size_t> sort_exports(const StateStore& state, std::span<const Export> exports) {
+struct ExportOrder {
+  std::vector<size_t> indexes;
+  uint64_t hot_record_count = 0;  // That the exports by heat have yet to send.
+};
+
+ExportOrder sort_exports(const StateStore& state, std::span<const Export> exports) {
   std::vector<std::pair<uint64_t, size_t>> hot_exports;  // Remaining records, index.
   for (size_t index = 0; index < exports.size(); ++index) {
     const Export& job = exports[index];
@@ -32,13 +40,15 @@ std::vector<size_t> sort_exports(const StateStore& state, std::span<const Export
                              index);
   }
   absl::c_sort(hot_exports);
-  std::vector<size_t> indexes;
-  indexes.reserve(exports.size());
-  for (const auto& [record_count, index] : hot_exports) indexes.push_back(index);
-  for (size_t index = exports.size(); index-- > 0;) {
-    if (exports[index].reason != MoveReason::kHeat) indexes.push_back(index);
+  ExportOrder order;
+  for (const auto& [record_count, index] : hot_exports) {
+    order.indexes.push_back(index);
+    order.hot_record_count += record_count;
   }
-  return indexes;
+  for (size_t index = exports.size(); index-- > 0;) {
+    if (exports[index].reason != MoveReason::kHeat) order.indexes.push_back(index);
+  }
+  return order;
 }
 
 }  // namespace
@@ -48,7 +58,8 @@ std::vector<ScheduledExport> schedule_exports(const StateStore& state,
                                               std::span<const Export> exports) {
   std::vector<ScheduledExport> schedule;
   absl::InlinedVector<ShardId, kMaxImporterCount> importers;
-  for (const size_t index : sort_exports(state, exports)) {
+  const ExportOrder order = sort_exports(state, exports);
+  for (const size_t index : order.indexes) {
     if (!absl::c_linear_search(importers, exports[index].importer)) {
       if (importers.size() == kMaxImporterCount) continue;
       importers.push_back(exports[index].importer);
@@ -56,7 +67,8 @@ std::vector<ScheduledExport> schedule_exports(const StateStore& state,
     schedule.push_back({index});
   }
   for (ScheduledExport& scheduled : schedule) {
-    const ExportLimits limits = get_limits(exports[scheduled.index].reason);
+    const ExportLimits limits = get_limits(exports[scheduled.index].reason,
+                                           order.hot_record_count / settings.handoff_record_count);
     scheduled.window_bytes =
         settings.handoff_window_bytes *
         std::min(limits.shared_window_factor / importers.size(), limits.max_importer_window_factor);

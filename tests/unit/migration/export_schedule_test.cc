@@ -48,6 +48,15 @@ TEST_F(ExportScheduleTest, WideHeatSplitNeedsNoAcknowledgement) {
   EXPECT_GE(schedule.back().window_bytes, kRecordCount * kBytesPerRecord);
 }
 
+TEST_F(ExportScheduleTest, OnlyASmallHeatSplitHasPriorityOverRequests) {
+  add_export(MoveReason::kOperator, 1, 1);
+  const uint64_t operator_limit = make_schedule().front().turn_record_limit;
+  add_export(MoveReason::kHeat, 2, 30'000);
+  EXPECT_GT(make_schedule().front().turn_record_limit, operator_limit);
+  add_export(MoveReason::kHeat, 3, 30'000);
+  EXPECT_EQ(make_schedule().front().turn_record_limit, operator_limit);
+}
+
 TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
   for (ShardId importer = 1; importer <= 100; ++importer)
     add_export(MoveReason::kOperator, importer, 1);

@@ -24,7 +24,6 @@ enum class KeyedType : uint8_t {
   kGrantRelease,
   kProbe,
   kSlotRequest,
-  kReply,  // The body is a ClientRoute and a reply.
 };
 
 struct KeyedMessage {

@@ -265,11 +265,6 @@ class Shard::Components : public BalancerHost {
       }
       case KeyedType::kSlotRequest:
         return exporter_.send_slot(key);
-      case KeyedType::kReply: {
-        Decoder decoder(message.body);
-        const auto route = decoder.read<ClientRoute>();
-        return transport_.context.output.send_to_client(route, decoder.get_remainder());
-      }
       case KeyedType::kUnlock:
         return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
       case KeyedType::kCompletion:

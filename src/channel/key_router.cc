@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/experiment.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -79,9 +78,6 @@ void KeyRouter::hold_message(const KeyedMessage& message) {
     context_.store.put_record(Table::kParked, held.parked_key, held.encoded);
   }
   held_messages_.push_back(std::move(held));
-  if (get_design() == Design::kSlotsAhead && message.type != KeyedType::kSlotRequest) {
-    send_message({KeyedType::kSlotRequest, 0, 0, message.key, {}});
-  }
 }
 
 }  // namespace canopy

@@ -23,7 +23,6 @@ enum class KeyedType : uint8_t {
   kGrantRequest,
   kGrantRelease,
   kProbe,
-  kSlotRequest,
 };
 
 struct KeyedMessage {

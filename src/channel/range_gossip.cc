@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace canopy {
 namespace {
 
@@ -49,10 +47,6 @@ void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& 
 void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
   for (const RangeRowView& hint : hints.rows) {
     std::vector<RangeRow> parts = ownership_.learn_hint(hint);
-    if (hints.are_hot && hints.sequence == 0 && get_design() == Design::kSlotsAhead) {
-      hot_rows_.push_back({hint.copy_row(), clocks_.get_logical_time_ms()});
-      continue;
-    }
     if (hints.is_broadcast) parts = {hint.copy_row()};
     for (RangeRow& part : parts) {
       queue_change({std::move(part.range), hints.subtree_size}, hints.are_hot);

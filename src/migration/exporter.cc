@@ -60,15 +60,6 @@ bool Exporter::send_handoffs() {
   return has_reached_limit;
 }
 
-void Exporter::send_slot(std::string_view key) {
-  const std::string_view slot = round_down_to_boundary(key);
-  if (!is_slot(slot)) return;
-  for (Export& job : exports_) {
-    if (slot < job.cursor || slot >= job.range.end) continue;
-    send_handoff(job, {get_prefix_range(slot), transport_.ownership.get_map().find_owner(slot)});
-  }
-}
-
 void Exporter::advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count) {
   Export& job = exports_[scheduled.index];
   const auto may_send = [&] {
@@ -145,11 +136,9 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   participant_.changes.record_export();
   participant_.scheduler.notify_export(row.range);
 
+  job.cursor = row.range.end;
   job.record_count += slice.record_count;
-  if (!transport_.ownership.owns_part_of({job.cursor, row.range.begin})) {
-    job.cursor = row.range.end;
-    log_export(job);
-  }
+  log_export(job);
   context_.counters.exported_record_count += slice.record_count;
   return slice.record_count;
 }

@@ -26,8 +26,6 @@ class Exporter {
   std::vector<Export> stop_exports(const KeyRange& range, ExportState state);
   // Sends a bounded number of handoffs. Returns whether more could be sent at once.
   bool send_handoffs();
-  // Hands off the slot of `key` ahead of the cursor, if it is being exported.
-  void send_slot(std::string_view key);
 
   // The parts [cursor, range.end) are disjoint.
   const std::vector<Export>& get_exports() const { return exports_; }

@@ -1,6 +1,5 @@
 #include "migration/importer.h"
 
-#include "base/experiment.h"
 #include "migration/slice.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
@@ -20,7 +19,7 @@ void import_handoff(Participant& participant, const Handoff& handoff) {
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
   transport.ownership.record_import(handoff.row);
   context.counters.imported_record_count += handoff.record_count;
-  if (get_design() != Design::kSlotsAhead) transport.router.route_held_messages();
+  transport.router.route_held_messages();
 }
 
 }  // namespace canopy

@@ -1,6 +1,5 @@
 #include "shard/shard.h"
 
-#include "base/experiment.h"
 #include "migration/importer.h"
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
@@ -150,12 +149,6 @@ class Shard::Components : public BalancerHost {
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     // The importer could be a new shard, which the restore has not fenced.
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
-    if (get_design() != Design::kSlotsAhead || reason != MoveReason::kHeat) return;
-    const Ownership next_owner{importer, get_range_map().find_owner(range.begin).generation + 1};
-    for (ShardId shard = 0; shard < transport_.context.shard_count; ++shard) {
-      transport_.messenger.send_message(shard,
-                                        RangeHints{{{range.begin, range.end, next_owner}}, true});
-    }
   }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
     transport_.messenger.send_without_commit(shard, BalancerMessage{payload});
@@ -221,7 +214,6 @@ class Shard::Components : public BalancerHost {
         const auto batch = decoder.read<ChannelBatch>();
         if (transport_.channels.accept_batch(sender, batch))
           handle_peer_messages(sender, batch.messages);
-        if (get_design() == Design::kSlotsAhead) transport_.router.route_held_messages();
         return;
       }
       case PeerMessageType::kChannelQuery:
@@ -263,8 +255,6 @@ class Shard::Components : public BalancerHost {
         balancer_.record_access(key);
         return batch_.add_task(std::move(task), key);
       }
-      case KeyedType::kSlotRequest:
-        return exporter_.send_slot(key);
       case KeyedType::kUnlock:
         return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
       case KeyedType::kCompletion:

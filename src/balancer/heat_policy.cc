@@ -21,6 +21,7 @@ constexpr double kForwardingFraction = 0.6;
 constexpr size_t kMinWideImporterCount = 4;
 constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
+constexpr int kMaxEmptyPlanCount = 24;
 
 }  // namespace
 
@@ -39,11 +40,16 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
       !detector_.is_rate_high())
     return {};
   next_attempt_ns_ = now_ns + 2 * context_.settings.burst_window_ns;
+  const int previous_empty_plan_count = std::exchange(empty_plan_count_, 0);
   const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
   if (!hot_spot || !sweep_filter_.accept_hot_spot()) return {};
   hot_spot_ = *hot_spot;
 
   const Plan plan = make_plan(context_.loads.list_available_peers(now_ns), now_ns);
+  // A plan takes a millisecond of a saturated thread, and a pinned hot spot never gets one.
+  empty_plan_count_ =
+      plan.exports.empty() ? std::min(previous_empty_plan_count + 1, kMaxEmptyPlanCount) : 0;
+  next_attempt_ns_ += empty_plan_count_ / 2 * context_.settings.burst_window_ns;
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
     if (proposals.empty() || proposals.back().importer != planned.importer) {

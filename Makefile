@@ -10,7 +10,7 @@ CTEST_OPTIONS ?=
 PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-dev \
 	libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev \
 	libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev mold ninja-build \
-	nlohmann-json3-dev liburing-dev pkgconf spin
+	nlohmann-json3-dev pkgconf spin
 # For `canopy mount`, and the programs that its tests run.
 PACKAGES += attr fuse3 git libfuse3-dev nftables rsync sqlite3
 # For the Debian package, and the tests of deployment.

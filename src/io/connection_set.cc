@@ -1,7 +1,5 @@
 #include "io/connection_set.h"
 
-#include "io/send_ring.h"
-
 namespace canopy {
 namespace {
 
@@ -30,8 +28,7 @@ constexpr size_t kClientClassIndex = static_cast<size_t>(TrafficClass::kClient);
 ConnectionSet::ConnectionSet(EventLoop& loop, size_t sender_thread_count)
     : loop_(loop),
       receive_buffer_(kServerBudget.receive_size),
-      senders_(loop, sender_thread_count),
-      ring_(std::make_unique<SendRing>()) {}
+      senders_(loop, sender_thread_count) {}
 
 ConnectionSet::~ConnectionSet() {
   for (const auto& connection : connections_) close_connection(*connection);
@@ -80,7 +77,6 @@ bool ConnectionSet::write_connections() {
     }
     has_work |= has_pending_input(index);
   }
-  ring_->submit_sends();
   if (!background_streams_.empty()) senders_.send_streams(background_streams_);
   background_streams_.clear();
   if (!closed_connections_.empty()) destroy_closed_connections();
@@ -113,8 +109,6 @@ bool ConnectionSet::write_connection(TlsConnection& connection, bool may_use_sen
   if (may_use_senders && size <= FrameStream::kMaxSendSize &&
       (connection.traffic_class == TrafficClass::kClient || size >= kMinServerBackgroundSize)) {
     background_streams_.push_back(&stream);
-  } else if (size <= FrameStream::kMaxSendSize) {
-    ring_->add_send(stream);
   } else {
     has_output = stream.send_output();
   }

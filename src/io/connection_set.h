@@ -16,8 +16,6 @@
 
 namespace canopy {
 
-class SendRing;
-
 class TlsConnection {
  public:
   TlsConnection(SecureSocket socket, std::string_view root)
@@ -92,7 +90,6 @@ class ConnectionSet {
   bool are_clients_paused_ = false;
 
   SenderPool senders_;
-  std::unique_ptr<SendRing> ring_;
   std::vector<FrameStream*> background_streams_;  // Of the current call of write_connections.
   Nanoseconds total_idle_ns_ = 0;  // Of the loop, at the last call of write_connections.
 };

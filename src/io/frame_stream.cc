@@ -30,18 +30,13 @@ void FrameStream::consume_frames(FrameHandler handler) {
   socket_.plaintext.consume(socket_.plaintext.get_size() - input.size());
 }
 
-std::string_view FrameStream::encrypt_output() {
+bool FrameStream::send_output() {
+  wait_for_background_send();
   if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
     const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
     socket_.writer.encrypt_bytes(plaintext, ciphertext_);
     output_.consume(plaintext.size());
   }
-  return ciphertext_.get_bytes();
-}
-
-bool FrameStream::send_output() {
-  wait_for_background_send();
-  encrypt_output();
   send_ciphertext();
   if (send_error_ != 0) output_ = ByteQueue();
   return ciphertext_.is_empty() && !output_.is_empty();
@@ -74,14 +69,10 @@ void FrameStream::send_ciphertext() {
   const std::string_view bytes = ciphertext_.get_bytes();
   if (bytes.empty()) return;
   const ssize_t size = send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  finish_send(size < 0 ? -errno : size);
-}
-
-void FrameStream::finish_send(ssize_t result) {
-  if (result >= 0) {
-    ciphertext_.consume(result);
-  } else if (result != -EAGAIN) {
-    if (send_error_ == 0) send_error_ = static_cast<int>(-result);
+  if (size >= 0) {
+    ciphertext_.consume(size);
+  } else if (errno != EAGAIN) {
+    if (send_error_ == 0) send_error_ = errno;
     ciphertext_ = ByteQueue();
     shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
   }

@@ -43,10 +43,6 @@ class FrameStream {
   // the end of a background send.
   bool send_output();
 
-  // The steps of send_output before and after the send call. `result` is a size or -errno.
-  std::string_view encrypt_output();
-  void finish_send(ssize_t result);
-
   // A background send is send_output in two steps, of which another thread runs the second. The
   // first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
   void begin_background_send();

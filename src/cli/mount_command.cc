@@ -17,6 +17,7 @@ struct MountArguments {
   GlobalOptions global_options;
   std::string mount_point;
   std::string data_directory;
+  std::string subtree = "/";
   uint32_t session_timeout_s = 30;
   bool is_foreground = false;
   std::vector<std::string> mount_options;
@@ -32,6 +33,11 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       .add_option("--session-timeout", arguments.session_timeout_s,
                   "Seconds without contact until this mount loses its locks")
       ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  command.add_option("--subtree", arguments.subtree, "Directory of the cluster to mount")
+      ->check([](const std::string& path) {
+        return path.starts_with('/') ? "" : "expected an absolute path";
+      })
       ->capture_default_str();
 }
 
@@ -85,11 +91,12 @@ void run_mount_command(MountArguments arguments) {
   const auto configuration =
       load_client_configuration(arguments.global_options.get_configuration_file());
   if (!TlsContext(configuration.tls).get_identity().root.empty()) {
-    throw ConfigurationError("a key that is confined to a subtree cannot mount");
+    throw ConfigurationError(
+        "a key that is confined to a subtree cannot mount; use an unconfined key with --subtree");
   }
   const fuse::MountOptions options{std::filesystem::canonical(arguments.mount_point),
                                    arguments.data_directory, arguments.session_timeout_s * kSecond,
-                                   std::move(fuse_options)};
+                                   std::move(fuse_options), arguments.subtree};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   try {
     fuse::run_mount(configuration, options, [&] {

@@ -61,10 +61,10 @@ void check_start_status(Status status, const std::string& step) {
     throw std::system_error(status.error, std::generic_category(), "cannot " + step);
 }
 
-KnownInode fetch_root(MetadataService& metadata) {
+KnownInode fetch_root(MetadataService& metadata, const std::string& path) {
   DeadlineCaller caller(kStartTimeout);
-  Result<Response> root = metadata.execute_request(caller, {Operation::kStat, {{}, "/"}});
-  check_start_status(root.get_status(), "read the root directory");
+  Result<Response> root = metadata.execute_request(caller, {Operation::kStat, {{}, path + "/"}});
+  check_start_status(root.get_status(), "look up the directory " + path);
   return {root.get_value().handle, root.get_value().attributes};
 }
 
@@ -104,7 +104,7 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
   const SystemClock clock;
   ClusterService metadata(configuration, tls_context, kStartTimeout);
-  InodeTable inodes(fetch_root(metadata));
+  InodeTable inodes(fetch_root(metadata, options.subtree));
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());
   open_session(session, data, options);
 

@@ -132,6 +132,17 @@ TEST_F(MountTest, ReturnsOnceMountedAndAcceptsFstabOptions) {
   EXPECT_EQ(run_script(get_scratch().get_path(), command), "data read-only\n");
 }
 
+TEST_F(MountTest, MountOfSubtreeFollowsItsRename) {
+  fs::create_directories(first / "projects/old");
+  const fs::path project = add_mount("project", {"-o", "subtree=/projects/old"});
+  write_text(project / "before", "1");
+  fs::rename(first / "projects/old", first / "new");
+  write_text(project / "after", "2");
+  EXPECT_EQ(run_script(project, "ls"), "after\nbefore\n");
+  EXPECT_EQ(run_script(first, "cat new/before new/after"), "12");
+  EXPECT_EQ(read_attributes(project).st_ino, read_attributes(first / "new").st_ino);
+}
+
 TEST_F(MountTest, RefusesInvalidArguments) {
   remove_mount(second);
   const std::string data = get_data_directory();
@@ -140,6 +151,11 @@ TEST_F(MountTest, RefusesInvalidArguments) {
               fails_with(2, "does not exist"));
   EXPECT_THAT(run_canopy({"mount", second, "--data-directory", data, "-o", "misspelled"}),
               fails_with(3, "misspelled"));
+  write_text(first / "file", "");
+  EXPECT_THAT(run_canopy({"mount", second, "--data-directory", data, "--subtree", "/file"}),
+              fails_with(1, "/file: Not a directory"));
+  EXPECT_THAT(run_canopy({"mount", second, "--data-directory", data, "--subtree", "relative"}),
+              fails_with(2, "expected an absolute path"));
   EXPECT_THAT(run_canopy({"mount", second, "--data-directory", get_scratch().get_path()}),
               fails_with(3, "is not this cluster's data directory"));
 }

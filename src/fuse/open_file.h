@@ -50,11 +50,13 @@ class OpenFile {
   Status resize_contents(Caller& caller, const Credentials& user, uint64_t size);
   // Makes the size and mtime of completed writes visible to every client.
   Status publish_writes(Caller& caller);
+  // The same. Returns whether it sent a request, which leaves the InodeTable up to date.
+  Result<bool> publish_size(Caller& caller, bool may_shrink = false);
   // fsync(2). Its success also proves that the file's locks were held until the call.
   Status sync_contents(Caller& caller);
   bool has_unpublished_writes() const { return write_count_ != published_write_count_; }
-  // Fails with EBADF until the object has been accessed.
-  Result<uint64_t> read_object_size() const;
+  // Fails with ENOENT if the file has no object.
+  Result<uint64_t> read_object_size();
 
   // Locks (open_file_locks.cc).
 
@@ -82,8 +84,8 @@ class OpenFile {
   Result<CallLock> lock_calls(Caller& caller);
   Status mark_lost();
   Status open_object(Caller& caller, bool creates);
+  Status store_object(Result<FileDescriptor> object);
   Result<bool> was_never_written(Caller& caller, const Attributes& attributes);
-  Status publish_size(Caller& caller, bool may_shrink);
   void record_write(const Credentials& user);
 
   // These require the CallLock.

@@ -39,11 +39,11 @@ Status OpenFile::resize_contents(Caller& caller, const Credentials& user, uint64
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
   RETURN_IF_ERROR(get_call_status(ftruncate(object_descriptor_, size)));
   record_write(user);
-  return publish_size(caller, /*may_shrink=*/true);
+  return publish_size(caller, /*may_shrink=*/true).get_status();
 }
 
 Status OpenFile::publish_writes(Caller& caller) {
-  if (has_unpublished_writes()) RETURN_IF_ERROR(publish_size(caller, /*may_shrink=*/false));
+  RETURN_IF_ERROR(publish_size(caller).get_status());
   return {is_lost_ ? EIO : 0};
 }
 
@@ -60,7 +60,9 @@ Status OpenFile::sync_contents(Caller& caller) {
   return execute_call(caller, RegisterFile{registration_, /*must_exist=*/true}).get_status();
 }
 
-Result<uint64_t> OpenFile::read_object_size() const {
+Result<uint64_t> OpenFile::read_object_size() {
+  if (object_descriptor_ < 0)
+    RETURN_IF_ERROR(store_object(services_.data.open_object(inode_number_)));
   struct statx attributes {};
   RETURN_IF_ERROR(get_call_status(
       statx(object_descriptor_, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &attributes)));
@@ -80,6 +82,10 @@ Status OpenFile::open_object(Caller& caller, bool creates) {
                           : services_.data.open_object(inode_number_);
     if (object.get_status().error == ENOENT) return {EIO};
   }
+  return store_object(std::move(object));
+}
+
+Status OpenFile::store_object(Result<FileDescriptor> object) {
   RETURN_IF_ERROR(object.get_status());
   const std::lock_guard lock(data_mutex_);
   if (!object_.is_open()) object_ = std::move(object.get_value());
@@ -98,10 +104,11 @@ Result<bool> OpenFile::was_never_written(Caller& caller, const Attributes& attri
 
 // Another mount may resize the object between the reading of its size and the publication. Each
 // mount compares the two afterwards, so the last one leaves the right size.
-Status OpenFile::publish_size(Caller& caller, bool may_shrink) {
+Result<bool> OpenFile::publish_size(Caller& caller, bool may_shrink) {
+  if (!has_unpublished_writes()) return false;
   ASSIGN_OR_RETURN(call_lock, lock_calls(caller));
   const uint64_t write_count = write_count_;
-  if (write_count == published_write_count_) return {};
+  if (write_count == published_write_count_) return false;
   // A network file system writes back its cache when any descriptor is closed.
   RETURN_IF_ERROR(get_call_status(close(dup(object_descriptor_))));
   ASSIGN_OR_RETURN(size, read_object_size());
@@ -116,7 +123,7 @@ Status OpenFile::publish_size(Caller& caller, bool may_shrink) {
     size = current_size;
   }
   published_write_count_ = write_count;
-  return {};
+  return true;
 }
 
 void OpenFile::record_write(const Credentials& user) {

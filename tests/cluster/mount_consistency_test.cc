@@ -115,6 +115,9 @@ TEST_F(MountTest, DescriptorsSeeRemoteChanges) {
   EXPECT_EQ(read_text(reader), "one");
   write_text(open_file(second / "log", O_WRONLY | O_APPEND), "two");
   EXPECT_EQ(read_text(reader), "onetwo");
+  const FileDescriptor unread = open_file(first / "new", O_RDONLY | O_CREAT);
+  write_text(second / "new", "three");
+  EXPECT_EQ(read_text(unread), "three");
 }
 
 TEST_F(MountTest, ConcurrentAppendsLoseNothing) {

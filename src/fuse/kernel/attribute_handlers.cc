@@ -33,13 +33,17 @@ bool has_current_attributes(KernelRequest& request, uint64_t inode_number, fuse_
 }
 
 // Otherwise the close would later change an mtime that the caller has read or set.
-Status publish_writes(KernelRequest& request, uint64_t inode_number) {
+// Returns whether that has fetched the attributes.
+Result<bool> publish_writes(KernelRequest& request, uint64_t inode_number) {
   const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
-  return file ? file->publish_writes(request) : Status{};
+  return file ? file->publish_size(request) : false;
 }
 
 Status handle_getattr(KernelRequest& request, fuse_ino_t inode_number, fuse_file_info* info) {
-  if (info == nullptr) RETURN_IF_ERROR(publish_writes(request, inode_number));
+  if (info == nullptr) {
+    ASSIGN_OR_RETURN(has_fetched_attributes, publish_writes(request, inode_number));
+    if (has_fetched_attributes) return send_attributes(request, inode_number);
+  }
   if (has_current_attributes(request, inode_number, info))
     return send_attributes(request, inode_number);
   // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
@@ -102,7 +106,7 @@ Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct st
                       int fields, fuse_file_info* info) {
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
-    RETURN_IF_ERROR(publish_writes(request, inode_number));
+    RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
     const Request setattr = make_setattr(*values, fields);
     const Status status = request.refresh_inode(inode_number, setattr).get_status();
     if (!status.is_ok() && !(status.error == EPERM && is_chmod_for_write(request, setattr)))
@@ -117,9 +121,8 @@ Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct st
 }
 
 Status handle_access(KernelRequest& request, fuse_ino_t inode_number, int access) {
-  const std::optional<SystemCall>& call = request.walk.get_system_call();
-  if (call && request.walk.has_ended_at(inode_number) &&
-      call == SystemCall::read_current(request.get_thread())) {
+  if (request.walk.has_ended_at(inode_number) &&
+      request.walk.is_call_current(request.get_thread())) {
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
     return send_status(request, request.check_access(inode.attributes, access));
   }

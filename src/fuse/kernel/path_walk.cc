@@ -89,12 +89,16 @@ void PathWalkTable::store_walk(pid_t thread, PathWalk walk) {
 
 PathWalk PathWalkTable::take_walk(pid_t thread) {
   Slot& slot = slots_[thread % slots_.size()];
-  const std::lock_guard lock(slot.mutex);
+  std::unique_lock lock(slot.mutex);
   // The kernel reports 0 for a thread outside this process's PID namespace.
   if (thread == 0 || slot.thread != thread) return {};
   slot.thread = 0;
-  if (read_system_clock(CLOCK_MONOTONIC) - slot.stored_ns > kMaxRequestGap) return {};
-  return std::move(slot.walk);
+  const bool is_recent = read_system_clock(CLOCK_MONOTONIC) - slot.stored_ns <= kMaxRequestGap;
+  PathWalk walk = std::move(slot.walk);
+  lock.unlock();
+  // Before its last lookup, a call may wait longer for the kernel's lock on a busy directory.
+  if (is_recent || (walk.has_results() && walk.is_call_current(thread))) return walk;
+  return {};
 }
 
 }  // namespace canopy::fuse

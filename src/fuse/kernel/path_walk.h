@@ -29,6 +29,11 @@ class PathWalk {
     return position_ == inode_number && names_.empty();
   }
   const std::optional<SystemCall>& get_system_call() const { return system_call_; }
+  // Whether `thread` is in a system call with the number and arguments of this walk's call.
+  bool is_call_current(pid_t thread) const {
+    return system_call_ && system_call_ == SystemCall::read_current(thread);
+  }
+  bool has_results() const { return !results_.empty(); }
   bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
   // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
   const Attributes& get_stat_attributes() const { return stat_attributes_; }

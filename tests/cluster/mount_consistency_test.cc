@@ -94,6 +94,17 @@ TEST_F(MountTest, LookupOfUnsynchronizedStatDoesNotAnswerLaterCall) {
   }
 }
 
+TEST_F(MountTest, LookupOfRenameAcrossMountsDoesNotAnswerLaterCall) {
+  fs::create_directory(first / "outputs");
+  const FileDescriptor directory = open_file(first / "outputs", O_RDONLY);
+  for (int round = 0; round < 5; ++round) {
+    write_text(first / "outputs/file", "");
+    ASSERT_EQ(get_errno(rename((first / "outputs/file").c_str(), (second / "new").c_str())), EXDEV);
+    fs::remove(second / "outputs/file");
+    EXPECT_EQ(get_errno(openat(directory.get(), "file", O_PATH)), ENOENT);
+  }
+}
+
 TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {
   write_text(first / "program", "");
   EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), EACCES);
@@ -206,6 +217,14 @@ TEST_F(MountTest, DeepPathCostsAboutOneRequest) {
     ASSERT_EQ(access((directory / "file").c_str(), R_OK), 0);
   }
   EXPECT_LT(count_requests() - initial_count, 2 * 5 * kRoundCount);
+
+  const uint64_t count_before_renames = count_requests();
+  for (int round = 0; round < kRoundCount; ++round) {
+    fs::rename(directory / "file", directory / "renamed");
+    fs::rename(directory / "renamed", directory / "file");
+  }
+  // One request for each path and one for the change; 5 without the source's prefetched result.
+  EXPECT_LT(count_requests() - count_before_renames, 5 * 2 * kRoundCount);
 }
 
 }  // namespace

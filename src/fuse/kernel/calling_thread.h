@@ -24,6 +24,7 @@ class SystemCall {
   std::vector<std::string> read_paths() const;
   // Whether the kernel follows the last lookup with a getattr.
   bool is_stat() const;
+  bool has_two_paths() const { return list_path_indexes().size() == 2; }
   bool is_write() const;
   // The flags of an open. Connecting or sending to a socket counts as O_WRONLY.
   std::optional<int> read_open_flags() const;

@@ -15,6 +15,11 @@ bool is_ordinary_name(std::string_view name) {
 }  // namespace
 
 std::optional<Result<KnownInode>> PathWalk::take_result(uint64_t directory, std::string_view name) {
+  if (rename_source_ && rename_source_->directory == directory && rename_source_->name == name) {
+    Result<KnownInode> result = std::move(rename_source_->result);
+    rename_source_.reset();
+    return result;
+  }
   if (results_.empty() || position_ != directory || names_.back() != name) return std::nullopt;
   Result<KnownInode> result = std::move(results_.back());
   results_.pop_back();
@@ -24,12 +29,15 @@ std::optional<Result<KnownInode>> PathWalk::take_result(uint64_t directory, std:
 }
 
 std::string PathWalk::predict_path(pid_t thread, std::string_view name) {
+  if (is_for_two_paths() && results_.size() == 1)
+    rename_source_ = DeferredLookup{position_, names_.back(), std::move(results_.back())};
   results_.clear();
   skip_to_name(name);
   // After a symlink, this lookup may belong to the call that follows a readlink(2).
   const std::optional<SystemCall> previous_call =
       std::exchange(system_call_, SystemCall::read_current(thread));
   if (!system_call_ || system_call_ != previous_call) names_.clear();
+  if (names_.empty()) rename_source_.reset();
   if (names_.empty() && system_call_) {
     const std::vector<std::string> paths = system_call_->read_paths();
     for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
@@ -96,8 +104,10 @@ PathWalk PathWalkTable::take_walk(pid_t thread) {
   const bool is_recent = read_system_clock(CLOCK_MONOTONIC) - slot.stored_ns <= kMaxRequestGap;
   PathWalk walk = std::move(slot.walk);
   lock.unlock();
+  // A call with two paths ends without a request if it fails with EXDEV.
+  if (is_recent && !walk.is_for_two_paths()) return walk;
   // Before its last lookup, a call may wait longer for the kernel's lock on a busy directory.
-  if (is_recent || (walk.has_results() && walk.is_call_current(thread))) return walk;
+  if ((is_recent || walk.has_results()) && walk.is_call_current(thread)) return walk;
   return {};
 }
 

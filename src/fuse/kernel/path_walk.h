@@ -33,12 +33,19 @@ class PathWalk {
   bool is_call_current(pid_t thread) const {
     return system_call_ && system_call_ == SystemCall::read_current(thread);
   }
-  bool has_results() const { return !results_.empty(); }
+  bool has_results() const { return !results_.empty() || rename_source_; }
+  bool is_for_two_paths() const { return system_call_ && system_call_->has_two_paths(); }
   bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
   // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
   const Attributes& get_stat_attributes() const { return stat_attributes_; }
 
  private:
+  struct DeferredLookup {
+    uint64_t directory = 0;
+    std::string name;
+    Result<KnownInode> result;
+  };
+
   void prepend_path(std::string_view path);
   // Drops the names before `name`, or all.
   void skip_to_name(std::string_view name);
@@ -49,6 +56,8 @@ class PathWalk {
   std::vector<Result<KnownInode>> results_;
   uint64_t position_ = 0;  // The inode that the next result is relative to.
   Attributes stat_attributes_;
+  // A rename looks up its source only after the ancestors of its destination.
+  std::optional<DeferredLookup> rename_source_;
 };
 
 // Carries a walk from one request of a thread to its next one. Thread-safe.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace canopy {
 namespace {
 
@@ -29,7 +27,6 @@ BalancerContext::BalancerContext(const ShardContext& shard_context,
 }
 
 uint64_t BalancerContext::get_size_limit() const {
-  if (get_design() == Design::kCursorOnly) return UINT32_MAX;
   const size_t peer_count = loads.get_peers().size();
   const double mean_record_count =
       (loads.compute_mean_record_count() * peer_count + state.get_record_count(Table::kEntry)) /

@@ -4,8 +4,6 @@
 
 #include <span>
 
-#include "base/experiment.h"
-
 namespace canopy {
 namespace {
 
@@ -66,7 +64,6 @@ void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds 
 bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_ns) const {
   const Nanoseconds age_ns = now_ns - hold.started_ns;
   if (hold.reason == MoveReason::kOperator) {
-    if (get_design() != Design::kDefault) return age_ns < 100 * kMillisecond;
     return age_ns < (urgency == Urgency::kOverload ? settings_.overloaded_operator_hold_ns
                                                    : settings_.operator_hold_ns);
   }

@@ -23,7 +23,6 @@ enum class KeyedType : uint8_t {
   kGrantRequest,
   kGrantRelease,
   kProbe,
-  kReply,  // The body is a ClientRoute and a reply.
 };
 
 struct KeyedMessage {
@@ -37,9 +36,7 @@ struct KeyedMessage {
   bool is_durable() const { return type < KeyedType::kClientRequest; }
   // A request asserts nothing about its sender's state, so it is exempt from output commit. If the
   // handoff that it follows is undone, it expires like a client's request with a wrong hint.
-  bool is_request() const {
-    return !is_durable() && type != KeyedType::kGrantRelease && type != KeyedType::kReply;
-  }
+  bool is_request() const { return !is_durable() && type != KeyedType::kGrantRelease; }
 };
 CANOPY_FIELDS(KeyedMessage, type, generation, forward_count, key, body)
 

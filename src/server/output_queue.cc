@@ -1,6 +1,5 @@
 #include "server/output_queue.h"
 
-#include "base/experiment.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -17,7 +16,6 @@ constexpr uint64_t kMaxTotalBacklogBytes = 16 << 20;
 }  // namespace
 
 void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
-  if (get_design() == Design::kOverlappedCommits) return send_without_commit(shard, payload);
   append_encoded(current_.bytes, MessageType::kShardMessages, shard);
   current_.bytes.append(payload);
   current_.messages.push_back({shard, current_.bytes.size()});

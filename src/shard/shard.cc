@@ -255,11 +255,6 @@ class Shard::Components : public BalancerHost {
         balancer_.record_access(key);
         return batch_.add_task(std::move(task), key);
       }
-      case KeyedType::kReply: {
-        Decoder decoder(message.body);
-        const auto route = decoder.read<ClientRoute>();
-        return transport_.context.output.send_to_client(route, decoder.get_remainder());
-      }
       case KeyedType::kUnlock:
         return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
       case KeyedType::kCompletion:

@@ -1,6 +1,5 @@
 #include "transaction/request_gate.h"
 
-#include "base/experiment.h"
 #include "runtime/trace_point.h"
 #include "transaction/stored_response.h"
 
@@ -127,13 +126,6 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
   if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);
-  if (get_design() == Design::kSourceReplies && transaction.is_registered) {
-    // Shares a payload with the redo, so output commit holds it until the source has committed
-    // that.
-    return transport_.router.route_message(
-        {KeyedType::kReply, 0, 0, request.anchor,
-         encode(transaction.route).append(reply_buffer_.get_bytes())});
-  }
   transport_.context.output.send_to_client(transaction.route, reply_buffer_.get_bytes());
 }
 

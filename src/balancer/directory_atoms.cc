@@ -8,6 +8,9 @@
 namespace canopy {
 namespace {
 
+constexpr double kMaxSubdirectoryFraction = 0.25;
+constexpr size_t kMaxSamplesPerListing = 200;
+
 // The parent's placement and the directory's hash32. `placement` is not the root's.
 std::string_view get_entry_prefix(std::string_view placement) {
   const auto placements = list_enclosing_placements(placement);
@@ -16,7 +19,6 @@ std::string_view get_entry_prefix(std::string_view placement) {
 
 // A listing starts on the slot of hash 0, which practically no name has.
 bool is_listed_often(std::string_view placement, SampleSpan samples) {
-  constexpr size_t kMaxSamplesPerListing = 200;
   const size_t listing_count = std::count(samples.begin(), samples.end(), make_slot(placement, 0));
   return listing_count * kMaxSamplesPerListing >= samples.size();
 }
@@ -43,7 +45,8 @@ void collapse_directories(std::span<std::string_view> samples, const AtomLimits&
     const KeyRange range = get_prefix_range(prefix);
     const SampleSpan members = find_samples(slots, range.begin, range.end);
     const auto is_deeper = [&](std::string_view slot) { return slot.size() > slots[index].size(); };
-    if (std::any_of(members.begin(), members.end(), is_deeper)) continue;
+    const size_t deeper_count = std::count_if(members.begin(), members.end(), is_deeper);
+    if (deeper_count > kMaxSubdirectoryFraction * members.size()) continue;
     const size_t first_index = members.data() - slots.data();
     if (is_indivisible(placement, range, members, limits, state)) {
       std::fill_n(samples.begin() + first_index, members.size(), prefix);

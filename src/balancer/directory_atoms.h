@@ -17,7 +17,7 @@ struct AtomLimits {
   uint64_t small_record_count = 0;
 };
 
-// Replaces the samples of each indivisible directory that has no samples in subdirectories, and
+// Replaces the samples of each indivisible directory that has few samples in subdirectories, and
 // those of its entry, with the common prefix of its entry and its subtree. Cut selection treats
 // that prefix as one slot. `samples` is and remains sorted.
 void collapse_directories(std::span<std::string_view> samples, const AtomLimits& limits,

@@ -25,6 +25,20 @@ void apply_component(std::string& placement, std::string_view component) {
   }
 }
 
+// Replaces both arguments with those of the parent, if the last component predicts the last step.
+bool remove_predictable_component(std::string_view& path, std::string_view& placement) {
+  const std::string_view trimmed = path.substr(0, path.find_last_not_of('/') + 1);
+  const size_t name_offset = trimmed.rfind('/') + 1;
+  if (trimmed.empty() || placement.empty()) return false;
+  const std::string_view parent = get_placement(placement.substr(0, placement.size() - 1));
+  std::string predicted(parent);
+  apply_component(predicted, trimmed.substr(name_offset));
+  if (predicted != placement) return false;
+  path = path.substr(0, name_offset);
+  placement = parent;
+  return true;
+}
+
 }  // namespace
 
 uint64_t LocationCache::predict_placement(const Handle& base, std::string_view path,
@@ -70,6 +84,12 @@ void LocationCache::predict_anchor(const Request& request, std::string& anchor) 
 
 void LocationCache::apply_placement_hint(const Request& request, const PlacementHint& hint) {
   const Location& location = get_anchor_location(request);
+  std::string_view path = std::string_view(location.path).substr(0, hint.path_size);
+  std::string_view placement = hint.placement;
+  // The highest mispredicted directory corrects the prediction for all of its subtree.
+  while (remove_predictable_component(path, placement)) {
+  }
+  record_placement(location.base, path, placement);
   record_placement(location.base, std::string_view(location.path).substr(0, hint.path_size),
                    hint.placement);
 }

@@ -171,13 +171,17 @@ class Shard::Components : public BalancerHost {
     return namespace_.execute_request(request, execution, response);
   }
 
+  void record_access(std::string_view key, const ClientRequest& request) {
+    balancer_.record_access(key);
+    if (request.hints_after_ms != 0) balancer_.record_client_arrival();
+  }
+
   void start_task(std::unique_ptr<Task> task) {
     Transaction& transaction = task->transaction;
     transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
     transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
                       transport_.context.epoch};
-    balancer_.record_access(transaction.client_request.anchor);
-    if (transaction.client_request.hints_after_ms != 0) balancer_.record_client_arrival();
+    record_access(transaction.client_request.anchor, transaction.client_request);
     sampler_.record_request(transaction);
     batch_.add_task(std::move(task), transaction.client_request.anchor);
   }
@@ -252,7 +256,7 @@ class Shard::Components : public BalancerHost {
       case KeyedType::kReadTransaction: {
         std::unique_ptr<Task> task = driver_.allocate_task();
         decode_into(message.body, task->transaction);
-        balancer_.record_access(key);
+        record_access(key, task->transaction.client_request);
         return batch_.add_task(std::move(task), key);
       }
       case KeyedType::kUnlock:

@@ -28,6 +28,9 @@ class ShardOutput {
   }
   // `message` is complete, MessageType included.
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
+  virtual void reply_without_commit(const ClientRoute& route, std::string_view message) {
+    send_to_client(route, message);
+  }
   // Whether so many bytes are waiting for `client` that it should get no further large reply.
   virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
 

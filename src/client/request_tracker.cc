@@ -53,6 +53,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   idle_lanes_.pop_back();
   lane.state = LaneState::kUnsent;
   lane.start_ns = start_ns;
+  lane.is_anchor_corrected = false;
   lane.cache = cache;
   lane.callback = std::move(callback);
   ++lane.message.id.request.sequence;
@@ -86,7 +87,8 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
-    message.hints_after_ms = lane.cache->advance_hint_time(logical_time_ms_);
+    message.hints_after_ms =
+        lane.is_anchor_corrected ? 0 : lane.cache->advance_hint_time(logical_time_ms_);
   } else {
     mark_trace_point("client.retransmit");
     ++counters_.retransmission_count;
@@ -134,7 +136,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   ReplyHeader& header = reply_header_;
   decoder.read_into(header);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  if (header.status != ReplyStatus::kNotPrimary) {
+  if (header.status != ReplyStatus::kNotPrimary && header.status != ReplyStatus::kMispredicted) {
     hybrid_time_ns_ = std::max(hybrid_time_ns_, header.hybrid_time_ns);
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
     logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetime;
@@ -161,6 +163,11 @@ void RequestTracker::handle_reply(Decoder& decoder) {
                                    get_handle_placement(response.handle));
     }
     complete_request(lane, std::move(response));
+  } else if (header.status == ReplyStatus::kMispredicted) {
+    discard_attempt(lane);
+    lane.is_anchor_corrected = true;
+    lane.cache->predict_anchor(request, lane.message.anchor);
+    send_attempt(lane, now_ns);
   } else if (header.status == ReplyStatus::kExpired) {
     handle_expiry(lane, header, now_ns);
   } else if (header.status == ReplyStatus::kEvicted) {

@@ -51,6 +51,7 @@ class RequestTracker {
     // Orders the last attempt among all of this process. 0 once it is known to be lost or refused.
     uint64_t send_number = 0;
     uint32_t unanswered_count = 0;  // Attempts that may still execute. Each gets at most one reply.
+    bool is_anchor_corrected = false;
     std::shared_ptr<LocationCache> cache;
     Callback callback;
     ClientRequest message;

@@ -84,6 +84,9 @@ enum class ReplyStatus : uint8_t {
   kExpired,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
   kOverLimit,   // This attempt was not executed: its client is over a limit (docs/security.md).
   kEvicted,     // This attempt was not executed: an administrator has evicted the client process.
+  // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
+  // identifies. Only answers a first attempt with `hints_after_ms`, so at most once per request.
+  kMispredicted,
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted
@@ -99,7 +102,7 @@ struct ReplyHeader {
   ReplyStatus status = ReplyStatus::kExecuted;
   uint32_t forward_count = 0;
   ShardId shard = 0;             // The shard that replied.
-  uint64_t logical_time_ms = 0;  // Cluster uptime, independent of wall clocks. 0 with kNotPrimary.
+  uint64_t logical_time_ms = 0;  // Cluster uptime. 0 with kNotPrimary and kMispredicted.
   Nanoseconds hybrid_time_ns = 0;
   std::vector<RangeRowView> range_hints;        // Rows around a stale anchor, and recent moves.
   std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.

@@ -25,6 +25,9 @@ class OutputQueue : public ShardOutput {
   void send_to_shard(ShardId shard, std::string_view payload) override;
   void send_without_commit(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
+  void reply_without_commit(const ClientRoute& route, std::string_view message) override {
+    router_.send_to_client(route, message);
+  }
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
     return network_.get_client_address(client);

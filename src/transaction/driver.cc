@@ -111,10 +111,16 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
     case Blocker::Kind::kNeedsLocks:
       return lock_accesses(task, execution);
     case Blocker::Kind::kRemoteRecord: {
-      if (task.transaction.is_mutation() && !task.transaction.is_durable() &&
-          is_outbox_full(blocker.key)) {
-        gate_.refuse_transaction(task.transaction);
-        return Step::kDone;
+      if (task.transaction.is_mutation() && !task.transaction.is_durable()) {
+        const std::optional<PlacementHint>& hint = execution.get_placement_hint();
+        if (hint && execution.get_accesses().empty() &&
+            gate_.correct_anchor(task.transaction, *hint)) {
+          return Step::kDone;
+        }
+        if (is_outbox_full(blocker.key)) {
+          gate_.refuse_transaction(task.transaction);
+          return Step::kDone;
+        }
       }
       const Step step = lock_accesses(task, execution);
       if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;

@@ -57,6 +57,19 @@ void RequestGate::refuse_transaction(const Transaction& transaction) {
   send_reply(transaction, ReplyStatus::kOverLimit, {});
 }
 
+bool RequestGate::correct_anchor(const Transaction& transaction, const PlacementHint& hint) {
+  const ClientRequest& request = transaction.client_request;
+  if (request.id.attempt > 0 || request.hints_after_ms == 0) return false;
+  mark_trace_point("transaction.corrected_anchor");
+  const ReplyHeader header{.id = request.id,
+                           .status = ReplyStatus::kMispredicted,
+                           .shard = transport_.context.shard,
+                           .placement_hint = hint};
+  transport_.context.output.reply_without_commit(transaction.route,
+                                                 encode(MessageType::kClientReply, header));
+  return true;
+}
+
 void RequestGate::register_transaction(Transaction& transaction) {
   if (!transaction.is_mutation() || transaction.is_registered) return;
   transaction.is_registered = true;

@@ -29,6 +29,9 @@ class RequestGate {
   Admission admit_transaction(const Transaction& transaction);
   // Replies with kOverLimit. The caller drops the transaction, which must not be durable.
   void refuse_transaction(const Transaction& transaction);
+  // Replies with kMispredicted if the request allows that, and returns whether it did. The caller
+  // then drops the transaction, which must not be durable.
+  bool correct_anchor(const Transaction& transaction, const PlacementHint& hint);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
   // Logs the result where a retransmission needs it, and replies. Consumes `response`.

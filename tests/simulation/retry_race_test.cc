@@ -62,6 +62,20 @@ TEST_F(RetryRaceTest, LateOriginalFindsTheErrorThatItsRetransmissionReceived) {
   EXPECT_THAT(list_directory("/a"), IsEmpty());
 }
 
+TEST_F(RetryRaceTest, WritesBelowARenamedAncestorAreCorrectedOnceAndStayOnOneShard) {
+  for (const char* path : {"/a/old", "/a/old/x", "/a/old/y"}) require_success(make_mkdir(path));
+  require_success(make_rename("/a/old", "/b/new"));
+  refresh_hints("/a/f");
+  ASSERT_EQ(wait_for_error(start_request(make_create("/b/f"))), 0);
+  const uint64_t move_count = get_trace_point_count("transaction.moved");
+  for (const char* path : {"/b/new/x/f", "/b/new/y/f"}) {
+    run_for(kSecond);
+    EXPECT_EQ(wait_for_error(start_request(make_create(path))), 0);
+  }
+  EXPECT_EQ(get_trace_point_count("transaction.corrected_anchor"), 1);
+  EXPECT_EQ(get_trace_point_count("transaction.moved"), move_count);
+}
+
 struct RetryExpiryTest : ScriptedTest {
   RetryExpiryTest() : ScriptedTest(make_scripted_options({.retry_retention_ns = 2 * kSecond})) {}
 };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "balancer/cut_point.h"
+#include "balancer/directory_atoms.h"
 #include "balancer/range_division.h"
 #include "balancer/range_holds.h"
 #include "unit/balancer/test_keys.h"
@@ -51,6 +52,19 @@ TEST(CutPointTest, CutIsValidBoundaryBetweenAnyTwoSlots) {
       EXPECT_TRUE(is_valid_range({left, cut}) && get_prefix_range(left).end <= cut && cut <= right)
           << format_key(left) << " " << format_key(right);
     }
+  }
+}
+
+TEST(DirectoryAtomsTest, DominantSmallDirectoryIsIndivisibleOnlyIfItIsListed) {
+  for (const bool is_listed : {false, true}) {
+    std::vector<std::string> slots(100);
+    for (size_t index = 0; index < slots.size(); ++index)
+      slots[index] = make_test_slot(fmt::format("/d/f{}", index));
+    if (is_listed) slots.push_back(make_slot(get_placement(slots.front()), 0));
+    std::vector<std::string_view> samples(slots.begin(), slots.end());
+    absl::c_sort(samples);
+    collapse_directories(samples, {10, 60, 1024}, StateStore());
+    EXPECT_EQ(samples.front() == samples.back(), is_listed);
   }
 }
 

@@ -180,6 +180,35 @@ TEST_P(HeatPolicyTest, StopsFollowingTreeWalkAndStillSplitsBurst) {
   EXPECT_GE(list_job_owners().size(), 6);
 }
 
+TEST_P(HeatPolicyTest, TreeWalkDoesNotDelayBurstOfDistinctClients) {
+  start_cluster(1000, 8);
+  for (int index = 0; index < 32; ++index) {
+    run_for(30, {make_task_burst(kCapacity, fmt::format("/home{}/walk{}", index % 8, index))});
+  }
+  Traffic burst = make_task_burst(3 * kCapacity);
+  burst.has_distinct_clients = true;
+  run_for(30, {burst});
+  EXPECT_GE(list_job_owners().size(), 4);
+}
+
+TEST_P(HeatPolicyTest, RiseOfAllLoadCausesNoMigration) {
+  start_cluster(100);
+  background = {kShardCount * kCapacity / 2, [](uint64_t value) {
+                  return fmt::format("/home{}/job/task{}/f", value % kShardCount, value % 8001);
+                }};
+  EXPECT_EQ(run_for(300, {}).started_exports.size(), 0);
+}
+
+TEST_P(HeatPolicyTest, KeepsSmallDirectoryWithRarelyUsedSubdirectoryWhole) {
+  start_cluster(3000);
+  const Traffic traffic{50'000, [](uint64_t value) {
+                          return fmt::format("/home0/job/{}f{}", value % 31 == 0 ? "work/" : "",
+                                             value % 10);
+                        }};
+  run_for(1000, {traffic});
+  EXPECT_EQ(list_job_owners().size(), 1);
+}
+
 TEST_P(HeatPolicyTest, ExportsNothingToUnresponsiveShard) {
   start_cluster(3000, 8);
   cluster->stall_shard(5, 10 * kSecond);

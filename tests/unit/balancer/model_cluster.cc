@@ -18,6 +18,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
   struct Request {
     std::string key;
     Nanoseconds arrival_ns = 0;
+    bool is_client_arrival = false;
   };
   struct Message {
     ShardId sender = 0;
@@ -95,6 +96,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
       return;
     }
     balancer.record_access(request.key);
+    if (request.is_client_arrival) balancer.record_client_arrival();
     state.put_record(Table::kEntry, request.key, "value");
     Statistics& statistics = cluster.statistics_;
     ++statistics.served_counts[context.shard];
@@ -186,7 +188,7 @@ ModelCluster::Statistics ModelCluster::run_traffic(Nanoseconds duration_ns,
       for (int count = std::poisson_distribution(source.rate * kStepNs / kSecond)(random_);
            count > 0; --count) {
         const std::string key = make_test_key(source.make_path(random_()));
-        find_owner(key).requests.push_back({key, now_ns_});
+        find_owner(key).requests.push_back({key, now_ns_, source.has_distinct_clients});
       }
     }
   }

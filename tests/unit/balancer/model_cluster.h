@@ -17,6 +17,7 @@ namespace canopy {
 struct Traffic {
   double rate = 0;
   std::function<std::string(uint64_t random_value)> make_path;
+  bool has_distinct_clients = false;
 };
 
 // A server takes kCapacity requests per second, and migration takes up to half of its time. All

@@ -77,13 +77,28 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
 void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
   if (now_ns < next_expiry_scan_ns_) return;
   next_expiry_scan_ns_ = now_ns + kExpiryScanIntervalNs;
+  bool has_overdue_task = false;
   absl::erase_if(waiting_tasks_, [&](const auto& entry) {
     Task& task = *entry.second;
     if (task.expiry_ns == 0) task.expiry_ns = now_ns + kWaitTimeoutNs;
+    has_overdue_task |= task.expiry_ns <= now_ns;
     if (task.expiry_ns > now_ns || task.transaction.is_durable()) return false;
     participant_.limiter.remove_waiting_task(task);
     return true;
   });
+  if (has_overdue_task) erase_stale_waiters();
+}
+
+// Erases the waiters of tasks that have expired, or that another waiter has resumed.
+void TransactionDriver::erase_stale_waiters() {
+  const auto is_stale = [this](const Waiter& waiter) {
+    if (!waiter.task_wait_id || waiting_tasks_.contains(*waiter.task_wait_id)) return false;
+    mark_trace_point("transaction.erased_stale_waiter");
+    return true;
+  };
+  participant_.scheduler.erase_waiters(is_stale);
+  participant_.grant_cache.erase_waiters(is_stale);
+  participant_.gatherer.erase_waiters(is_stale);
 }
 
 TransactionDriver::Step TransactionDriver::run_step(Task& task) {
@@ -287,12 +302,14 @@ bool TransactionDriver::is_outbox_full(std::string_view key) const {
 }
 
 Waiter TransactionDriver::make_waiter(const Task& task) {
-  return {task.transaction.id, [this, wait_id = next_wait_id_] {
+  return {task.transaction.id,
+          [this, wait_id = next_wait_id_] {
             auto node = waiting_tasks_.extract(wait_id);
             if (!node) return;
             participant_.limiter.remove_waiting_task(*node.mapped());
             run_task(std::move(node.mapped()));
-          }};
+          },
+          next_wait_id_};
 }
 
 void TransactionDriver::update_parked_record(Task& task, bool is_parked) {

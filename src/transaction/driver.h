@@ -48,6 +48,7 @@ class TransactionDriver {
   Step move_transaction(Task& task, std::string_view key);
   Step decide_transaction(Task& task, Execution& execution, Response& response);
   void suspend_task(std::unique_ptr<Task> task);
+  void erase_stale_waiters();
   bool is_outbox_full(std::string_view key) const;
   // Resumes the running task once it waits, unless another waiter has resumed it first.
   Waiter make_waiter(const Task& task);

@@ -44,6 +44,13 @@ void Gatherer::finish_shared_gather(const Query& query) {
   }
 }
 
+void Gatherer::erase_waiters(WaiterPredicate is_stale) {
+  for (const auto& [ticket, gather] : sent_gathers_) std::erase_if(gather->wait.others, is_stale);
+  for (const auto& [query, shared] : shared_queries_) {
+    if (shared.next_gather) std::erase_if(shared.next_gather->wait.others, is_stale);
+  }
+}
+
 void Gatherer::handle_reply(ProbeReply reply) {
   const auto found = sent_gathers_.find(reply.ticket);
   if (found == sent_gathers_.end()) return;

@@ -31,6 +31,7 @@ class Gatherer {
   // Every segment is read after this call. Readers without locks share one gather of a query,
   // which starts when the previous one has completed, so the cost does not grow with their number.
   std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
+  void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(ProbeReply reply);
   void handle_epoch_change();

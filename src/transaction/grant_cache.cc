@@ -26,6 +26,10 @@ std::optional<Ticket> GrantCache::add_local_grant(std::string_view key, std::str
   return issue_ticket();
 }
 
+void GrantCache::erase_waiters(WaiterPredicate is_stale) {
+  for (auto& [key, fetch] : fetches_) std::erase_if(fetch.wait.others, is_stale);
+}
+
 void GrantCache::handle_reply(const GrantReply& reply) {
   const auto found = fetches_.find(reply.key);
   if (found == fetches_.end() || found->second.request.ticket != reply.ticket) {

@@ -32,6 +32,7 @@ class GrantCache {
   // Caches a record that this shard is about to export, unless it is cached or being fetched. The
   // caller must add the returned ticket to the record's sharer set in this turn.
   std::optional<Ticket> add_local_grant(std::string_view key, std::string_view value);
+  void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(const GrantReply& reply);
   void handle_revocation(std::string_view key);

@@ -13,6 +13,13 @@ void Scheduler::wait_until(Nanoseconds deadline_ns, Waiter waiter) {
   timers_.emplace(deadline_ns, std::move(waiter));
 }
 
+void Scheduler::erase_waiters(WaiterPredicate is_stale) {
+  for (auto& waiters_by_key : waiters_by_event_) {
+    for (auto& [key, waiters] : waiters_by_key) std::erase_if(waiters, is_stale);
+    absl::erase_if(waiters_by_key, [](const auto& entry) { return entry.second.empty(); });
+  }
+}
+
 void Scheduler::notify_event(KeyEvent event, std::string_view key) {
   auto& waiters_by_key = waiters_by_event_[static_cast<size_t>(event)];
   const auto found = waiters_by_key.find(key);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <functional>
@@ -15,7 +16,9 @@ namespace canopy {
 struct Waiter {
   TransactionId priority;  // The default value runs first.
   std::function<void()> resume;
+  std::optional<uint64_t> task_wait_id;  // Set if it resumes a task of the TransactionDriver.
 };
+using WaiterPredicate = absl::FunctionRef<bool(const Waiter&)>;
 
 enum class KeyEvent : uint8_t { kUnlocked, kGrantReleased, kCompleted };
 
@@ -32,6 +35,8 @@ class Scheduler {
   void wait_for_event(KeyEvent event, std::string_view key, Waiter waiter);
   void wait_until(Nanoseconds deadline_ns, Waiter waiter);
   void make_ready(Waiter waiter) { ready_.push_back(std::move(waiter)); }
+  // Considers only the waiters for events.
+  void erase_waiters(WaiterPredicate is_stale);
 
   void notify_event(KeyEvent event, std::string_view key);
   void notify_export(const KeyRange& range);

@@ -63,6 +63,8 @@ TEST_F(ResourceBoundsTest, RetransmissionsDoNotAccumulateBehindAnUnreachableShar
   run_for(100 * kSecond);
   // The client retransmits every 4 s, and a waiting attempt expires within 7 s.
   EXPECT_LE(fetch_shard_status(kShardA).waiting_count, 3 * kRequestCount);
+  EXPECT_GE(get_trace_point_count("transaction.erased_stale_waiter") + 3 * kRequestCount,
+            get_trace_point_count("retry.found_pending"));
   release_messages();
   for (const auto& rename : renames) EXPECT_EQ(wait_for_error(rename), 0);
 }

@@ -59,13 +59,12 @@ TEST(SizeLimitTest, LeavesPinnedAndOperatorRanges) {
 
 TEST(MergePolicyTest, RangeMapStaysBoundedUnderMovingHotSpots) {
   constexpr uint32_t kShardCount = 8;
-  const BalancerSettings settings{
-      .small_directory_record_count = 100, .merge_row_count = 8, .merge_hold_ns = kSecond};
+  const BalancerSettings settings{.merge_row_count = 8, .merge_hold_ns = kSecond};
   ModelCluster cluster(kShardCount, 1, settings);
   for (int job = 0; job < 200; ++job) {
     const std::string directory = fmt::format("/job{}", job);
     const Traffic burst{
-        20'000, [&](uint64_t value) { return fmt::format("{}/f{}", directory, value % 300); }};
+        20'000, [&](uint64_t value) { return fmt::format("{}/f{}", directory, value % 1500); }};
     cluster.run_traffic(200 * kMillisecond, {burst});
     ASSERT_GE(cluster.list_owners(make_subtree_range(directory)).size(), 4) << directory;
     cluster.run_traffic(800 * kMillisecond, {});

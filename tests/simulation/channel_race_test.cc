@@ -148,6 +148,47 @@ TEST_F(ChannelRaceTest, RequestAheadOfItsHandoffWaitsAtTheImporter) {
   EXPECT_EQ(get_subject_client().get_counters().forward_count, initial_count + 1);
 }
 
+TEST_F(ChannelRaceTest, WaiterFollowsALockThatHasMigratedWithoutItsClient) {
+  const KeyRange range = fetch_subtree_range("/a");
+  rename_without_source_redo(FilterAction::kHold);
+  ASSERT_TRUE(is_blocked(start_request(make_stat("/a/f"))));
+  get_subject_client().get_host().set_paused(true);
+  start_move(range, kSpareShard);
+  EXPECT_EQ(wait_for_trace_point("transaction.met_lock"), make_server_node(kSpareShard));
+}
+
+TEST_F(ChannelRaceTest, HintAheadOfItsHandoffGrantsNoOwnership) {
+  const KeyRange range = fetch_subtree_range("/a");
+  hold_shard_messages(kShardA, kShardC);
+  start_move(range, kShardC);
+  run_for(10 * kSecond);  // The periodic repair takes the row to kShardC through other shards.
+  const auto stat = start_request(make_stat("/a/f"));
+  EXPECT_FALSE(run_until([&] { return stat->has_value(); }, 30 * kSecond));
+  release_messages();
+  EXPECT_EQ(wait_for_error(stat), 0);
+}
+
+TEST_F(ChannelRaceTest, MergedRowKeepsTheHigherGeneration) {
+  const KeyRange entry = fetch_entry_range("/a/f");
+  for (const ShardId importer : {kShardB, kShardC, kShardB, kShardC}) move_range(entry, importer);
+  refresh_hints("/a/f");
+  move_subtree("/a", kShardC);
+  move_subtree("/a", kSpareShard);
+  const auto stat = start_request(make_stat("/a/f"));
+  EXPECT_FALSE(is_blocked(stat));
+  EXPECT_EQ(wait_for_error(stat), 0);
+}
+
+TEST_F(ChannelRaceTest, ClientAdvancesTheClockByAtMostTenMinutes) {
+  get_host(make_server_node(kShardA)).shift_wall_clock(100'000 * kSecond);
+  filter_messages(FilterAction::kHold, [](const MessageView& message) {
+    return get_message_type(message) == MessageType::kShardMessages;
+  });
+  require_success(make_create("/a/future"));
+  const Nanoseconds time_ns = require_success(make_create("/b/g")).attributes.mtime_ns;
+  EXPECT_NEAR(time_ns - get_host(make_server_node(kShardB)).get_wall_ns(), 600 * kSecond, kSecond);
+}
+
 struct LostRangeHintTest : ChannelRaceTest {
   // Leaves the subject client's cache pointing at kShardA, and the map of kShardA at kShardB.
   LostRangeHintTest() {

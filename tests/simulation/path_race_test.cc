@@ -60,6 +60,30 @@ TEST_F(PathRaceTest, RevocationOvertakesGrantReply) {
   EXPECT_EQ(wait_for_error(stat), 0);
 }
 
+TEST_F(PathRaceTest, GrantReplyForAnEarlierEpochIsDiscarded) {
+  require_success(make_mkdir("/c/e"));
+  require_success(make_create("/c/e/f"));
+  move_subtree("/c/e", kShardA);
+  refresh_hints("/c/e/f");
+  require_success(make_chmod("/c/e", 0755));
+  const Request request = drop_privileges(make_stat("/c/e/f"));
+  hold_shard_messages(kShardC, kShardA);
+  const auto first = get_client().start_request(request);
+  ASSERT_TRUE(is_blocked(first));
+
+  // The server loses its shard and regains it, while its connection keeps the reply.
+  get_host(make_server_node(kShardA)).set_paused(true);
+  EXPECT_EQ(wait_for_error(first), 0);
+  require_success(make_chmod("/c/e", 0700));
+  get_host(make_server_node(kShardA)).set_paused(false);
+  ASSERT_TRUE(run_until([&] { return get_cluster_map().shards[kShardA].primary == kShardA; }));
+  run_for(kSecond);
+  const auto second = get_client().start_request(request);
+  ASSERT_TRUE(is_blocked(second));
+  release_messages();
+  EXPECT_EQ(wait_for_error(second), EACCES);
+}
+
 TEST_F(PathRaceTest, LateAcknowledgementDoesNotReleaseANewerGrant) {
   const KeyRange entry = fetch_entry_range("/b");
   hold_shard_messages(kShardB, kRootShard);

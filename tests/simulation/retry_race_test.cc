@@ -76,6 +76,40 @@ TEST_F(RetryRaceTest, WritesBelowARenamedAncestorAreCorrectedOnceAndStayOnOneSha
   EXPECT_EQ(get_trace_point_count("transaction.moved"), move_count);
 }
 
+TEST_F(RetryRaceTest, NextRequestKeepsTheRecordThatALateOriginalNeeds) {
+  move_subtree("/a", kSpareShard);
+  const KeyRange next_entry = fetch_entry_range("/a/g");
+  hold_shard_messages(kShardA, kSpareShard);
+  EXPECT_EQ(wait_for_error(start_request(make_create("/a/f"))), 0);
+  EXPECT_EQ(wait_for_error(start_request(make_create("/a/g"))), 0);
+  move_range(next_entry, kShardC);
+  require_success(make_unlink("/a/f"));
+  release_messages();
+  run_for(kSecond);
+  EXPECT_THAT(list_directory("/a"), ElementsAre("g"));
+}
+
+TEST_F(RetryRaceTest, LateCompletionKeepsTheResultOfTheNextRequest) {
+  require_success(make_create("/a/f"));
+  cache_all_paths();
+  hold_shard_messages(kShardB, kShardA);
+  ASSERT_EQ(wait_for_error(start_request(make_rename("/a/f", "/b/g"))), 0);
+  const auto create = execute_and_lose_reply(make_create("/a/h"));
+  release_oldest_filter();
+  wait_for_trace_point("transaction.completed");
+  release_messages();
+  EXPECT_EQ(wait_for_response(create).attributes, fetch_attributes("/a/h"));
+}
+
+TEST_F(RetryRaceTest, ImportedOlderRecordKeepsTheResultOfTheNextRequest) {
+  ASSERT_EQ(wait_for_error(start_request(make_create("/a/f"))), 0);
+  const auto create = execute_and_lose_reply(make_create("/b/g"));
+  move_subtree("/a", kShardB);
+  ASSERT_GT(get_trace_point_count("retry.exported"), 0);
+  release_messages();
+  EXPECT_EQ(wait_for_error(create), 0);
+}
+
 struct RetryExpiryTest : ScriptedTest {
   RetryExpiryTest() : ScriptedTest(make_scripted_options({.retry_retention_ns = 2 * kSecond})) {}
 };

@@ -99,6 +99,11 @@ void ScriptedCluster::filter_shard_messages(FilterAction action, ServerId sender
   });
 }
 
+void ScriptedCluster::release_oldest_filter() {
+  get_network().remove_filter(filters_.at(0));
+  filters_.erase(filters_.begin());
+}
+
 void ScriptedCluster::release_messages() {
   for (const FilterId filter : std::exchange(filters_, {})) get_network().remove_filter(filter);
 }

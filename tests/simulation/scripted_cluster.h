@@ -59,6 +59,7 @@ class ScriptedCluster : public SimulatedCluster {
     filter_shard_messages(FilterAction::kHold, sender, destination);
   }
   void release_messages();
+  void release_oldest_filter();
   // Starts `request`, loses its reply, and holds its retransmissions.
   Future<Response> execute_and_lose_reply(const Request& request);
 

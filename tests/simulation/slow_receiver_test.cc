@@ -92,6 +92,18 @@ TEST_F(SlowReceiverTest, ReplyToAnEarlierTransmissionCompletesAProbe) {
   get_network().remove_filter(retransmissions);
 }
 
+TEST_F(SlowReceiverTest, RepeatedSegmentDoesNotReplaceAMissingOne) {
+  split_directory("/a", {kShardB, kShardC});
+  refresh_hints("/a/f");
+  hold_shard_messages(kShardB, kRootShard);
+  hold_shard_messages(kShardC, kRootShard);
+  const auto stat = start_request(make_stat("/a"));
+  run_for(4 * kIntervalNs);
+  release_oldest_filter();
+  EXPECT_TRUE(is_blocked(stat));
+  EXPECT_GT(get_trace_point_count("probe.discarded_overlap"), 0);
+}
+
 TEST_F(SlowReceiverTest, ConnectionResetsRestartTheBackoff) {
   filter_shard_messages(FilterAction::kDrop, kShardA, kShardB);
   filter_shard_messages(FilterAction::kDrop, kRootShard, kShardC);

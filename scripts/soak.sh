@@ -115,18 +115,19 @@ run_round() {
   rm -r "$work_directory"/{bursts,races}
 }
 
-# Memory and log size are the largest of any server; the record counts are sums over the shards.
+# The sizes are the largest of any server; the record counts are sums over the shards.
 print_resources() {
   "$canopy" status --json | jq -r --arg round "$1" --arg seconds $SECONDS '
     [$round, $seconds,
-     ([.servers[].resident_bytes], [.servers[].log_bytes] | max / 1048576 | round),
+     (("resident_bytes", "memory_bytes", "log_bytes", "disk_bytes")
+      as $size | [.servers[][$size]] | max / 1048576 | round),
      (("entry", "inode", "retry", "sharers", "range", "directory_time", "lock", "parked", "outbox")
       as $table | [.shards[].record_counts[$table]] | add)] | @tsv'
 }
 
 "$canopy" cluster up "$cluster" --servers $server_count
-echo round seconds memory_mib log_mib entries inodes retries grants range_rows directory_times \
-  locks parked outbox | tr ' ' '\t' >&3
+echo round seconds resident_mib heap_mib log_mib disk_mib entries inodes retries grants range_rows \
+  directory_times locks parked outbox | tr ' ' '\t' >&3
 for ((round = 0; SECONDS < duration_seconds; ++round)); do
   run_round $round
   print_resources $round >&3

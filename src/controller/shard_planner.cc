@@ -42,13 +42,50 @@ ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
     : map_(map),
       monitor_(monitor),
       primary_counts_(map.servers.size()),
-      replica_counts_(map.servers.size()) {
+      replica_counts_(map.servers.size()),
+      is_excluded_from_rebalancing_(map.servers.size()) {
   for (const ShardEntry& entry : map.shards) count_replicas(entry);
+  if (map.shards.size() < map.servers.size()) return;  // add_shard will change the counts.
+  const uint32_t max_replica_count = *absl::c_max_element(replica_counts_);
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (replica_counts_[server] + 2 <= max_replica_count && is_active(server) &&
+        accepts_replicas(server)) {
+      underloaded_servers_.push_back(server);
+    }
+  }
 }
 
 void ShardPlanner::count_replicas(const ShardEntry& entry) {
   ++primary_counts_[entry.primary];
   for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
+  if (!is_stable(entry)) exclude_from_rebalancing(entry);
+}
+
+void ShardPlanner::exclude_from_rebalancing(const ShardEntry& entry) {
+  for (const ServerId server : list_hosts(entry)) is_excluded_from_rebalancing_[server] = true;
+  for (const ServerId server : entry.preferred_members)
+    is_excluded_from_rebalancing_[server] = true;
+}
+
+void ShardPlanner::set_change(ShardEntry& entry, std::optional<ServerId> leaving,
+                              ServerId joining) {
+  entry.change = MemberChange{.leaving = leaving, .joining = joining};
+  ++replica_counts_[joining];
+  exclude_from_rebalancing(entry);
+}
+
+std::vector<ServerId> ShardPlanner::list_returned_servers(const ShardEntry& entry) const {
+  return filter_servers(entry.preferred_members, [&](ServerId server) {
+    return !contains_server(entry.members, server) && accepts_replicas(server);
+  });
+}
+
+bool ShardPlanner::is_stable(const ShardEntry& entry) const {
+  const auto is_available = [&](ServerId member) {
+    return map_.servers[member].is_up && is_active(member);
+  };
+  return !entry.change && entry.members.size() == kMaxMemberCount &&
+         absl::c_all_of(entry.members, is_available) && list_returned_servers(entry).empty();
 }
 
 bool ShardPlanner::accepts_replicas(ServerId server) const {
@@ -147,10 +184,7 @@ std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& en
     return is_drained(member) ||
            (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
   });
-  const std::vector<ServerId> returned =
-      filter_servers(entry.preferred_members, [&](ServerId server) {
-        return !contains_server(entry.members, server) && accepts_replicas(server);
-      });
+  const std::vector<ServerId> returned = list_returned_servers(entry);
   if (replaceable.empty() && !returned.empty()) {
     replaceable = filter_servers(entry.members, [&](ServerId member) {
       return !contains_server(entry.preferred_members, member);
@@ -169,9 +203,45 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
   if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
   const std::optional<ServerId> joining = choose_new_member(entry, leaving);
   if (!joining) return std::nullopt;
-  entry.change = MemberChange{.leaving = leaving, .joining = *joining};
-  ++replica_counts_[*joining];
+  set_change(entry, leaving, *joining);
   return fmt::format("server {} catches up to become a member", *joining);
+}
+
+ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
+                                                       const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  if (underloaded_servers_.empty() || is_excluded_from_rebalancing_[entry.primary]) {
+    return std::nullopt;
+  }
+  const std::vector<ServerId> backups = list_ready_members(entry, primary);
+  if (backups.size() + 1 < entry.members.size()) return std::nullopt;
+
+  // Domain conflicts removed, difference of the replica counts, leaving server, joining server.
+  std::vector<std::tuple<int, int, ServerId, ServerId>> candidates;
+  for (const ServerId leaving : backups) {
+    if (leaving == entry.preferred_members.front() || is_excluded_from_rebalancing_[leaving])
+      continue;
+    std::vector<ServerId> remaining = entry.members;
+    std::erase(remaining, leaving);
+    const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
+    for (const ServerId joining : underloaded_servers_) {
+      const int difference = static_cast<int>(replica_counts_[leaving] - replica_counts_[joining]);
+      if (difference < 2 || is_excluded_from_rebalancing_[joining] ||
+          contains_server(entry.members, joining)) {
+        continue;
+      }
+      const int conflict_count = count_domain_conflicts(map_.servers, joining, remaining);
+      if (conflict_count > old_conflict_count) continue;
+      candidates.emplace_back(old_conflict_count - conflict_count, difference, leaving, joining);
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  const auto [removed_conflict_count, difference, leaving, joining] =
+      *absl::c_max_element(candidates);
+  absl::c_replace(entry.preferred_members, leaving, joining);
+  set_change(entry, leaving, joining);
+  return fmt::format("server {} catches up to take over the replica of server {}", joining,
+                     leaving);
 }
 
 ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {
@@ -247,7 +317,8 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   if (!primary->is_serving || !primary->is_eligible) return std::nullopt;
   if (entry.change) return continue_change(shard, *primary);
   if (Decision decision = start_change(shard, *primary)) return decision;
-  return plan_handover(shard, *primary);
+  if (Decision decision = plan_handover(shard, *primary)) return decision;
+  return start_rebalancing(shard, *primary);
 }
 
 }  // namespace canopy

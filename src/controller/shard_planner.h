@@ -31,6 +31,8 @@ class ShardPlanner {
   Decision continue_change(ShardId shard, const ReplicaReport& primary);
   Decision start_change(ShardId shard, const ReplicaReport& primary);
   Decision plan_handover(ShardId shard, const ReplicaReport& primary);
+  // Moves a backup to a server with at least two replicas fewer, such as an added one.
+  Decision start_rebalancing(ShardId shard, const ReplicaReport& primary);
 
   bool is_drained(ServerId server) const { return map_.servers[server].is_drained(); }
   bool is_active(ServerId server) const { return map_.servers[server].mode == ServerMode::kActive; }
@@ -45,13 +47,23 @@ class ShardPlanner {
                                             std::optional<ServerId> leaving) const;
   std::optional<ServerId> choose_leaving_member(const ShardEntry& entry,
                                                 const ReplicaReport& primary) const;
+  // The preferred members that are not members, but accept replicas again.
+  std::vector<ServerId> list_returned_servers(const ShardEntry& entry) const;
+  // Whether all members are up and active, and no member change is running or due.
+  bool is_stable(const ShardEntry& entry) const;
   void count_replicas(const ShardEntry& entry);
+  void exclude_from_rebalancing(const ShardEntry& entry);
+  void set_change(ShardEntry& entry, std::optional<ServerId> leaving, ServerId joining);
   void raise_epoch(ShardEntry& entry, ServerId primary);
 
   ClusterMap& map_;
   const ServerMonitor& monitor_;
-  std::vector<uint32_t> primary_counts_;  // Indexed by ServerId, as is `replica_counts_`.
+  std::vector<uint32_t> primary_counts_;  // Indexed by ServerId, as are the next two.
   std::vector<uint32_t> replica_counts_;
+  // The server belongs to an unstable shard, so its replica count may be about to change.
+  std::vector<bool> is_excluded_from_rebalancing_;
+  // Active servers that accept replicas, and have at least two fewer than some other server.
+  std::vector<ServerId> underloaded_servers_;
 };
 
 }  // namespace canopy

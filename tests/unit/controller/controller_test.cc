@@ -95,13 +95,28 @@ class ControllerTest : public testing::Test {
   void run_for(Nanoseconds duration_ns) {
     for (const Nanoseconds end_ns = environment.now_ns + duration_ns; environment.now_ns < end_ns;
          environment.now_ns += 500 * kMillisecond) {
-      for (ServerId server = 0; server < kServerCount; ++server) {
+      for (ServerId server = 0; server < server_count; ++server) {
         if (!down_servers.contains(server)) send_report(server, make_report(server));
       }
       run_turns();
     }
   }
 
+  // Indexed by ServerId. Also checks that each shard spans three racks.
+  std::vector<int> count_replicas() const {
+    std::vector<int> replica_counts(server_count);
+    for (const ShardEntry& entry : get_map().shards) {
+      std::set<int> racks;
+      for (const ServerId member : entry.members) {
+        racks.insert(member % 3);
+        ++replica_counts[member];
+      }
+      EXPECT_EQ(racks.size(), 3);
+    }
+    return replica_counts;
+  }
+
+  uint32_t server_count = kServerCount;
   FakeEnvironment environment;
   Controller controller{
       {.initial_server_count = kServerCount}, environment, environment, environment};
@@ -138,15 +153,34 @@ TEST_F(ControllerTest, ReplacesLostServerAfterDelayWithinItsFailureDomain) {
   EXPECT_FALSE(get_map().servers[4].is_up);
   EXPECT_THAT(get_map().shards[4].members, testing::Contains(4));
   run_for(10 * kSecond);
-  std::map<ServerId, int> replica_counts;
-  for (const ShardEntry& entry : get_map().shards) {
-    std::set<int> racks;
-    for (const ServerId member : entry.members) {
-      racks.insert(member % 3);
-      EXPECT_LE(++replica_counts[member], member == 4 ? 0 : 5);
-    }
-    EXPECT_EQ(racks.size(), 3);
+  EXPECT_THAT(count_replicas(), testing::Each(testing::Le(5)));
+  EXPECT_EQ(count_replicas()[4], 0);
+}
+
+TEST_F(ControllerTest, RestoresOriginalMembersWhenLostServerReturns) {
+  run_for(5 * kSecond);
+  const ClusterMap original_map = get_map();
+  down_servers = {4};
+  run_for(60 * kSecond);
+  down_servers = {};
+  run_for(30 * kSecond);
+  for (ShardId shard = 0; shard < kServerCount; ++shard) {
+    EXPECT_THAT(get_map().shards[shard].members,
+                testing::UnorderedElementsAreArray(original_map.shards[shard].members));
   }
+}
+
+TEST_F(ControllerTest, RebalancesReplicasOntoAddedServersAndThenWritesNothing) {
+  run_for(5 * kSecond);
+  while (server_count < 12) {
+    ++server_count;
+    run_for(30 * kSecond);
+    EXPECT_GE(count_replicas().back(), 2);
+  }
+  EXPECT_THAT(count_replicas(), testing::Each(3));
+  const uint64_t balanced_version = get_map().version;
+  run_for(60 * kSecond);
+  EXPECT_EQ(get_map().version, balanced_version);
 }
 
 TEST_F(ControllerTest, DoesNotCountItsOwnPauseAsSilenceOfServers) {

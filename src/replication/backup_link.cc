@@ -12,9 +12,11 @@ BackupLink::BackupLink(ReplicaContext& context, ServerId backup)
     : context_(context), backup_(backup), heard_ns_(context.process.detector_clock.read_ns()) {}
 
 bool BackupLink::is_ready() const {
+  const ReplicationSettings& settings = context_.process.settings;
+  const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
   return can_confirm() && current_since_ns_ &&
-         context_.process.detector_clock.read_ns() - *current_since_ns_ >=
-             context_.process.settings.handover_delay_ns;
+         now_ns - *current_since_ns_ >= settings.handover_delay_ns &&
+         now_ns - heard_ns_ < settings.failure_timeout_ns / 2;
 }
 
 void BackupLink::record_reply() {

@@ -19,7 +19,9 @@ class BackupLink {
   CapacityLevel get_capacity_level() const { return capacity_level_; }
   // Whether an answer of the backup would confirm the epoch.
   bool can_confirm() const { return is_streaming() && is_connected_ && is_eligible_; }
-  // Whether the backup has been eligible and has kept up for `handover_delay_ns`.
+  // Whether the backup has been eligible and has kept up for `handover_delay_ns`. Ends after half
+  // of `failure_timeout_ns` without a reply: once its own shards have failed over, a silent server
+  // has the fewest, and would be the first choice for a handover.
   bool is_ready() const;
   // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
   // a snapshot of this size.

@@ -61,6 +61,26 @@ TEST_F(ServerLifecycleTest, DrainsAndUndrainsUnderLoad) {
   EXPECT_LT(stop_writers(), kWriteBoundNs);
 }
 
+// After a drain one server leads two shards, so it hands one to any member that leads none.
+TEST_F(ServerLifecycleTest, HandsNoShardToServerThatHasJustGoneSilent) {
+  drain_server(*client, 0);
+  const auto count_failovers = [&] {
+    uint64_t failover_count = 0;
+    for (const ShardEntry& entry : cluster->get_cluster_map().shards) {
+      failover_count += entry.failover_count;
+    }
+    return failover_count;
+  };
+  for (uint64_t pause_count = 1; pause_count <= 10; ++pause_count) {
+    cluster->run_for(5 * kSecond + 11 * kMillisecond);  // Varies the phase of the heartbeats.
+    const ServerId paused_server = get_entry().primary % 3 + 1;
+    set_paused(paused_server, true);
+    cluster->run_for(2 * kSecond);
+    set_paused(paused_server, false);
+    ASSERT_EQ(count_failovers(), pause_count);
+  }
+}
+
 TEST_F(ServerLifecycleTest, DrainsDeadServerThroughStandbyController) {
   cluster->crash_controller(0);
   cluster->crash_server(1);

@@ -169,7 +169,7 @@ Nanoseconds Backup::finish_turn() {
     needs_reply_ = context_.process.is_report_stale = true;
   }
   send_replies();
-  context_.store.trim_log(trim_index_, context_.process.settings.retained_log_bytes);
+  context_.store.trim_log(trim_index_, context_.get_retained_log_bytes());
   return std::min(snapshot_deadline_ns, update_suspicion());
 }
 

@@ -152,8 +152,7 @@ uint64_t Primary::trim_log() {
     trim_index = std::min(trim_index, link.get_durable_index());
     snapshot_bytes = std::max(snapshot_bytes, link.get_snapshot_bytes());
   }
-  context_.store.trim_log(trim_index,
-                          context_.process.settings.retained_log_bytes + snapshot_bytes);
+  context_.store.trim_log(trim_index, context_.get_retained_log_bytes() + snapshot_bytes);
   return trim_index;
 }
 

@@ -23,6 +23,14 @@ bool ReplicaContext::is_congested(ServerId destination) const {
          process.settings.window_bytes;
 }
 
+uint64_t ReplicaContext::get_retained_log_bytes() const {
+  const ReplicationSettings& settings = process.settings;
+  if (process.capacity.memory.get_level() != CapacityLevel::kNormal)
+    return settings.retained_log_bytes;
+  const uint64_t entry_count = store.get_state().get_record_count(Table::kEntry);
+  return settings.retained_log_bytes * (1 + entry_count / settings.retention_step_entry_count);
+}
+
 void ReplicaContext::log_event(std::string_view event) const {
   process.log_event(fmt::format("shard {}, epoch {}: {}", shard, epoch, event));
 }

@@ -48,6 +48,9 @@ struct ReplicaContext {
   void send_message(ServerId destination, const ReplicationMessage& message);
   // Whether the transport holds so much for `destination` that a heartbeat would only use memory.
   bool is_congested(ServerId destination) const;
+  // The limit of the committed entries in memory. Does not grow with the state near the memory
+  // limit.
+  uint64_t get_retained_log_bytes() const;
   void log_event(std::string_view event) const;
 };
 

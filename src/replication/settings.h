@@ -29,6 +29,9 @@ struct ReplicationSettings {
   // Bytes of committed entries that a replica keeps in memory for a peer that is behind. A peer
   // that is further behind receives a snapshot.
   uint64_t retained_log_bytes = 64 << 20;
+  // The retained log grows by `retained_log_bytes` per this many directory entries, because a
+  // restart and a snapshot both take time in proportion to the state.
+  uint64_t retention_step_entry_count = 4 << 20;
   // Bytes of background work in one turn: a snapshot chunk, or a backlog of entries to apply.
   uint64_t slice_bytes = 64 << 10;
 };

@@ -80,6 +80,18 @@ TEST_F(ReplicationTest, CatchesUpFromRetainedLog) {
   EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
 }
 
+TEST_F(ReplicationTest, RetainsLogInProportionToState) {
+  options.server.replication.retained_log_bytes = 1000;
+  options.server.replication.retention_step_entry_count = 10;
+  start_cluster();
+  create_files(300);
+  cluster->crash_server(2);
+  create_files(50);
+  cluster->restart_server(2);
+  wait_until_restored();
+  EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
+}
+
 TEST_F(ReplicationTest, BoundsMemoryForSilentBackupAndSendsSnapshotLater) {
   options.server.replication.window_bytes = 2000;
   options.server.replication.retained_log_bytes = 8000;

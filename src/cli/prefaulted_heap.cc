@@ -3,6 +3,7 @@
 #ifdef CANOPY_HAS_SANITIZERS
 
 void canopy::install_prefaulted_heap() {}  // Sanitizers supply their own allocator.
+void canopy::defer_heap_release_at_exit() {}
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier): GCC 12 has no header that declares it.
 extern "C" std::size_t __sanitizer_get_current_allocated_bytes();
@@ -11,15 +12,22 @@ uint64_t canopy::measure_heap_bytes() { return __sanitizer_get_current_allocated
 
 #else
 
+#include <fcntl.h>
 #include <jemalloc/jemalloc.h>
+#include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <csignal>
 #include <system_error>
 #include <thread>
 
+#include "io/file_descriptor.h"
 #include "storage/byte_strings.h"
 
 // One arena, which asks for exactly the memory that it needs and keeps freed pages for a minute.
@@ -78,7 +86,28 @@ bool purge_extent(extent_hooks_t* /*hooks*/, void* address, size_t /*size*/, siz
   }
 }
 
+// Shares the thread-local state of its parent, so it makes only system calls that do not use it.
+int wait_for_parent_exit(void* read_descriptor) {
+  prctl(PR_SET_NAME, "heap-release");
+  sigset_t signals;
+  sigfillset(&signals);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  dup2(*static_cast<int*>(read_descriptor), STDIN_FILENO);
+  close_range(STDIN_FILENO + 1, ~0U, 0);
+  char byte = 0;
+  syscall(SYS_read, STDIN_FILENO, &byte, 1);
+  return 0;
+}
+
 }  // namespace
+
+void defer_heap_release_at_exit() {
+  static std::array<int, 2> pipe_descriptors;  // The write end stays open until the exit.
+  alignas(16) static std::array<char, 64 << 10> stack;
+  check_system_call(pipe2(pipe_descriptors.data(), O_CLOEXEC), "pipe2");
+  check_system_call(clone(wait_for_parent_exit, stack.end(), CLONE_VM, pipe_descriptors.data()),
+                    "clone");
+}
 
 void install_prefaulted_heap() {
   rlimit address_space{};

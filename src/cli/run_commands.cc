@@ -86,6 +86,7 @@ void run_server(const ServerConfiguration& configuration) {
   }
   FileDisk disk(configuration.data_directory, std::bind_front(&EventLoop::post, &loop));
   install_prefaulted_heap();
+  defer_heap_release_at_exit();
   const DiskUsageMonitor disk_monitor(configuration.data_directory, configuration.disk_limit_bytes);
   // The rest is for a snapshot (see Capacity::has_memory_for_snapshot) and for fragmentation.
   const uint64_t memory_limit_bytes =

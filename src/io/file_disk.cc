@@ -18,6 +18,8 @@
 namespace canopy {
 namespace {
 
+constexpr uint64_t kTruncationStepBytes = 16 << 20;
+
 // An open file or directory. Every method throws DiskError.
 class OpenFile {
  public:
@@ -63,6 +65,18 @@ class OpenFile {
       check_result(count, "write");
       bytes.remove_prefix(static_cast<size_t>(count));
       offset += static_cast<uint64_t>(count);
+    }
+  }
+
+  // Frees all but the last step of the file's `size` bytes. Freeing gigabytes at once would occupy
+  // the file system's journal and the device, and delay log syncs; this leaves both idle half the
+  // time.
+  void truncate_gradually(uint64_t size) const {
+    while (size > kTruncationStepBytes) {
+      const auto start_time = std::chrono::steady_clock::now();
+      size -= kTruncationStepBytes;
+      check_result(ftruncate(descriptor_, static_cast<off_t>(size)), "truncate");
+      std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
     }
   }
 
@@ -234,7 +248,13 @@ void FileDisk::rename_file(DiskQueue queue, const std::string& old_name,
 void FileDisk::remove_file(DiskQueue queue, const std::string& name) {
   submit_operation(queue, [this, name] {
     directory_->close_file(name);
-    std::filesystem::remove(directory_->get_path() / name);
+    const std::filesystem::path path = directory_->get_path() / name;
+    const OpenFile file(path, O_WRONLY);
+    const uint64_t size = std::filesystem::file_size(path);
+    std::filesystem::remove(path);
+    // A crash must not leave a truncated file under its name.
+    if (size > kTruncationStepBytes) directory_->sync_entries();
+    file.truncate_gradually(size);
   });
 }
 

@@ -144,6 +144,8 @@ bool ReplicaStore::run_checkpoint() {
     checkpoint_end_index_.reset();
   }
   if (!checkpoint_end_index_) {
+    // On an idle server, the turn of the next heartbeat continues it.
+    if (log_store_.is_checkpoint_throttled(shard_)) return false;
     const LogStore::CheckpointProgress progress = log_store_.advance_checkpoint(shard_, state_);
     if (progress != LogStore::CheckpointProgress::kFinished) {
       return progress == LogStore::CheckpointProgress::kCopying;

@@ -13,6 +13,15 @@ constexpr uint64_t kDisposedRecordsPerTurn = 4096;
 // With fewer uncommitted entries, a few sequential clients are writing. Pacing would delay them and
 // batch almost nothing. See journal/sync-pacing.md.
 constexpr uint64_t kMinPacedEntryCount = 4;
+// The log limit is half the size of the checkpoints, so a sustained load needs at least 2.
+constexpr uint64_t kCheckpointBytesPerLogByte = 3;
+constexpr uint64_t kInitialCheckpointBudgetMs = 100;
+
+struct RunningCheckpoint {
+  CheckpointWriter writer;
+  Nanoseconds start_ns = 0;
+  LogOffset start_offset = 0;  // The end of the log at `start_ns`.
+};
 
 }  // namespace
 
@@ -55,9 +64,9 @@ struct LogStore::State {
 
   CheckpointReference take_finished_checkpoint(ShardId shard) {
     const auto node = checkpoints.extract(shard);
-    CHECK_INVARIANT(node && node.mapped().is_durable(), "shard={} has no finished checkpoint",
-                    shard);
-    return node.mapped().get_reference();
+    CHECK_INVARIANT(node && node.mapped().writer.is_durable(),
+                    "shard={} has no finished checkpoint", shard);
+    return node.mapped().writer.get_reference();
   }
 
   LogSequence add_entry(const EntryRecord& entry) {
@@ -110,7 +119,7 @@ struct LogStore::State {
   LogSegments segments;
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
-  std::map<ShardId, CheckpointWriter> checkpoints;
+  std::map<ShardId, RunningCheckpoint> checkpoints;
   uint64_t last_checkpoint_number = 0;
   LogOffset checked_segment_start = 0;
   std::vector<StateStore> disposed_states;
@@ -180,18 +189,29 @@ bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index) const 
 
 void LogStore::begin_checkpoint(ShardId shard, LogPosition start) {
   CHECK_INVARIANT(!state_->checkpoints.contains(shard), "shard={} has a running checkpoint", shard);
-  state_->checkpoints.try_emplace(shard, state_->directory, ++state_->last_checkpoint_number,
-                                  start);
+  state_->checkpoints.emplace(
+      shard, RunningCheckpoint{{state_->directory, ++state_->last_checkpoint_number, start},
+                               clock_.get_monotonic_ns(),
+                               state_->segments.get_end()});
 }
 
 LogStore::CheckpointProgress LogStore::advance_checkpoint(ShardId shard, const StateStore& state) {
   if (!state_->writer.is_ready()) return CheckpointProgress::kWaiting;
-  return state_->checkpoints.at(shard).copy_slice(state, settings_.checkpoint_slice_bytes);
+  return state_->checkpoints.at(shard).writer.copy_slice(state, settings_.checkpoint_slice_bytes);
+}
+
+bool LogStore::is_checkpoint_throttled(ShardId shard) const {
+  const RunningCheckpoint& checkpoint = state_->checkpoints.at(shard);
+  const uint64_t elapsed_ms = (clock_.get_monotonic_ns() - checkpoint.start_ns) / kMillisecond;
+  const uint64_t logged_bytes = state_->segments.get_end() - checkpoint.start_offset;
+  return checkpoint.writer.get_reference().file_size >
+         std::max((kInitialCheckpointBudgetMs + elapsed_ms) * settings_.checkpoint_bytes_per_ms,
+                  logged_bytes * kCheckpointBytesPerLogByte);
 }
 
 void LogStore::abort_checkpoint(ShardId shard) {
   if (const auto node = state_->checkpoints.extract(shard)) {
-    state_->remove_checkpoint_file(node.mapped().get_reference());
+    state_->remove_checkpoint_file(node.mapped().writer.get_reference());
   }
 }
 

@@ -28,7 +28,8 @@ CANOPY_FIELDS(LogPosition, epoch, index)
 struct LogStoreSettings {
   // A checkpoint is due when the log exceeds both this and half the total size of the checkpoints.
   uint64_t checkpoint_log_bytes = 256 << 20;
-  uint64_t checkpoint_slice_bytes = 256 << 10;  // Copied by one call of advance_checkpoint.
+  uint64_t checkpoint_slice_bytes = 256 << 10;   // Copied by one call of advance_checkpoint.
+  uint64_t checkpoint_bytes_per_ms = 100 << 10;  // See is_checkpoint_throttled.
   uint64_t segment_bytes = 16 << 20;
   // The least time between the starts of two log syncs while writes overlap. Raise it when servers
   // share a disk.
@@ -108,6 +109,9 @@ class LogStore {
   };
   // Copies one slice of `state`, which may change between the calls (a fuzzy checkpoint).
   CheckpointProgress advance_checkpoint(ShardId shard, const StateStore& state);
+  // Whether a running checkpoint that nothing waits for should skip this turn. It may write
+  // `checkpoint_bytes_per_ms`, or a multiple of the log's growth if that is more.
+  bool is_checkpoint_throttled(ShardId shard) const;
   void abort_checkpoint(ShardId shard);  // Does nothing if none is running.
 
   // Frees `state` in slices during later turns, so that a large one does not stall the event loop.

@@ -42,6 +42,19 @@ TEST(DataDirectoryTest, RecoversAcrossCheckpointsAndSegmentRecycling) {
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "missing/data/log-000000000001"));
 }
 
+TEST(DataDirectoryTest, RemovesLargeUnreferencedCheckpoint) {
+  const TemporaryDirectory directory;
+  {
+    FileLog file_log(directory.get_path(), kSettings);
+    file_log.wait_until_durable(file_log.log.mark_intact(0));
+  }
+  const std::filesystem::path checkpoint = directory.write_file("checkpoint-000000000007", "");
+  resize_file(checkpoint, 100 << 20);
+  FileLog file_log(directory.get_path(), kSettings);
+  file_log.write_checkpoint(0, {}, StateStore());  // Follows the removal in its queue.
+  EXPECT_FALSE(exists(checkpoint));
+}
+
 TEST(DataDirectoryTest, RefusesDirectoryInUse) {
   const TemporaryDirectory directory;
   const FileLog first(directory.get_path(), kSettings);

@@ -80,6 +80,20 @@ TEST_F(LogStoreTest, TruncatesLogDespiteIdleReplicaWithUncommittedEntry) {
   EXPECT_EQ(replicas[0].entries[0].redo, make_redo(2));
 }
 
+TEST_F(LogStoreTest, ThrottlesCheckpointUntilLogGrows) {
+  settings.checkpoint_bytes_per_ms = 0;
+  crash_and_recover();
+  wait_until_durable(append_entry(0, 1));
+  StateStore state;
+  state.apply_batch(make_redo(1));
+  log->begin_checkpoint(0, {1, 1});
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+  log->advance_checkpoint(0, state);
+  EXPECT_TRUE(log->is_checkpoint_throttled(0));
+  wait_until_durable(append_entry(0, 2));
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+}
+
 TEST_F(LogStoreTest, ReportsMissingSegmentAndKeepsOtherFiles) {
   for (uint64_t index = 1; index <= 20; ++index) wait_until_durable(append_entry(0, index));
   edit_files([](auto& files) { files.erase("log-000000000002"); });

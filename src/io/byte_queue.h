@@ -41,7 +41,11 @@ class ByteQueue {
   // Removes the first `size` bytes.
   void consume(size_t size) {
     begin_ += size;
-    if (is_empty()) take_contents();
+    if (is_empty()) {
+      take_contents();
+    } else if (capacity_ > 2 * get_size() + kMaxIdleCapacity) {
+      reallocate(0);  // The limits on queues count bytes, so the memory must follow them.
+    }
   }
   ByteQueue take_contents() {
     initial_capacity_ = std::clamp(2 * end_, kMinCapacity, kMaxInitialCapacity);
@@ -51,10 +55,12 @@ class ByteQueue {
  private:
   static constexpr size_t kMinCapacity = 512;
   static constexpr size_t kMaxInitialCapacity = 32 << 10;
+  static constexpr size_t kMaxIdleCapacity = 512 << 10;
 
   void reallocate(size_t additional_size) {
     const size_t size = get_size();
-    capacity_ = std::max(2 * size + additional_size, initial_capacity_);
+    const size_t spare_size = size < kMaxIdleCapacity / 2 ? size : size / 2;
+    capacity_ = std::max(size + (additional_size > 0 ? spare_size : 0) + additional_size, initial_capacity_);
     auto data = std::make_unique_for_overwrite<char[]>(capacity_);
     end_ = get_bytes().copy(data.get(), size);
     begin_ = 0;

@@ -12,6 +12,8 @@ constexpr size_t kLargeReplySize = 2 << 10;
 constexpr uint64_t kMaxClientBacklogBytes = 2 << 20;
 // While more is held for all clients together, each gets one large reply at a time.
 constexpr uint64_t kMaxTotalBacklogBytes = 16 << 20;
+// Beyond this, none does, so the memory does not grow with the number of clients.
+constexpr uint64_t kHardMaxTotalBacklogBytes = 32 << 20;
 
 }  // namespace
 
@@ -35,9 +37,11 @@ void OutputQueue::send_to_client(const ClientRoute& route, std::string_view mess
 }
 
 bool OutputQueue::has_reply_backlog(NodeId client) const {
+  const uint64_t total_bytes = held_bytes_ + current_.bytes.size();
+  if (total_bytes > kHardMaxTotalBacklogBytes) return true;
   uint64_t byte_count = network_.get_queued_bytes(client, TrafficClass::kClient);
   if (const auto entry = large_reply_bytes_.find(client); entry != large_reply_bytes_.end()) {
-    if (held_bytes_ + current_.bytes.size() > kMaxTotalBacklogBytes) return true;
+    if (total_bytes > kMaxTotalBacklogBytes) return true;
     byte_count += entry->second;
   }
   return byte_count > kMaxClientBacklogBytes;

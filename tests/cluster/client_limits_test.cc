@@ -1,10 +1,11 @@
-// Clients that exceed a limit, against servers with a cap on their address space.
+// Clients that exceed a limit, against servers with a cap on their memory.
 #include <sys/resource.h>
 
 #include <fstream>
 
 #include "channel/shard_context.h"
 #include "cluster/access_fixture.h"
+#include "support/close_cause.h"
 
 namespace canopy {
 namespace {
@@ -21,6 +22,14 @@ class ClientLimitsTest : public AccessFixture {
     key_ = issue_key("greedy");
     for (const char* server : {"server-0", "server-1", "server-2"})
       limit_address_space(get_pid(server));
+  }
+
+  // The heap grows inside address space that was reserved before the cap was set.
+  void TearDown() override {
+    if (!kHasSanitizers) {
+      EXPECT_LT(read_peak_resident_bytes("server-0"), kMemoryHeadroomBytes);
+    }
+    AccessFixture::TearDown();
   }
 
   static void limit_address_space(pid_t pid) {
@@ -91,6 +100,32 @@ TEST_F(ClientLimitsTest, RefusesOversizedMessage) {
       exchange_message(*make_node(key_), kServer, std::string(kMaxClientMessageSize + 1, 'x')),
       testing::HasSubstr("exceeds the limit"));
   expect_service();
+}
+
+TEST_F(ClientLimitsTest, RefusesOtherProtocolVersion) {
+  const ClientConfiguration configuration = load_client_configuration(key_);
+  for (const std::string& address : {configuration.servers[0], configuration.controllers[0]}) {
+    EXPECT_THAT(fetch_close_cause(configuration.tls, address, encode(0, kProtocolVersion + 1),
+                                  kControlFlag),
+                testing::HasSubstr("protocol version mismatch"));
+  }
+  expect_service();
+}
+
+TEST_F(ClientLimitsTest, RefusesConnectionsBeyondLimitButAdmitsOtherKeysAndPeers) {
+  restart_server(0, "prlimit --nofile=256");
+  std::vector<std::unique_ptr<NetworkNode>> nodes;
+  while (nodes.empty() || nodes.back()->disconnects.empty()) {
+    ASSERT_LT(nodes.size(), 256U);
+    NetworkNode& node = *nodes.emplace_back(make_node(key_));
+    node.network.open_connection(kServer, TrafficClass::kClient);
+    ASSERT_TRUE(run_nodes_until({&node}, [&] {
+      return node.network.is_connected(kServer, TrafficClass::kClient) || !node.disconnects.empty();
+    }));
+  }
+  EXPECT_THAT(nodes.back()->disconnects[0], testing::HasSubstr("too many connections"));
+  restart_server(1);
+  check_canopy({"fs", "mkdir", "/from-another-key"});
 }
 
 TEST_F(ClientLimitsTest, RefusesListingsBeyondReplyBacklog) {

@@ -1,5 +1,8 @@
 #include "cluster/cluster_fixture.h"
 
+#include <fmt/core.h>
+
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -82,6 +85,14 @@ CommandResult ClusterTest::run_cluster_start(ServerId server) const {
 
 void ClusterTest::start_server(ServerId server) const { check_success(run_cluster_start(server)); }
 
+void ClusterTest::restart_server(ServerId server, const std::string& launcher) const {
+  check_canopy(
+      {"server", "restart", std::to_string(server), "--command",
+       fmt::format(
+           "cd '{}' && kill -9 $(cat server-{{id}}/pid) && {} '{}' cluster start . --server {{id}}",
+           get_cluster_directory().string(), launcher, CANOPY_PROGRAM)});
+}
+
 void ClusterTest::wait_until_healthy() const {
   std::string report;
   const bool is_healthy = wait_until([&] {
@@ -97,6 +108,14 @@ pid_t ClusterTest::get_pid(const std::string& process_name) const {
 
 void ClusterTest::send_signal(const std::string& process_name, int signal) const {
   check_system_call(kill(get_pid(process_name), signal), "kill");
+}
+
+uint64_t ClusterTest::read_peak_resident_bytes(const std::string& process_name) const {
+  std::ifstream status(fmt::format("/proc/{}/status", get_pid(process_name)));
+  for (std::string field; status >> field;) {
+    if (uint64_t size_kib = 0; field == "VmHWM:" && status >> size_kib) return size_kib << 10;
+  }
+  throw std::runtime_error(process_name + " is not running");
 }
 
 std::string ClusterTest::read_log(const std::string& process_name) const {

@@ -14,6 +14,13 @@ namespace canopy {
 
 using Arguments = std::vector<std::string>;
 
+// Sanitizers multiply the resident size.
+#ifdef CANOPY_HAS_SANITIZERS
+inline constexpr bool kHasSanitizers = true;
+#else
+inline constexpr bool kHasSanitizers = false;
+#endif
+
 // Polls `condition`. Returns false if it stays false for two minutes.
 [[nodiscard]] bool wait_until(const std::function<bool()>& condition);
 
@@ -42,12 +49,15 @@ class ClusterTest : public testing::Test {
   void stop_cluster() const;
   CommandResult run_cluster_start(ServerId server) const;
   void start_server(ServerId server) const;
+  // A planned restart. `launcher` is a shell command prefix for the new process.
+  void restart_server(ServerId server, const std::string& launcher = "") const;
   // Until `canopy status` reports a healthy cluster. Throws after a timeout.
   void wait_until_healthy() const;
 
   // `process_name` is a directory of the cluster, such as "server-0", "controller-1" or "etcd".
   pid_t get_pid(const std::string& process_name) const;
   void send_signal(const std::string& process_name, int signal) const;
+  uint64_t read_peak_resident_bytes(const std::string& process_name) const;
   std::string read_log(const std::string& process_name) const;
 
  private:

@@ -1,6 +1,7 @@
 #include <arpa/inet.h>
 
 #include "io/address.h"
+#include "support/close_cause.h"
 #include "unit/io/network_fixture.h"
 
 namespace canopy {
@@ -20,24 +21,8 @@ class NetworkRejectionTest : public NetworkTest {
 
   // Sends one frame on a new TLS connection, and returns the cause in the server's CloseNotice.
   std::string get_close_cause(std::optional<std::string_view> body, FrameHeader flags = 0) {
-    const auto node = make_node(get_keys(Role::kClient));
-    HandshakeWorker worker(node->loop, TlsContext(get_keys(Role::kClient)), 60 * kSecond);
-    std::optional<FrameStream> stream;
-    worker.connect_to(server_address_, [&](HandshakeResult result) {
-      stream.emplace(std::get<SecureSocket>(std::move(result)));
-      if (body) append_frame(stream->get_output(), *body, flags);
-      stream->send_output();
-    });
-    std::string cause;
-    EXPECT_TRUE(run_until(*node, [&] {
-      std::array<char, 4096> buffer{};
-      if (!stream || stream->receive_input(buffer) == 0) return false;
-      stream->consume_frames([&](bool /*is_control*/, std::string_view frame) {
-        cause = std::get<CloseNotice>(decode_control_frame(frame)).cause;
-      });
-      return !cause.empty();
-    }));
-    return cause;
+    return fetch_close_cause(get_keys(Role::kClient), server_address_, body, flags,
+                             {server_.get()});
   }
 
   // Sends `bytes` without TLS, and waits until the server closes the connection.

@@ -5,6 +5,7 @@
 #include "cli/cluster/ports.h"
 #include "cluster/monitoring_fixture.h"
 #include "io/configuration.h"
+#include "io/file_descriptor.h"
 #include "io/files.h"
 
 namespace canopy {
@@ -112,6 +113,25 @@ TEST_F(HttpEndpointsTest, HealthNamesTheCause) {
   EXPECT_THAT(fetch_from_server(0, "/health").body, testing::MatchesRegex("shard [012]: .+"));
   EXPECT_TRUE(wait_until([&] { return fetch_path(controller_port, "/health").status == 503; }));
   EXPECT_THAT(fetch_path(controller_port, "/health").body, HasSubstr("etcd"));
+}
+
+TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
+  start_cluster(3);
+  const uint16_t port = get_layout().get_metrics_port(get_layout().get_server_port(0));
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const std::string_view partial_request = "GET /metrics HTTP/1.1\r\n";
+  std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
+  for (FileDescriptor& connection : connections) {
+    connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    ASSERT_EQ(
+        connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(write(connection.get(), partial_request.data(), partial_request.size()),
+              partial_request.size());
+  }
+  check_canopy({"fs", "mkdir", "/during-scrapes"});
+  EXPECT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
+  // A stall for the HTTP timeout would have caused a failover.
+  EXPECT_EQ(run_report({"status"})["shards"][0]["epoch"], 1);
 }
 
 TEST_F(HttpEndpointsTest, DashboardNeedsItsToken) {

@@ -3,6 +3,7 @@
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/ports.h"
 #include "cluster/cluster_fixture.h"
+#include "io/files.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -146,7 +147,7 @@ TEST_F(LifecycleTest, StalePidFileNeverCausesSignal) {
   EXPECT_EQ(unrelated.wait_for_exit().exit_code, 128 + SIGUSR1);
 }
 
-TEST_F(LifecycleTest, RefusesDataDirectoryOfAnotherServerOrCluster) {
+TEST_F(LifecycleTest, RefusesDataDirectoryOfAnotherServerClusterOrFormat) {
   const auto foreign_directory = get_scratch().get_path() / "foreign";
   start_cluster(3);
   stop_cluster();
@@ -167,6 +168,9 @@ TEST_F(LifecycleTest, RefusesDataDirectoryOfAnotherServerOrCluster) {
               fails_with(1, "belongs to another cluster"));
   EXPECT_THAT(start_with_data(get_cluster_directory() / "server-1/data"),
               fails_with(1, "belongs to another server"));
+  write_private_file(foreign_directory / "server-0/data/identity", "canopy_format_version=999\n");
+  EXPECT_THAT(start_with_data(foreign_directory / "server-0/data"),
+              fails_with(1, "format version 999"));
 
   std::filesystem::rename(get_scratch().get_path() / "saved", data_directory);
   start_cluster(3);

@@ -15,6 +15,23 @@ namespace {
 
 using testing::HasSubstr;
 
+const std::string kLinkTarget(4000, 'x');
+
+// Names them 0, 1 and so on, until a create returns ENOSPC.
+void create_symlinks_until_full(Client& client, const std::string& directory) {
+  constexpr int kBatchSize = 100;
+  constexpr int kMaxLinkCount = 200'000;
+  for (int error = 0, link_count = 0; error != ENOSPC;) {
+    ASSERT_EQ(error, 0);
+    ASSERT_LT(link_count, kMaxLinkCount);
+    Batch batch;
+    for (int index = 0; index < kBatchSize; ++index) {
+      batch.make_symlink(kLinkTarget, fmt::format("{}/{}", directory, link_count++));
+    }
+    error = client.execute_batch(batch).back().error;
+  }
+}
+
 class OperationsTest : public ClusterTest {
  protected:
   CommandResult run_init(const std::string& servers, Arguments arguments) const {
@@ -27,11 +44,7 @@ class OperationsTest : public ClusterTest {
     const std::string directory = get_cluster_directory();
     const std::string file = fmt::format("{}/server-{}/server.toml", directory, server);
     write_private_file(file, setting + "\n" + read_small_file(file));
-    check_canopy(
-        {"server", "restart", std::to_string(server), "--command",
-         fmt::format(
-             "cd '{}' && kill -9 $(cat server-{{id}}/pid) && '{}' cluster start . --server {{id}}",
-             directory, CANOPY_PROGRAM)});
+    restart_server(server);
   }
 
   const std::filesystem::path output_directory = get_scratch().get_path() / "production";
@@ -124,20 +137,8 @@ TEST_F(OperationsTest, MemoryLimitOfBackupRefusesCreatesUntilUnlinks) {
   restart_with_setting(1, "memory_limit_mib = 64");
   ClusterConnection connection(get_client_configuration());
   Client client = connection.make_client();
-  constexpr int kBatchSize = 100;
-  constexpr int kMaxLinkCount = 100'000;  // Six times the limit.
-  const std::string target(4000, 'x');
-  int link_count = 0;
-  for (int error = 0; error != ENOSPC;) {
-    ASSERT_EQ(error, 0);
-    ASSERT_LT(link_count, kMaxLinkCount);
-    Batch batch;
-    for (int index = 0; index < kBatchSize; ++index) {
-      batch.make_symlink(target, fmt::format("/{}", link_count++));
-    }
-    error = client.execute_batch(batch).back().error;
-  }
-  EXPECT_EQ(client.read_symlink("/0").value, target);
+  ASSERT_NO_FATAL_FAILURE(create_symlinks_until_full(client, ""));
+  EXPECT_EQ(client.read_symlink("/0").value, kLinkTarget);
 
   Batch unlinks;
   for (const DirectoryEntry& entry : client.list_directory("/").entries)
@@ -145,6 +146,31 @@ TEST_F(OperationsTest, MemoryLimitOfBackupRefusesCreatesUntilUnlinks) {
   EXPECT_THAT(client.execute_batch(unlinks), Each(testing::Field(&Response::error, 0)));
   EXPECT_TRUE(wait_until([&] { return client.create_file("/file").error == 0; }));
   wait_until_healthy();
+}
+
+// Server 0 is no member of shard 1, which can therefore take its ranges.
+TEST_F(OperationsTest, MemoryLimitBoundsResidentSizeAndShedsRanges) {
+  constexpr uint64_t kLimitMib = 256;
+  start_cluster(4);
+  check_canopy({"fs", "mkdir", "/pinned"});
+  check_canopy({"subtree", "pin", "/pinned", "--to", "0"});
+  restart_with_setting(0, fmt::format("memory_limit_mib = {}", kLimitMib));
+  ClusterConnection connection(get_client_configuration());
+  Client client = connection.make_client();
+  ASSERT_NO_FATAL_FAILURE(create_symlinks_until_full(client, "/pinned"));
+  EXPECT_EQ(client.read_symlink("/pinned/0").value, kLinkTarget);
+  EXPECT_EQ(client.unlink_file("/pinned/0").error, 0);
+
+  check_canopy({"subtree", "unpin", "/pinned"});
+  EXPECT_TRUE(wait_until([&] {
+    return check_canopy({"subtree", "history", "-n", "256"}).find("capacity") != std::string::npos;
+  }));
+  wait_until_healthy();
+  EXPECT_EQ(client.create_file("/pinned/file").error, 0);
+  if (!kHasSanitizers) {
+    // The default limit is two thirds of the machine's memory.
+    EXPECT_LT(read_peak_resident_bytes("server-0"), (kLimitMib << 20) / 2 * 3);
+  }
 }
 
 TEST_F(OperationsTest, DiskLimitRefusesCreatesUntilRangesAreShed) {

@@ -73,6 +73,9 @@ install_cluster() {
     done
   done
   wait_until is_healthy
+}
+
+create_home_directory() {
   canopy fs mkdir /home
   canopy fs stat /home --config site/client/client.toml
 }
@@ -82,7 +85,7 @@ add_server() {
   sed -i 's/^id = 0/id = 3/; s/mds0:7000/mds3:7000/; s/rack-a/rack-d/; s/server-0/server-3/' \
     mds3/server/server.toml
   start_service mds3 server
-  wait_until is_healthy '(.servers | length) == 4'
+  wait_until is_healthy '([.shards[].members[]] | group_by(.) | map(length)) == [3, 3, 3, 3]'
 }
 
 remove_and_return_server() {
@@ -123,6 +126,7 @@ replace_lost_server() {
   wait_until is_healthy '.servers[1].address == "mds4:7000"'
   ip link set port1 up
   wait_until grep -q 'the cluster map assigns id 1 to address "mds4:7000"' mds1/server.log
+  rm mds1/server.pid
   wait_until is_healthy '.servers[1].address == "mds4:7000"'
 }
 
@@ -150,11 +154,23 @@ recover_from_etcd_loss() {
   wait_until is_healthy
 }
 
-for step in create_machines install_cluster change_cluster_under_load replace_lost_server \
-  recover_from_etcd_loss; do
+check_namespace() {
+  canopy fs stat /home/during-outage /home/without-etcd /home/after-failover
+  canopy bench verify workload
+  canopy fsck
+}
+
+restore_into_smaller_cluster() {
+  canopy backup create monday
+  for pid_file in mds*/*.pid; do stop_service "${pid_file%/*}" "$(basename "$pid_file" .pid)"; done
+  rm -r site mds*/*
+  install_cluster
+  canopy backup restore monday
+}
+
+for step in create_machines install_cluster create_home_directory change_cluster_under_load \
+  replace_lost_server recover_from_etcd_loss check_namespace restore_into_smaller_cluster \
+  check_namespace; do
   echo "== $step at $SECONDS s"
   $step
 done
-canopy fs rmdir /home/during-outage /home/without-etcd /home/after-failover
-canopy bench verify workload
-canopy fsck

@@ -25,6 +25,8 @@ The system call also tells whether the lookup of a FIFO belongs to an `open`. Wi
 
 ## Cost
 
+These are the first measurements; [mount-latency.md](mount-latency.md) continues them.
+
 Each component is still a round trip from the kernel to the mount process. A Snakemake variant-calling pipeline causes about 35,000 reads in that process.
 
 All times below are rough: four servers and the mounts ran at the lowest priority on a 32-core virtual machine whose load average from other work was 35 to 97.

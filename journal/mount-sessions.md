@@ -42,7 +42,13 @@ The price is a paced scan of all separate inodes, which will be slow in a cluste
 - A missing object first read as zeros, because the library can size a file that has none. That would hide a lost object, so the inode counts
   its publications, and a missing object of a published file is EIO.
 - A lock owner named only by its session lets the asynchronous release of a closed file remove the lock of the next open. Registrations carry an open id.
+- A close took the file's call lock to see whether its process held a lock. During an outage the registration thread holds that lock, so a child
+  process that had inherited the descriptor blocked in `exec`. The test with a stopped mount could not show this; the one with discarded packets did.
 
 ## Not built
+
+A mount with a confined key. It could end other tenants' sessions or stall reclamation, it cannot prove that an unlinked file was in its subtree, and it reads
+the whole data directory. Real isolation needs a session table, an orphan list and a data directory per tenant, which changes the disk format.
+`--subtree` covers the other need, to show a host's users one project.
 
 Blocked locks poll, as in NFSv4.0. A queue on the server would give fairness and deadlock detection, but it would make a server wait for a client.

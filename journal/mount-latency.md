@@ -1,0 +1,60 @@
+# The latency of a call through a mount
+
+## Problem
+
+On an idle machine the Snakemake pipeline took 22.9 s on a mount and 13.0 s on ext4 (one run each, concurrently), so load was not the cause of
+the miss in [mount-lookups.md](mount-lookups.md). A `statfs`, which never leaves the host, took 110 µs, and an `fstat`, which is one request, 550 µs.
+Neither does more than a few microseconds of work. The rest is wakeups: this virtual machine halts an idle core at once, and waking it goes through the host.
+
+A `stat` of depth N woke a thread 2(N + 1) times for the kernel's requests, and six times for the one request to the cluster: the client's thread, the primary,
+a backup for the epoch's confirmation, the primary, the client's thread and the FUSE thread. Also, libfuse's idle threads wait in FIFO order, so each request went to the coldest one.
+
+## Options
+
+Microseconds per call, two alternating runs of 60 calls, four local servers. Each row adds to the one above.
+
+| Design | `statfs` | `fstat` | `stat`, depth 10 | create, write, close |
+| --- | --- | --- | --- | --- |
+| `fuse_session_loop_mt` and a client thread | 110, 84 | 511, 388 | 2,172, 1,633 | 5,576, 4,628 |
+| A LIFO worker pool, whose workers run the client's event loop | 86, 71 | 402, 320 | 1,512, 1,156 | 3,598, 3,026 |
+| Polling `/dev/fuse` for 300 µs after a reply | 26, 40 | 423, 369 | 624, 761 | 2,722, 2,862 |
+| Polling the network for 1.5 ms after a request (chosen) | 53, 33 | 271, 285 | 567, 701 | 3,111, 2,530 |
+
+The earlier attempt at polling had failed, probably because libfuse's other threads stayed blocked in `read`, so the kernel still woke one of them for each request.
+Here they wait in epoll, and the polling thread takes the descriptor out of that set.
+
+**The cost on a saturated host.** With the mounts, the caller and four busy loops on four cores:
+
+| Design | `fstat` | `stat`, depth 10 | create, write, close |
+| --- | --- | --- | --- |
+| Original | 338, 554 | 2,062, 1,655 | 3,499, 4,480 |
+| New, without polling | 311, 463 | 1,682, 620 | 3,107, 2,606 |
+| New, with polling | 602, 365 | 1,345, 1,085 | 4,194, 5,353 |
+
+Backing off after timeouts was not enough, because most polls still succeed there. So a poll that was preempted now disables the next 64. That rule has a unit test, but its gain was not measured.
+
+## Fewer requests
+
+| Call | Before | After | Change |
+| --- | --- | --- | --- |
+| `stat` of a directory | 2 | 1 | The lookup gathers the times if the system call is a `stat`. |
+| `access`, `chdir` | 2 | 1 | Checked against the lookup's attributes. |
+| `ls -l`, per entry | 3 | 1 | `security.selinux` fails with EOPNOTSUPP, after which `ls` stops asking. |
+| `rename` of two deep paths | 5 | 3 | The source's result is kept while the destination is resolved. |
+| `fstat` after a write | 2 | 1 | The publication's response has the attributes. |
+| First `read` of a small file | 1 | 0 | The size is compared with the object's. |
+
+This work exposed two calls that end after a lookup without a further request, so that the lookup could answer the thread's next call: `statx` with
+`AT_STATX_DONT_SYNC`, and a `rename` that fails with EXDEV. Both are fixed and tested.
+
+## What remains
+
+A kernel trace of the pipeline, taken before the last three rows above, has 27,600 FUSE requests that take 6.9 s. Of that, 4.1 s are 6,600 lookups that go to the cluster, about one per system call.
+Their median depends on how long the machine was idle before: 365 µs after less than 0.1 ms, and 1,133 µs after more than 1 ms. That is mostly the three wakeups in the servers, which a cluster under load does not have.
+
+Not built:
+
+- **Leases,** which would remove most of these requests (the pipeline looks up each path 15 times). A writer would have to wait for a silent client.
+- **Polling in the servers.** It would raise their CPU per operation at low load.
+- **Answering the lookup before a create with ENOENT, unasked.** It saves a request only for a path of one component, which `tar` and `git` do not use,
+  and a wrong ENOENT makes the kernel detach an existing directory from those who work in it.

@@ -11,6 +11,7 @@ constexpr uint64_t kReferenceFactor = 8;
 // A burst that saturates the process at this many times the peers' mean rate is assumed to be this
 // many times the measured rate.
 constexpr double kSaturatedDemandFactor = 3;
+constexpr Nanoseconds kMoveTimePerRecordNs = 2 * kMicrosecond;
 // Below this busy fraction, the shards of one process do not delay each other.
 constexpr double kContendedBusyFraction = 0.5;
 // The tolerated load has ended once the rate is below this fraction of it.
@@ -103,6 +104,13 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const bool is_burst =
       burst.get_access_rate() > context_.settings.saturated_hot_ratio * sustained.get_access_rate();
   return make_hot_spot(is_burst ? burst : sustained, /*is_onset=*/false);
+}
+
+bool HeatDetector::justifies_move(const HotSpot& hot_spot, uint64_t record_count) const {
+  const Nanoseconds move_ns = std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs, context_.settings.sustained_window_ns);
+  if (move_ns <= hot_spot.window.get_duration_ns()) return true;
+  return context_.meter.find_window(move_ns).get_access_rate() + hot_spot.colocated_rate >
+         context_.settings.hot_ratio * context_.loads.compute_mean_rate();
 }
 
 HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) const {

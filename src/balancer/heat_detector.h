@@ -35,6 +35,8 @@ class HeatDetector {
   std::optional<HotSpot> find_hot_spot() const;
   // Compares `window` with the current reports of the peers.
   HotSpot make_hot_spot(const LoadWindow& window, bool is_onset) const;
+  // Whether the shard is hot also over a window as long as moving `record_count` records takes.
+  bool justifies_move(const HotSpot& hot_spot, uint64_t record_count) const;
 
  private:
   double get_colocated_rate(const LoadWindow& window) const;

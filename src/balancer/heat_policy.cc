@@ -130,6 +130,9 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
   if (selected_count < kMinShedFraction * samples.size()) return {};
+  uint64_t record_count = 0;
+  for (const SampledRange& range : ranges) record_count += context_.count_records(range.range);
+  if (!detector_.justifies_move(hot_spot_, record_count)) return {};
   return {divide_ranges(ranges, shares), demand_rate / samples.size(),
           sample_rate * (samples.size() - selected_count)};
 }

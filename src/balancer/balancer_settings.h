@@ -28,7 +28,7 @@ struct BalancerSettings {
   Nanoseconds sweep_memory_ns = 2 * kSecond;
   uint32_t max_importer_count = 7;               // Per decision.
   uint32_t max_saturated_importer_count = 15;    // Replaces it in a saturated process.
-  uint32_t small_directory_record_count = 1024;  // Only a saturated process divides such a one.
+  uint32_t small_directory_record_count = 1024;  // Only a busy process divides such a one.
   uint32_t cheap_record_count = 1000;  // Cold records that an export may include to save a cut.
 
   // Splitting by size, and merging.

@@ -18,6 +18,8 @@ constexpr uint64_t kMaxSegmentSizeFactor = 2;
 constexpr double kMaxSlotFraction = 0.6;
 // After a wide split, a saturated exporter needs this part of its share to forward its backlog.
 constexpr double kForwardingFraction = 0.6;
+// A process that is less busy divides no small directory.
+constexpr double kSmallDirectoryBusyFraction = 0.75;
 constexpr size_t kMinWideImporterCount = 4;
 constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
@@ -122,8 +124,9 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   const AtomLimits atom_limits{
       .max_sample_count = static_cast<size_t>(
           samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),
-      .max_small_sample_count =
-          hot_spot_.urgency == Urgency::kImbalance ? samples.size() : limits.max_slot_sample_count,
+      .max_small_sample_count = hot_spot_.window.get_busy_fraction() < kSmallDirectoryBusyFraction
+                                    ? samples.size()
+                                    : limits.max_slot_sample_count,
       .small_record_count = context_.settings.small_directory_record_count};
   collapse_directories(samples, atom_limits, context_.state);
   const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);

@@ -24,6 +24,7 @@ class LoadTable {
   // Makes `shard` unavailable for BalancerSettings::idle_interval_ns or until its next report.
   void record_timeout(ShardId shard, Nanoseconds now_ns);
 
+  size_t get_shard_count() const { return entries_.size(); }
   const LoadReport& get_report(ShardId shard) const { return entries_[shard].report; }
   // Whether the server of `shard` holds a backup of this shard.
   bool is_on_backup_server(ShardId shard) const { return entries_[shard].is_on_backup_server; }

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kPiecesPerSizeLimit = 4;
 constexpr size_t kPiecesPerRound = 6;
+// In a smaller cluster, a few slices of twice the even share could all lie on one shard.
+constexpr size_t kMinSliceShardCount = 16;
 
 struct Recipient {
   ShardId shard = 0;
@@ -18,6 +20,28 @@ struct Recipient {
 
 uint64_t get_piece_record_count(const BalancerContext& context) {
   return std::max<uint64_t>(context.get_size_limit() / kPiecesPerSizeLimit, 2);
+}
+
+// Whether `range` holds only entries of one directory, and at most twice a shard's even share of
+// its hashes. Names hash uniformly, so no part of it can become hotter or larger than the others.
+bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& range) {
+  const auto find_key = [&](uint64_t rank) {
+    return context.state.skip_entries(range.begin, range.end, rank).next_key;
+  };
+  const uint64_t record_count = context.count_records(range);
+  const std::string first_key = find_key(0);
+  const std::string last_key = find_key(record_count - 1);
+  const KeyParts first = split_record_key(first_key);
+  const KeyParts last = split_record_key(last_key);
+  if (first.placement != last.placement ||
+      (last.hash - first.hash) / 2 >
+          UINT64_MAX / std::max<size_t>(context.loads.get_shard_count(), kMinSliceShardCount)) {
+    return false;
+  }
+  for (uint64_t rank = 0; rank < record_count; rank += get_piece_record_count(context)) {
+    if (get_placement(find_key(rank)) != first.placement) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -84,7 +108,8 @@ std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) con
     if (context_.count_records(row) <= size_limit) continue;
     if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
     for (const KeyRange& part : blocked->subtract_from(row)) {
-      if (context_.count_records(part) > size_limit && cut_first_piece(context_, part) != part)
+      if (context_.count_records(part) > size_limit && !is_thin_directory_slice(context_, part) &&
+          cut_first_piece(context_, part) != part)
         return part;
     }
   }

@@ -123,8 +123,9 @@ class Server::Components {
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
     for (const auto& [shard, host] : hosts_) {
-      if (host->get_held_reply_count() >= kConcurrentReplyCount)
-        concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
+      if (host->get_held_reply_count() < kConcurrentReplyCount) continue;
+      concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
+      log_store_.enable_pacing();
     }
     return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
   }

@@ -142,7 +142,7 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
 
 LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
                                    std::string_view redo) {
-  if (position.index - committed_index >= kMinPacedEntryCount) state_->writer.enable_pacing();
+  if (position.index - committed_index >= kMinPacedEntryCount) enable_pacing();
   return state_->add_entry({shard, position, committed_index, redo});
 }
 
@@ -218,6 +218,8 @@ void LogStore::abort_checkpoint(ShardId shard) {
 void LogStore::dispose_state(StateStore state) {
   state_->disposed_states.push_back(std::move(state));
 }
+
+void LogStore::enable_pacing() { state_->writer.enable_pacing(); }
 
 Nanoseconds LogStore::finish_turn() {
   state_->rewrite_old_uncommitted_entries();

@@ -117,6 +117,9 @@ class LogStore {
   // Frees `state` in slices during later turns, so that a large one does not stall the event loop.
   void dispose_state(StateStore state);
 
+  // Applies `sync_interval_ns` for a short time, as a replica with several uncommitted entries
+  // does.
+  void enable_pacing();
   // Group commit: starts one write and sync for all new records, unless one is in progress. Called
   // in every turn. Returns the monotonic time by which it must be called again (INT64_MAX: none).
   Nanoseconds finish_turn();

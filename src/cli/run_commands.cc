@@ -3,6 +3,9 @@
 // Neither has a shutdown path: all that they acknowledge is durable, so a signal simply ends them.
 #include <spdlog/spdlog.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <asio/use_future.hpp>
 #include <fstream>
 
 #include "cli/lifecycle_commands.h"
@@ -94,6 +97,11 @@ void run_server(const ServerConfiguration& configuration) {
   ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());
   settings.measure_capacity = [&] {
     return Capacity{{measure_heap_bytes(), memory_limit_bytes}, disk_monitor.get_usage()};
+  };
+  asio::thread_pool apply_thread(1);
+  asio::post(apply_thread, [] { pthread_setname_np(pthread_self(), "backup-apply"); });
+  settings.replication.start_apply_task = [&](std::function<void()> task) {
+    return asio::post(apply_thread, asio::use_future(std::move(task)));
   };
   Server server(settings, loop.get_clock(), network, disk);
   // Turns that are much more frequent than syncs complete no write sooner.

@@ -9,7 +9,8 @@ namespace canopy {
 
 Replica::Replica(ProcessContext& process, RecoveredReplica recovered,
                  std::function<void()> stop_execution)
-    : context_{process, recovered.shard, ReplicaStore(std::move(recovered), process.log_store)},
+    : context_{process, recovered.shard,
+               ReplicaStore(std::move(recovered), process.log_store, process.settings)},
       stop_execution_(std::move(stop_execution)) {}
 
 template <typename NewRole, typename... Arguments>

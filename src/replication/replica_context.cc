@@ -27,7 +27,7 @@ uint64_t ReplicaContext::get_retained_log_bytes() const {
   const ReplicationSettings& settings = process.settings;
   if (process.capacity.memory.get_level() != CapacityLevel::kNormal)
     return settings.retained_log_bytes;
-  const uint64_t entry_count = store.get_state().get_record_count(Table::kEntry);
+  const uint64_t entry_count = store.estimate_entry_count();
   return settings.retained_log_bytes * (1 + entry_count / settings.retention_step_entry_count);
 }
 

@@ -13,10 +13,11 @@ constexpr size_t kRetainedDigestCount = 128;
 
 }  // namespace
 
-ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store)
+ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store,
+                           const ReplicationSettings& settings)
     : shard_(recovered.shard),
       log_store_(log_store),
-      state_(std::move(recovered.state)),
+      applier_(std::move(recovered.state), settings),
       log_(recovered.committed),
       applied_index_(recovered.committed.index),
       committed_index_(recovered.committed.index),
@@ -44,7 +45,7 @@ void ReplicaStore::append_executed(Epoch epoch, Changes changes) {
   if (first_digest_index_ + executed_digests_.size() != applied_index_) executed_digests_.clear();
   if (executed_digests_.size() == kRetainedDigestCount) executed_digests_.pop_front();
   first_digest_index_ = applied_index_ - executed_digests_.size();
-  executed_digests_.push_back(state_.get_namespace_digest());
+  executed_digests_.push_back(get_state().get_namespace_digest());
 }
 
 DigestHistory ReplicaStore::get_executed_digests() const {
@@ -87,10 +88,12 @@ void ReplicaStore::commit_through(uint64_t index) {
 
 bool ReplicaStore::apply_committed(uint64_t max_bytes) {
   const uint64_t start_index = applied_index_;
+  std::string batch;
   while (applied_index_ < committed_index_ &&
          log_.count_bytes(start_index, applied_index_) < max_bytes) {
-    state_.apply_batch(log_.get_changes(++applied_index_).redo);
+    batch += log_.get_changes(++applied_index_).redo;
   }
+  if (!batch.empty()) applier_.apply_batch(std::move(batch));
   return applied_index_ < committed_index_;
 }
 
@@ -100,7 +103,7 @@ void ReplicaStore::revert_uncommitted() {
   executed_digests_.clear();
   abort_checkpoint();
   for (; applied_index_ > committed_index_; --applied_index_) {
-    apply_undo(state_, log_.get_changes(applied_index_).undo);
+    apply_undo(get_state(), log_.get_changes(applied_index_).undo);
   }
 }
 
@@ -146,7 +149,8 @@ bool ReplicaStore::run_checkpoint() {
   if (!checkpoint_end_index_) {
     // On an idle server, the turn of the next heartbeat continues it.
     if (log_store_.is_checkpoint_throttled(shard_)) return false;
-    const LogStore::CheckpointProgress progress = log_store_.advance_checkpoint(shard_, state_);
+    const LogStore::CheckpointProgress progress =
+        log_store_.advance_checkpoint(shard_, get_state());
     if (progress != LogStore::CheckpointProgress::kFinished) {
       return progress == LogStore::CheckpointProgress::kCopying;
     }
@@ -174,7 +178,7 @@ void ReplicaStore::suspend_checkpoints() {
 void ReplicaStore::install_snapshot(StateStore state, LogPosition position) {
   CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
                   position.index, committed_index_);
-  log_store_.dispose_state(std::exchange(state_, std::move(state)));
+  log_store_.dispose_state(std::exchange(get_state(), std::move(state)));
   log_ = EntryLog(position);
   applied_index_ = committed_index_ = position.index;
   durable_index_ = 0;

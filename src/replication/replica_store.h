@@ -6,6 +6,7 @@
 
 #include "model/server_status.h"
 #include "replication/entry_log.h"
+#include "replication/state_applier.h"
 #include "storage/log_store.h"
 
 namespace canopy {
@@ -15,10 +16,14 @@ namespace canopy {
 // primary. Not thread-safe.
 class ReplicaStore {
  public:
-  ReplicaStore(RecoveredReplica recovered, LogStore& log_store);
+  ReplicaStore(RecoveredReplica recovered, LogStore& log_store,
+               const ReplicationSettings& settings = {});
 
-  StateStore& get_state() { return state_; }
-  const StateStore& get_state() const { return state_; }
+  // Waits for the apply thread, so a backup should not call it in every turn. The reference must
+  // not be used after apply_committed has applied another entry.
+  StateStore& get_state() { return applier_.get_state(); }
+  const StateStore& get_state() const { return applier_.get_state(); }
+  uint64_t estimate_entry_count() const { return applier_.estimate_entry_count(); }
   const EntryLog& get_log() const { return log_; }
   uint64_t get_applied_index() const { return applied_index_; }
   uint64_t get_committed_index() const { return committed_index_; }
@@ -78,7 +83,7 @@ class ReplicaStore {
 
   ShardId shard_;
   LogStore& log_store_;
-  StateStore state_;
+  mutable StateApplier applier_;
   EntryLog log_;
   uint64_t applied_index_;
   uint64_t committed_index_;

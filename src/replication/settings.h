@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <string_view>
 
 #include "base/ids.h"
@@ -11,6 +12,9 @@ namespace canopy {
 
 // Receives one line for the operator's log per rare event, such as a change of role.
 using EventLogger = std::function<void(std::string_view)>;
+
+// Runs its argument asynchronously, after all earlier ones have finished.
+using TaskStarter = std::function<std::future<void>(std::function<void()>)>;
 
 // Any positive values are safe. For progress, `failure_timeout_ns` must exceed twice
 // `heartbeat_interval_ns` plus a round trip.
@@ -34,6 +38,10 @@ struct ReplicationSettings {
   uint64_t retention_step_entry_count = 4 << 20;
   // Bytes of background work in one turn: a snapshot chunk, or a backlog of entries to apply.
   uint64_t slice_bytes = 64 << 10;
+  // Unless null, applies a backup's entries when a turn has at least `min_apply_task_bytes` of
+  // them. Fewer take less time than waking a thread does.
+  TaskStarter start_apply_task;
+  uint64_t min_apply_task_bytes = 8 << 10;
 };
 
 }  // namespace canopy

@@ -59,6 +59,11 @@ void vary_replication_settings(SettingRandomizer& randomizer, ReplicationSetting
   VARY_SETTING(replication.window_bytes, 100, 4000);
   VARY_SETTING(replication.retained_log_bytes, 100, 4000);
   VARY_SETTING(replication.slice_bytes, 100, 1000);
+  // A deferred task runs only when it is awaited, as on the slowest possible thread.
+  replication.start_apply_task = [](std::function<void()> task) {
+    return std::async(std::launch::deferred, std::move(task));
+  };
+  replication.min_apply_task_bytes = 300;
 }
 
 void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server) {

@@ -63,6 +63,7 @@ TEST_F(ConfigurationTest, NamesFileLineAndKeyOfEachMistake) {
       {"id = 7", "id = '7'", R"(:1: "id": expected integer, found string)"},
       {"id = 7", "id = -1", R"(:1: "id": expected 0 to 4095, found -1)"},
       {"id = 7", "id = 7\nbalancer = 'off'", R"(:2: "balancer": expected boolean, found string)"},
+      {"id = 7", "id = 7\nsender_threads = 65", R"(:2: "sender_threads": expected 0 to 64)"},
       {"id = 7", "id = 7\nid = 8", ":2: invalid TOML"},
       {":7000", "", R"(:2: "address": invalid address "mds7.example")"},
       {":7000", ":70000", R"(:2: "address": invalid address)"},

@@ -1,0 +1,40 @@
+#include "replication/state_applier.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// Bounds the wait of a failover or a status request.
+constexpr size_t kMaxPendingTaskCount = 8;
+
+}  // namespace
+
+StateApplier::~StateApplier() {
+  for (const std::future<void>& task : tasks_) task.wait();
+}
+
+void StateApplier::apply_batch(std::string batch) {
+  wait_for_tasks(kMaxPendingTaskCount - 1);
+  if (!start_task_ || (tasks_.empty() && batch.size() < min_task_bytes_)) {
+    return state_.apply_batch(batch);
+  }
+  mark_trace_point("replication.start_apply_task");
+  if (tasks_.empty()) entry_count_ = estimate_entry_count();
+  tasks_.push_back(start_task_([this, batch = std::move(batch)] {
+    state_.apply_batch(batch);
+    entry_count_ = state_.get_record_count(Table::kEntry);
+  }));
+}
+
+void StateApplier::wait_for_tasks(size_t max_pending_count) {
+  while (!tasks_.empty() &&
+         (tasks_.size() > max_pending_count ||
+          tasks_.front().wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
+    std::future<void> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task.get();
+  }
+}
+
+}  // namespace canopy

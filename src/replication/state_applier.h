@@ -1,0 +1,50 @@
+// Applies a backup's entries beside the event loop. See journal/backup-apply-thread.md.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <string>
+
+#include "replication/settings.h"
+#include "storage/state_store.h"
+
+namespace canopy {
+
+// Owns a replica's state. Every access waits for the batches that are still being applied, so a
+// caller cannot observe where they ran. Not thread-safe.
+class StateApplier {
+ public:
+  StateApplier(StateStore state, const ReplicationSettings& settings)
+      : state_(std::move(state)),
+        start_task_(settings.start_apply_task),
+        min_task_bytes_(settings.min_apply_task_bytes) {}
+  StateApplier(const StateApplier&) = delete;
+  StateApplier& operator=(const StateApplier&) = delete;
+  ~StateApplier();
+
+  // The reference must not be used after the next call of apply_batch.
+  StateStore& get_state() {
+    wait_for_tasks(0);
+    return state_;
+  }
+  // The size of Table::kEntry, possibly without the pending batches. Does not wait.
+  uint64_t estimate_entry_count() const {
+    return tasks_.empty() ? state_.get_record_count(Table::kEntry) : entry_count_.load();
+  }
+  // Blocks while too many earlier batches are pending.
+  void apply_batch(std::string batch);
+
+ private:
+  // Removes the finished tasks, and waits until at most `max_pending_count` remain. Rethrows a
+  // task's exception.
+  void wait_for_tasks(size_t max_pending_count);
+
+  StateStore state_;
+  TaskStarter start_task_;
+  uint64_t min_task_bytes_;
+  std::deque<std::future<void>> tasks_;
+  std::atomic<uint64_t> entry_count_ = 0;  // Valid while `tasks_` is not empty.
+};
+
+}  // namespace canopy

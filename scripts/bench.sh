@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the benchmarks of docs/performance.md on local clusters and prints one line for each.
 # Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
+# BALANCER=off runs the bursts and the steady load without the balancer.
 # RATE sets the background operations per second of many-processes, which runs only if named.
 set -euo pipefail
 
@@ -46,8 +47,12 @@ measure() {
 # Arguments: the kind of workload, then options of `bench generate`.
 run_burst() {
   generate_workload "$@"
-  start_cluster 16
-  measure "$burst_figures" replay "$workload" --processes 8
+  start_cluster 16 --balancer "${BALANCER:-on}"
+  measure "$burst_figures" replay "$workload" --processes "${process_count:-8}"
+}
+
+run_overload() {
+  process_count=10 run_burst creates --burst-rate "$1" --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2
 }
 
 run_peak() {
@@ -82,7 +87,7 @@ run_failover() {
 
 run_benchmark() {
   case $1 in
-    overload) run_burst creates --burst-rate 600000 --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2 ;;
+    overload-*) run_overload "${1#overload-}" ;;
     move-small) run_move 10000 1 ;;
     move-large) run_move 1000000 4 ;;
     operations-small) run_operations 500000 ;;
@@ -95,9 +100,11 @@ run_benchmark() {
     rename-file | rename-directory) run_peak 16 "$1" ;;
     memory) start_cluster 3 && measure '"bytes_per_file=\(.load.resident_bytes_per_file_per_replica)"' load --files 10000000 ;;
     steady)
-      generate_workload steady --seconds 8
-      start_cluster 16
-      measure '"median_ms=\(.run.median_ms) p999_ms=\(.run.background_p999_ms) moves=\(.servers.migrations)"' replay "$workload"
+      # The burst of 20 creates/s only delimits the interval after the first 2 s.
+      generate_workload creates --skew 0 --bursts 1 --burst-rate 20 --warmup-seconds 2 --burst-seconds 6
+      start_cluster 16 --balancer "${BALANCER:-on}"
+      measure '"median_ms=\(.run.median_ms) p999_ms=\(.run.background_p999_ms) moves=\(.servers.migrations)" +
+        " settled_moves=\(.worst_burst.migrations)"' replay "$workload"
       ;;
     full-load)
       generate_workload task-directories "${short_bursts[@]}" --rate 400000
@@ -116,7 +123,7 @@ run_benchmark() {
 
 if (($# == 0)); then
   set -- task-directories populated-tree flat-empty flat-populated write-rename hard-links \
-    ancestor-rename overlapping pulsing purge overload move-small move-large kill silence single \
+    ancestor-rename overlapping pulsing purge overload-400000 overload-800000 move-small move-large kill silence single \
     pipelined one-directory rename-file rename-directory memory steady full-load
 fi
 for benchmark in "$@"; do

@@ -16,6 +16,7 @@
 
 #include "client/blocking_client.h"
 #include "io/configuration.h"
+#include "io/cpu_affinity.h"
 #include "io/file_descriptor.h"
 #include "io/system_clock.h"
 
@@ -41,6 +42,7 @@ enum WorkerStatus : int { kResult = 0, kFailure = 100, kWrongResult, kUnavailabl
 std::pair<WorkerStatus, std::string> call_worker_function(const WorkerFunction& function,
                                                           Worker& worker) {
   try {
+    avoid_disk_interrupt_cpu();
     return {kResult, function(worker)};
   } catch (const WrongResultError& error) {
     return {kWrongResult, error.what()};

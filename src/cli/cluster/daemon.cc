@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "io/cpu_affinity.h"
 #include "io/files.h"
 
 namespace canopy {
@@ -92,6 +93,7 @@ void Daemon::start() const {
   check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "pipe2");
   const FileDescriptor error_input(error_pipe[0]);
 
+  avoid_disk_interrupt_cpu();
   const pid_t pid = check_system_call(fork(), "fork");
   int error = 0;
   if (pid == 0) {

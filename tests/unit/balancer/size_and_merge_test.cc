@@ -43,6 +43,14 @@ TEST(SizeLimitTest, RowsPerShardStayBoundedAsOneDirectoryGrows) {
   for (ShardId shard = 0; shard < 4; ++shard) EXPECT_LE(cluster.get_record_count(shard), 130'000);
 }
 
+TEST(SizeLimitTest, StopsSplittingAFlatDirectoryThatIsSpreadEvenly) {
+  ModelCluster cluster(16, 1, {.min_hot_rate = 1e9, .max_range_record_count = 1000});
+  const Traffic creates{10'000, [](uint64_t value) { return fmt::format("/flat/f{}", value); }};
+  cluster.run_traffic(3 * kSecond, {creates});
+  EXPECT_EQ(cluster.run_traffic(13 * kSecond, {creates}).moved_record_count, 0);
+  for (ShardId shard = 0; shard < 16; ++shard) EXPECT_LE(cluster.get_record_count(shard), 30'000);
+}
+
 TEST(SizeLimitTest, LeavesPinnedAndOperatorRanges) {
   ModelCluster cluster(4, 1,
                        {.max_range_record_count = kSizeLimit, .operator_hold_ns = 20 * kSecond});

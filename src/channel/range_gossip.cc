@@ -26,7 +26,6 @@ void RangeGossip::queue_change(Change change, bool is_hot) {
     const KeyRange& range = change.range;
     ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
       hot_rows_.push_back({row.copy_row(), clocks_.get_logical_time_ms()});
-      unpushed_rows.push_back(row.copy_row());
       if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
       return true;
     });

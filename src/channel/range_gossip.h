@@ -55,8 +55,6 @@ class RangeGossip {
   // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
-  std::vector<RangeRow> unpushed_rows;  // Experiment.
-
  private:
   struct HotRow {
     RangeRow row;

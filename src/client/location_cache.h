@@ -62,6 +62,4 @@ class LocationCache {
   uint64_t hint_time_ms_ = 0;
 };
 
-inline std::vector<LocationCache*> pushed_caches;  // Experiment.
-
 }  // namespace canopy

@@ -135,11 +135,6 @@ void RequestTracker::schedule_unsent_requests() {
 void RequestTracker::handle_reply(Decoder& decoder) {
   ReplyHeader& header = reply_header_;
   decoder.read_into(header);
-  if (header.status == ReplyStatus::kPushedHints) {
-    if (header.id.request.lane < pushed_caches.size())
-      pushed_caches[header.id.request.lane]->apply_range_hints(header.range_hints);
-    return;
-  }
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (header.status != ReplyStatus::kNotPrimary && header.status != ReplyStatus::kMispredicted) {
     hybrid_time_ns_ = std::max(hybrid_time_ns_, header.hybrid_time_ns);

@@ -87,7 +87,6 @@ enum class ReplyStatus : uint8_t {
   // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
   // identifies. Only answers a first attempt with `hints_after_ms`, so at most once per request.
   kMispredicted,
-  kPushedHints,  // Experiment: answers no request.
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted

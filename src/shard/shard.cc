@@ -46,9 +46,6 @@ class Shard::Components : public BalancerHost {
     if (sender.role == Role::kClient) squash_root(request.request.credentials);
     if (request.root != sender.root) request.root = sender.root;
 
-    if (push_count_ > 0) {
-      push_routes_.emplace(route.client, route);
-    }
     if (controls_.is_evicted(route.client.index)) {
       const ReplyHeader header{.id = request.id,
                                .status = ReplyStatus::kEvicted,
@@ -140,7 +137,6 @@ class Shard::Components : public BalancerHost {
     lower_deadline(participant_.gatherer.finish_turn(now_ns));
     lower_deadline(transport_.gossip.finish_turn(now_ns));
     lower_deadline(transport_.channels.finish_turn(now_ns));
-    if (push_count_ > 0) push_hot_rows();
     transport_.messenger.flush_messages();
     transport_.clocks.log_values(now_ns);
     return deadline_ns;
@@ -178,27 +174,6 @@ class Shard::Components : public BalancerHost {
   void record_access(std::string_view key, const ClientRequest& request) {
     balancer_.record_access(key);
     if (request.hints_after_ms != 0) balancer_.record_client_arrival();
-  }
-
-  // Experiment: each shard sends CANOPY_PUSH_COUNT messages to each client process, one for each
-  // logical client that it is responsible for.
-  void push_hot_rows() {
-    ReplyHeader header{.status = ReplyStatus::kPushedHints};
-    const std::vector<RangeRow> rows = std::exchange(transport_.gossip.unpushed_rows, {});
-    if (rows.empty()) return;
-    for (const RangeRow& row : rows) {
-      header.range_hints.push_back({row.range.begin, row.range.end, row.ownership});
-    }
-    std::erase_if(push_routes_, [&](const auto& entry) {
-      return transport_.context.output.get_client_address(entry.first).empty();
-    });
-    for (int index = 0; index < push_count_; ++index) {
-      header.id.request.lane = index * transport_.context.shard_count + transport_.context.shard;
-      const std::string message = encode(MessageType::kClientReply, header);
-      for (const auto& [client, route] : push_routes_) {
-        transport_.context.output.send_to_client(route, message);
-      }
-    }
   }
 
   void start_task(std::unique_ptr<Task> task) {
@@ -319,8 +294,6 @@ class Shard::Components : public BalancerHost {
   RequestSampler sampler_{transport_.context.clock.get_monotonic_ns()};
   AdminService admin_service_{participant_, driver_, exporter_, balancer_, controls_, sampler_};
   std::string forward_buffer_;
-  int push_count_ = getenv("CANOPY_PUSH_COUNT") ? atoi(getenv("CANOPY_PUSH_COUNT")) : 0;
-  std::map<NodeId, ClientRoute> push_routes_;
 };
 
 Shard::Shard(const ShardContext& context, const BalancerSettings& balancer_settings)

@@ -134,8 +134,7 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
     header.range_hints = transport_.ownership.get_map().list_rows_around(
         request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
-  static const bool has_hot_hints = std::getenv("CANOPY_NO_HOT_HINTS") == nullptr;
-  if (has_hot_hints && request.hints_after_ms != 0)
+  if (request.hints_after_ms != 0)
     transport_.gossip.append_hot_rows(request.hints_after_ms, header.range_hints);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);

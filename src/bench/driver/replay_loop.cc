@@ -37,7 +37,6 @@ ReplayLoop::ReplayLoop(BenchClient& client, Worker& worker, const OperationTrace
     } else {
       slot.client_index = logical_clients_.size();
       logical_clients_.push_back({std::make_shared<LocationCache>(catalog)});
-      pushed_caches.push_back(logical_clients_.back().cache.get());
     }
     // A forked process does not inherit the page table entries of a mapped file.
     touch_memory(operation.path);

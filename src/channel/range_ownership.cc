@@ -5,10 +5,6 @@
 namespace canopy {
 
 RangeOwnership::RangeOwnership(ShardContext& context) : context_(context), map_(Ownership{0, 1}) {
-  for (ShardId shard = 1; is_static_hashing_enabled() && shard < context.shard_count; ++shard) {
-    const uint32_t first_hash = (uint64_t{shard} << 32) / context.shard_count;
-    map_.assign_row({{make_slot({}, first_hash), std::string(kKeySpaceEnd)}, {shard, 1}});
-  }
   context.get_state().scan_table(
       Table::kRange, {}, [&](std::string_view begin, std::string_view value) {
         map_.assign_row(RangeRowView{begin, kKeySpaceEnd, decode<Ownership>(value)}.copy_row());

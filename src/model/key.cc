@@ -77,18 +77,7 @@ const std::string& get_root_inode_key() {
   return key;
 }
 
-bool is_static_hashing_enabled() {
-  static const bool is_enabled = std::getenv("CANOPY_STATIC_HASH") != nullptr;
-  return is_enabled;
-}
-
 void append_predicted_step(std::string& placement, std::string_view name) {
-  if (is_static_hashing_enabled()) {
-    const uint64_t hash = hash_name(placement.append(name));
-    placement.clear();
-    append_tagged_hash(placement, hash >> 32, kPredictedTag);
-    return append_tagged_hash(placement, hash, kPredictedTag);
-  }
   append_tagged_hash(placement, get_hash32(hash_name(name)), kPredictedTag);
 }
 

@@ -78,8 +78,6 @@ std::string make_inode_key(std::string_view record_key, uint64_t inode_number);
 const std::string& get_root_inode_key();
 
 // Extends `placement` to the placement that a client predicts for its child directory `name`.
-// Experiment: CANOPY_STATIC_HASH places each directory by the hash of its path.
-bool is_static_hashing_enabled();
 void append_predicted_step(std::string& placement, std::string_view name);
 // Changes a placement that is not empty into the slot of the entry that it was predicted from. The
 // result is arbitrary if the placement is unique.

@@ -54,6 +54,8 @@ class OpenFile {
   Result<bool> publish_size(Caller& caller, bool may_shrink = false);
   // fsync(2). Its success also proves that the file's locks were held until the call.
   Status sync_contents(Caller& caller);
+  // Fails, until the last close, once writing back the object's contents has failed.
+  Status get_writeback_status() const { return {writeback_error_}; }
   bool has_unpublished_writes() const { return write_count_ != published_write_count_; }
   // Fails with ENOENT if the file has no object.
   Result<uint64_t> read_object_size();
@@ -87,6 +89,7 @@ class OpenFile {
   Status store_object(Result<FileDescriptor> object);
   Result<bool> was_never_written(Caller& caller, const Attributes& attributes);
   void record_write(const Credentials& user);
+  Status record_writeback(int call_result);
 
   // These require the CallLock.
   Result<Response> execute_call(Caller& caller, const MountCall& call);
@@ -102,8 +105,10 @@ class OpenFile {
   std::atomic<uint64_t> write_count_ = 0;
   std::atomic<uint64_t> published_write_count_ = 0;
   std::atomic<bool> is_object_name_durable_ = false;
+  std::atomic<int> writeback_error_ = 0;
   std::atomic<int> object_descriptor_ = -1;
 
+  std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
   std::mutex data_mutex_;  // Guards the next three members.
   FileDescriptor object_;
   Credentials last_writer_;

@@ -50,7 +50,9 @@ Status OpenFile::publish_writes(Caller& caller) {
 Status OpenFile::sync_contents(Caller& caller) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/false));
   if (object_descriptor_ >= 0) {
-    RETURN_IF_ERROR(get_call_status(fdatasync(object_descriptor_)));
+    const std::lock_guard lock(sync_mutex_);
+    RETURN_IF_ERROR(record_writeback(fdatasync(object_descriptor_)));
+    RETURN_IF_ERROR(get_writeback_status());
     if (!is_object_name_durable_) RETURN_IF_ERROR(services_.data.sync_object_name(inode_number_));
     is_object_name_durable_ = true;
   }
@@ -110,7 +112,9 @@ Result<bool> OpenFile::publish_size(Caller& caller, bool may_shrink) {
   const uint64_t write_count = write_count_;
   if (write_count == published_write_count_) return false;
   // A network file system writes back its cache when any descriptor is closed.
-  RETURN_IF_ERROR(get_call_status(close(dup(object_descriptor_))));
+  const int duplicate = dup(object_descriptor_);
+  RETURN_IF_ERROR(get_call_status(duplicate));
+  RETURN_IF_ERROR(record_writeback(close(duplicate)));
   ASSIGN_OR_RETURN(size, read_object_size());
   while (true) {
     ASSIGN_OR_RETURN(response, execute_call(caller, PublishContents{size, may_shrink}));
@@ -130,6 +134,14 @@ void OpenFile::record_write(const Credentials& user) {
   const std::lock_guard lock(data_mutex_);
   last_writer_ = user;
   ++write_count_;
+}
+
+// Linux reports a write-back error once per file description, and all local users of the file and
+// the periodic publication share one.
+Status OpenFile::record_writeback(int call_result) {
+  const Status status = get_call_status(call_result);
+  if (!status.is_ok()) writeback_error_ = status.error;
+  return status;
 }
 
 }  // namespace canopy::fuse

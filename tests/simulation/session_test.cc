@@ -1,4 +1,7 @@
 // Scripted tests of sessions, locks and the reclamation of file contents.
+#include <fcntl.h>
+
+#include "io/files.h"
 #include "simulation/scripted_fixture.h"
 #include "simulation/simulated_mount.h"
 #include "support/temporary_directory.h"
@@ -150,6 +153,22 @@ TEST_F(SessionTest, SyncDetectsLostLockWhileTheLeaseSeemsValid) {
   ASSERT_EQ(first.session.close_session(first).error, 0);  // Like an expiry by a fast clock.
   EXPECT_EQ(set_lock(second, require_value(second.open_file(make_stat("/a/f")))), 0);
   EXPECT_EQ(held->sync_contents(first).error, EIO);
+}
+
+TEST_F(SessionTest, SyncKeepsFailingAfterOneWritebackError) {
+  const FileDescriptor unsyncable = open_file("/dev/null", O_WRONLY);
+  // The file's object will get the lowest unused descriptor.
+  const int object_descriptor = open_file("/dev/null", O_RDONLY).get();
+  const auto file = require_value(first.create_file("/a/f"));
+  require_value(file->write_bytes(first, {}, "contents", 0));
+  const FileDescriptor object(dup(object_descriptor));
+  ASSERT_EQ(file->sync_contents(first).error, 0);
+
+  dup2(unsyncable.get(), object_descriptor);
+  ASSERT_EQ(file->sync_contents(first).error, EINVAL);
+  dup2(object.get(), object_descriptor);
+  EXPECT_EQ(file->sync_contents(first).error, EINVAL);
+  EXPECT_EQ(file->get_writeback_status().error, EINVAL);
 }
 
 TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {

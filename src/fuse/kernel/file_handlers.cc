@@ -103,7 +103,8 @@ Status handle_flush(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_fi
   const auto is_closing_process = [&](const LockOwner& owner, OpenFile::Description) {
     return owner == LockOwner{LockKind::kFcntl, info->lock_owner};
   };
-  return send_status(request, file.unlock_owners(request, is_closing_process));
+  RETURN_IF_ERROR(file.unlock_owners(request, is_closing_process));
+  return send_status(request, file.get_writeback_status());
 }
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.

@@ -231,10 +231,8 @@ class Controller::Components {
 
   void handle_swap_result(const std::optional<SwapResult>& result,
                           const std::vector<std::string>& events) {
-    if (!result) {
-      return fail_request(
-          "a write to etcd failed or timed out; the controller's log has the cause");
-    }
+    if (!result) return report_failed_write();
+    logged_failure_cause_.clear();
     mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
     if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
     finish_request(result->current);
@@ -272,9 +270,24 @@ class Controller::Components {
     fail_request(cause);
   }
 
+  // The servers that wait for a change show the cause in `canopy status`.
+  void report_failed_write() {
+    const std::string cause =
+        fmt::format("controller {} cannot write to etcd; see its log, and run `etcdctl alarm list`",
+                    settings_.index);
+    for (const auto& [server, report] : monitor_.get_reports()) {
+      if (!report.is_registered ||
+          absl::c_any_of(report.replicas, std::mem_fn(&ReplicaReport::suspects_primary))) {
+        send_to_server(server, RegistrationRefusal{cause});
+      }
+    }
+    fail_request(cause);
+  }
+
   void fail_request(const std::string& cause) {
     mark_trace_point("controller.fail_request");
-    if (std::exchange(failure_cause_, cause) != cause) settings_.log_event(cause);
+    failure_cause_ = cause;
+    if (std::exchange(logged_failure_cause_, cause) != cause) settings_.log_event(cause);
     is_request_pending_ = false;
     read_deadline_ns_ = kImmediateDeadline;
     retry_deadline_ns_ = clock_.get_monotonic_ns() + settings_.retry_interval_ns;
@@ -347,7 +360,8 @@ class Controller::Components {
   std::optional<Call> call_;  // Waits for the running etcd request.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
-  std::string failure_cause_;  // Of the last request; logged once.
+  std::string failure_cause_;         // Of the last request.
+  std::string logged_failure_cause_;  // Since etcd last answered a write.
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;  // No etcd request starts before it.

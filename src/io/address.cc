@@ -17,7 +17,8 @@ Address parse_address(std::string_view text) {
   if (is_ipv6) host = host.substr(1, host.size() - 2);
   const std::string_view punctuation = is_ipv6 ? ":.%" : ".-_";
   const bool is_host_valid =
-      !host.empty() && std::all_of(host.begin(), host.end(), [&](char character) {
+      !host.empty() && host.size() <= kMaxHostSize &&
+      std::all_of(host.begin(), host.end(), [&](char character) {
         return absl::ascii_isalnum(character) || punctuation.find(character) != std::string::npos;
       });
 

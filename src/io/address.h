@@ -7,6 +7,8 @@
 
 namespace canopy {
 
+inline constexpr size_t kMaxHostSize = 255;
+
 struct Address {
   std::string host;  // A name, or an IP address without brackets.
   uint16_t port = 0;

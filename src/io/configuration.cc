@@ -1,5 +1,7 @@
 #include "io/configuration.h"
 
+#include <fmt/core.h>
+
 #include "io/address.h"
 #include "io/toml_reader.h"
 
@@ -54,6 +56,10 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   result.listen_address = read_listen_address(table, result.address);
   result.failure_domain =
       table.has_key("failure_domain") ? table.read_string("failure_domain") : host;
+  // etcd limits the size of the cluster map, which contains this value.
+  if (result.failure_domain.size() > kMaxHostSize) {
+    table.reject_value("failure_domain", fmt::format("expected at most {} bytes", kMaxHostSize));
+  }
   result.data_directory = table.read_path("data_directory");
   result.controllers = table.read_addresses("controllers");
   if (table.has_key("balancer")) result.is_balancer_enabled = table.read_boolean("balancer");

@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <csignal>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "io/address.h"
@@ -90,9 +91,9 @@ class EtcdStore::Worker {
       std::optional<Result> result;
       try {
         result = parse_response(send_request(*endpoints_[endpoint_index_].client, path, request));
-        record_outcome("");
+        record_outcome(path, "");
       } catch (const std::exception& error) {
-        record_outcome(error.what());
+        record_outcome(path, error.what());
       }
       loop_.post(
           [callback = std::move(callback), result = std::move(result)] { callback(result); });
@@ -103,14 +104,15 @@ class EtcdStore::Worker {
   struct Endpoint {
     std::string address;
     std::unique_ptr<httplib::SSLClient> client;
-    std::string last_failure;
+    // By path, because an etcd that has exceeded its quota fails only writes.
+    std::map<std::string_view, std::string> last_failures;
   };
 
   // Logs only changes. `failure` is empty after a success.
-  void record_outcome(const std::string& failure) {
+  void record_outcome(std::string_view path, const std::string& failure) {
     Endpoint& endpoint = endpoints_[endpoint_index_];
     if (!failure.empty()) endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
-    if (std::exchange(endpoint.last_failure, failure) == failure) return;
+    if (std::exchange(endpoint.last_failures[path], failure) == failure) return;
     if (failure.empty()) return spdlog::info("etcd at {} is available", endpoint.address);
     spdlog::warn("etcd at {} is unavailable: {}", endpoint.address, failure);
   }

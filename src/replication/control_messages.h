@@ -54,7 +54,7 @@ struct ServerReport {
 CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, map_version, replicas,
               is_registered, capacity_level)
 
-// Why the controller does not register the server, and what to do.
+// Why the controller does not make a change that the server waits for, and what to do.
 struct RegistrationRefusal {
   std::string cause;
 };

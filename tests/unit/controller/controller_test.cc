@@ -41,6 +41,10 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   }
   void compare_and_swap(const std::string&, int64_t expected_revision, std::string value,
                         std::function<void(std::optional<SwapResult>)> callback) override {
+    if (is_over_quota) {
+      completion = [callback] { callback(std::nullopt); };
+      return;
+    }
     const bool is_swapped = expected_revision == stored.revision;
     if (is_swapped) stored = {std::move(value), expected_revision + 1};
     completion = [=, this] { callback(SwapResult{is_swapped, stored}); };
@@ -49,6 +53,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   Nanoseconds now_ns = kSecond;
   std::string refusal_cause;
   VersionedValue stored;
+  bool is_over_quota = false;
   std::function<void()> completion;
 };
 
@@ -251,6 +256,29 @@ TEST(StoredMapTest, ReadsEveryFieldOfFormat1) {
             (std::vector<ShardEntry>{{4, 0, {0, 1}, 7, {1, 0}, MemberChange{1, 2, true}, 5, 6}}));
   EXPECT_EQ(map.active_controller, 2);
   EXPECT_THAT(map.revoked_key_ids, testing::ElementsAre(300));
+}
+
+TEST(StoredMapTest, LargestClusterFitsInOneEtcdRequest) {
+  constexpr uint64_t kLargeCount = 1ULL << 50;  // A rebuilt map takes its version from the clock.
+  ClusterMap map;
+  map.servers.assign(4096, {"mds4095.rack99.cluster.example.org:7000", "room-2-rack-99", true,
+                            UINT64_MAX, kLargeCount});
+  const std::vector<ServerId> members{4093, 4094, 4095};
+  map.shards.assign(4096, {kLargeCount, 4095, members, UINT64_MAX, members,
+                           MemberChange{4095, 4092}, kLargeCount, 1000});
+  map.revoked_key_ids.assign(100'000, UINT64_MAX);
+  EXPECT_LT(encode(map).size(), 1536 << 10);
+}
+
+TEST_F(ControllerTest, TellsWaitingServersThatEtcdRefusesWrites) {
+  run_for(5 * kSecond);
+  environment.is_over_quota = true;
+  down_servers.insert(4);
+  run_for(5 * kSecond);
+  EXPECT_THAT(environment.refusal_cause, HasSubstr("controller 0 cannot write to etcd"));
+  environment.is_over_quota = false;
+  run_for(5 * kSecond);
+  EXPECT_NE(get_map().shards[4].primary, 4);
 }
 
 TEST_F(ControllerTest, AdoptsMapThatAReplacedEtcdStoresAtTheSameRevision) {

@@ -95,6 +95,17 @@ TEST_F(ConfigurationTest, ReadsControllerFile) {
   EXPECT_THAT([&] { load_controller_configuration(file); }, throws_error("expected 0 to 1"));
 }
 
+TEST_F(ConfigurationTest, BoundsTheValuesThatEnterTheClusterMap) {
+  const auto load_with = [&](const std::string& original, const std::string& replacement) {
+    load_server_configuration(directory_.write_file(
+        "server.toml", absl::StrReplaceAll(kServerFile, {{original, replacement}})));
+  };
+  const std::string text(256, 'x');
+  EXPECT_THAT([&] { load_with("mds7.example", text); }, throws_error("invalid address"));
+  EXPECT_THAT([&] { load_with("id = 7", "id = 7\nfailure_domain = '" + text + "'"); },
+              throws_error("expected at most 255 bytes"));
+}
+
 TEST_F(ConfigurationTest, RejectsUnreadableAndOversizedFiles) {
   const auto& path = directory_.get_path();
   EXPECT_THAT([&] { load_client_configuration(path / "absent"); }, throws_error("No such file"));

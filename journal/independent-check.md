@@ -42,15 +42,15 @@ None was a wrong answer or a loss.
    revoke grants of older epochs once a minute.
 3. **Retransmissions accumulated behind an unavailable shard:** 20 renames became 527 waiting tasks in 100 simulated seconds.
    At 200,000, a healthy server stops reading from all clients. Tasks that are not durable now expire after about 5 s.
-   Replacing a lane's older attempt was rejected, because it keeps abandoned requests. Their wake-up callbacks still stay.
+   Replacing a lane's older attempt was rejected, because it keeps abandoned requests. Their callbacks are erased too.
 4. **Cancelling the last export left the retry index active,** and each later mutation in the range added to it. Fixed from
    reading; it has no test.
 5. **`status` predicted a failover** when two disks were lost, or one member was down and another catching up.
-6. **A retransmission storm follows an outage. Open.** After all servers were down for 2.3 s, writes needed 5.5 s more, in a run
+6. **A retransmission storm follows an outage.** After all servers were down for 2.3 s, writes needed 5.5 s more, in a run
    with 176,082 retransmissions. Reads finished about 3 s before writes, whose late results the client discarded. It now
    accepts them. The guess that this was the main cause was not confirmed: on one core, alternating, the longest write was
    16.0, 8.6 and 13.8 s before and 9.9, 11.2 and 12.3 s after, with about 190,000 retransmissions either way. The shortest
-   timeouts (4 and 25 ms) ignore how many requests are outstanding; scaling them is untried, and may slow a failover.
+   timeouts (4 and 25 ms) ignore how many requests are outstanding; [overload.md](overload.md) continues from here.
 7. **A mount whose session expired during an orphan scan failed with ESRCH** and kept its cursor. `RandomSessionTest` reached
    this once the fixes had changed its schedules.
 

@@ -26,7 +26,7 @@ agree only within tens of milliseconds. It still rejected it with the 5 s correc
 one client process and so one clock: 16 servers, 764,823 operations, the same power losses, linearizable.
 
 After the total power loss of that second run, writes resumed only after about 8 s, against 3 s in the
-first. Not diagnosed; the 5 s TCP user timeout is a suspect.
+first. See [overload.md](overload.md).
 
 ## 1,000 servers
 

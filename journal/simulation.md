@@ -77,13 +77,7 @@ history. On 4e66769 with only this change to the search, the seed passes in abou
 
 With both fixes on the current code, seeds 1 to 500 passed.
 
-## Seeds 1 to 200,000 at 65fb398: one open failure
+## Seeds 1 to 200,000 at 65fb398
 
-No seed had a wrong answer or a loss. **Seed 173838 fails and is not fixed:** its requests have not
-finished 60 s after the faults stop. It combines a 2 ms retransmit interval (the default is 40 ms) with
-servers that take one message per turn, at 150 µs each. The trace shows revocations being repeated every
-2 ms (`transaction.awaited_sharer`), while their receiver handles grant replies that were issued many
-seconds earlier. That points to congestion collapse, not a deadlock: revocations, channel queries and range
-hints are repeated at a fixed interval, whereas grant requests and probes back off. The proposed fix is
-`RetransmitTimer` for those three. It changes the seed's schedule, so it needs a scripted test with a slow
-receiver to confirm it.
+No seed had a wrong answer or a loss. In seed 173838, requests had not finished 60 s after the faults stopped. The cause was a congestion
+collapse, which [overload.md](overload.md) describes with its fix.

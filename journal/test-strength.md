@@ -38,6 +38,38 @@ A dash means not measured. With so few seeds, 0 means "below a few percent", and
 Five removals passed all race tests, which gained the four tests marked new. Every kind of problem that fsck reports had
 a test; one cause of `misplaced_record`, an inode under another inode's number, had none.
 
+## A second round
+
+The Spin models name safeguards that the first round had not removed from the code. Of 14 further removals, the race tests caught five:
+wait-die on a grant fetch, the generation check, the ticket of a release, and the restart of the backoff after a reset and after a
+failover. Each of the other nine now fails a new test. Seeds were not run on these.
+
+| Removed | New test |
+| --- | --- |
+| The epoch in a grant reply's ticket | `GrantReplyForAnEarlierEpochIsDiscarded` |
+| The sequence check of a completion | `LateCompletionKeepsTheResultOfTheNextRequest` |
+| The sequence check of an imported retry record | `ImportedOlderRecordKeepsTheResultOfTheNextRequest` |
+| The retirement of a lane | `NextRequestKeepsTheRecordThatALateOriginalNeeds` |
+| Waking the waiters of an exported key | `WaiterFollowsALockThatHasMigratedWithoutItsClient` |
+| Ignoring a hint that names the shard itself | `HintAheadOfItsHandoffGrantsNoOwnership` |
+| The higher generation of merged rows | `MergedRowKeepsTheHigherGeneration` |
+| Dropping an overlapping segment | `RepeatedSegmentDoesNotReplaceAMissingOne` |
+| The bound on a client's clock | `ClientAdvancesTheClockByAtMostTenMinutes` |
+
+## Review of two test changes
+
+A model that had not written them checked whether each test was as strict as before.
+
+**Skipping `StaleCachesCostAtMostTwoForwardsOnce` under the sanitizers was not.** The skip hid a defect of the client. Under the address
+sanitizer on two cores, 20,000 creates with correct caches caused 62,000 and 65,000 retransmissions in two runs, because queued requests
+timed out. Every fourth attempt goes to a random shard, which made 16,670 and 9,338 forwards. The client is [fixed](overload.md), and
+the test runs everywhere again. Its expectation of no forward at all was also wrong, since any stall of a few seconds violates it. It now
+checks that each of the 20,000 caches names the owner, and allows one forward per three retransmissions: none in an undisturbed run.
+
+**`small_directory_record_count = 100` in `MergePolicyTest` kept every assertion, but left the default untested.** The balancer had
+deliberately stopped dividing directories of up to 1,024 records, which `DividesSmallDirectoryOnlyWhenSaturated` covers. The test now
+uses the default, with 1,500 files per directory instead of 300, and the same bounds.
+
 ## Strengthening the random simulation
 
 The changes were measured together, except where a line says otherwise.

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxImporterCount = 32;
 // About 50 ms of the event loop, during which requests get a tenth of it.
 constexpr uint64_t kMaxPriorityHandoffCount = 96;
+// A long export fills its window with a standing queue at the importer.
+constexpr uint64_t kLongExportRecordCount = 50'000;
 
 // In multiples of ShardSettings::handoff_window_bytes and handoff_record_count.
 struct ExportLimits {
@@ -19,10 +21,11 @@ struct ExportLimits {
 
 // Requests queue behind the handoffs in flight. During an export by heat they queue at the exporter
 // anyway, and the queue grows until the export ends. See journal/handoff-pipeline.md.
-ExportLimits get_limits(MoveReason reason, uint64_t hot_handoff_count) {
-  if (reason == MoveReason::kHeat)
+ExportLimits get_limits(const Export& job, uint64_t hot_handoff_count) {
+  if (job.reason == MoveReason::kHeat)
     return {16, 4, hot_handoff_count <= kMaxPriorityHandoffCount ? 16U : 2U};
-  if (is_background_move(reason)) return {0.125, 0.125, 2};
+  if (is_background_move(job.reason)) return {0.125, 0.125, 2};
+  if (job.record_count >= kLongExportRecordCount) return {0.5, 0.5, 2};
   return {1, 1, 2};
 }
 
@@ -67,7 +70,7 @@ std::vector<ScheduledExport> schedule_exports(const StateStore& state,
     schedule.push_back({index});
   }
   for (ScheduledExport& scheduled : schedule) {
-    const ExportLimits limits = get_limits(exports[scheduled.index].reason,
+    const ExportLimits limits = get_limits(exports[scheduled.index],
                                            order.hot_record_count / settings.handoff_record_count);
     scheduled.window_bytes =
         settings.handoff_window_bytes *

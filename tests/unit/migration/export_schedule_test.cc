@@ -57,6 +57,12 @@ TEST_F(ExportScheduleTest, OnlyASmallHeatSplitHasPriorityOverRequests) {
   EXPECT_EQ(make_schedule().front().turn_record_limit, operator_limit);
 }
 
+TEST_F(ExportScheduleTest, LongOperatorExportHalvesItsWindow) {
+  add_export(MoveReason::kOperator, 1, 1);
+  exports.front().record_count = 100'000;
+  EXPECT_EQ(make_schedule().front().window_bytes, ShardSettings{}.handoff_window_bytes / 2);
+}
+
 TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
   for (ShardId importer = 1; importer <= 100; ++importer)
     add_export(MoveReason::kOperator, importer, 1);

@@ -16,6 +16,24 @@ commit already makes the operation durable and the source's lock hides the gap, 
 two commits. The lane's next request can then overtake the `Completion`, which is why that message is
 ignored unless its sequence still matches.
 
+Three designs were built (commit 44ddc3b, removed in c3c606b) and alternated on one cluster of 8 servers. The low
+load is 140 renames between two shards at 200/s, open loop. The pipelined load is `bench peak rename-file` for
+one second, with 4,096 requests outstanding. Three values are three runs.
+
+| Serial commits | Median at low load, ms | Pipelined, thousand renames/s | CPU µs per rename |
+| --- | --- | --- | --- |
+| Three: the source replies after it has applied its half | 2.80, 3.09, 3.18 | 129, 120, 134 | 38, 39, 40 |
+| **Two: the decider replies** | 2.16, 2.37, 2.26 | 217, 174, 197 | 33, 39, 37 |
+| One: messages leave before their sender's commit | 1.92, 1.76, 1.78 | 221, 256, 231 | 38, 34, 37 |
+
+The last row is an upper bound and not crash-safe: a source that fails before its commit forgets a file that the
+destination has inserted. A safe version must keep the destination's write provisional until it learns of the source's
+commit, with a lock, one more log record and a recovery protocol. That would cost CPU to gain at most 0.5 ms
+and a fifth of the closed-loop rate, so two commits stay.
+
+The first prototype (ee23e6d) showed three commits as faster than two. Its relayed reply counted as a request, and
+so bypassed output commit.
+
 ## Grants need no channel
 
 A release says "this shard will never use a grant with a ticket up to T". That is true forever, so it

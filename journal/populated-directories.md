@@ -1,0 +1,48 @@
+# Relief for a directory that already holds millions of files
+
+New names are scattered among the old ones by their hash. To shed 15/16 of a burst, an exporter must therefore
+move 15/16 of the cold files, which takes seconds at a million records/s.
+
+## Designs
+
+- **Spreading by size** (`SizePolicy`) divides any row above the size limit in the background, before it is hot.
+- **Cursor only** is the control: no size limit, and the heat policy moves ranges when the burst starts.
+- **Slots ahead of the cursor** (commit d8edeff, removed in b8fb036). When an export starts, all shards tell their
+  clients that the importer owns the range. The importer holds each request and asks for its slot; the exporter sends
+  that one slot, usually empty, as an ordinary handoff. Each key still has one owner. The prototype cannot cancel a move.
+
+## Measurements
+
+16 servers on one 32-vCPU machine, 20,000 clients, no background traffic. The directory was filled by
+`bench load --flat`, and for the last two designs then moved to one shard. The trace is a one-second burst of
+`bench generate flat-empty --rate 0`, with its paths rewritten to that directory, which equals `flat-populated`
+without a load per run. 400,000 creates/s are 524,000 operations/s, about twice one shard's capacity. Every answer
+was checked, the final tree was not. Cells are relief, onset p99.9 and longest write in ms; each is one run.
+
+| Files | Creates/s | Spreading by size | Cursor only | Slots ahead |
+| --- | --- | --- | --- | --- |
+| 5,000,000 | 50,000 | 0, 10, 15 | none, 285, 484 | none, 987, 1,204 |
+| | | 0, 45, 61 | 150, 40, 49 (a) | |
+| 5,000,000 | 400,000 | 0, 32, 60 | none, 4,112, 4,338 | none, 11,469, 11,834 |
+| | | 0, 111, 185 | none, 3,228, 3,421 (a) | |
+| 500,000 | 400,000 | 0, 129, 207 | none, 1,360, 1,585 (a) | stopped after 25 s at 76% (a) |
+| | | 0, 272, 524 | none, 1,991, 2,191 (a) | stopped after 25 s at 37% (a) |
+
+(a) With the lower turn limit for large exports; see [the handoff pipeline](handoff-pipeline.md).
+
+## Why slots ahead lost
+
+The expectation was that an empty slot is almost free. But only the exporter can know that a name is absent, so it
+still does a lookup for every request. It then logs two range rows and an outbox message where a create logs one entry.
+The cluster's CPU time per operation was 230 µs against 90 µs. Each pulled slot also cuts the range ahead of the cursor,
+whose handoffs shrink from 512 records to the few between two holes. A set of slots per handoff would lower the
+constant, but not remove the lookup, so the rate would still end near one server's capacity. Why the two runs on the
+smaller directory did not finish was not investigated.
+
+## Decision
+
+Spreading by size stays, and nobody would choose the other, so it has no switch. Relief is immediate at both sizes.
+
+Two limits remain. The smaller directory has the worse tail, with one write of 524 ms; that run had no move, and
+its cause was not found. And the size limit rises to 1/32 of a shard, about a million files at 31 million per server. A
+directory just below it is in the "cursor only" column: fine at 50,000 creates/s, and over a second above one server's capacity.

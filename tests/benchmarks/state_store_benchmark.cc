@@ -122,9 +122,12 @@ void migrate_records(benchmark::State& state) {
                                       handoff.add_put(Table::kEntry, key, value);
                                       return true;
                                     });
-    exporter.erase_range(Table::kEntry, {}, end);
+    const std::string records = handoff.take_bytes();
+    handoff.add_erase_range(Table::kEntry, {}, end);
+    const std::string erasure = handoff.take_bytes();
+    exporter.apply_batch(erasure, records);
     exporter.take_changes();
-    importer.apply_batch(handoff.take_bytes());
+    importer.apply_batch(records, erasure);
     importer.take_changes();
   }
 }

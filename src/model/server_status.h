@@ -47,7 +47,7 @@ struct ServerStatus {
   uint64_t log_bytes = 0;  // On disk.
   uint64_t sync_count = 0;
   DurationHistogram commit_latency;  // Of each reply, from its creation to its release.
-  std::string problem;  // Why the server cannot join the cluster and what to do, or empty.
+  std::string problem;  // What blocks its registration or a failover and what to do, or empty.
   Capacity capacity;
   uint64_t map_version = 0;
 };

@@ -58,7 +58,7 @@ void assess_server(ServerId server, const ServerEntry& entry,
                     "canopy cluster start DIR --server {})",
                     server));
   }
-  if (!status->problem.empty()) add_finding("cannot join: " + status->problem, "read its log");
+  if (!status->problem.empty()) add_finding("is blocked: " + status->problem, "read its log");
   for (const auto& [name, usage] :
        {std::pair("memory", status->capacity.memory), std::pair("disk", status->capacity.disk)}) {
     if (usage.get_level() < CapacityLevel::kShedding) continue;

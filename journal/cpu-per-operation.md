@@ -98,7 +98,48 @@ With eight servers and 12,288 outstanding requests (one run each): 121,000 file 
 
 With the last setting a create took 2821 ns (2108-4523) against 3276 (2311-4840), and a cross-shard rename 9174 (6160-18357) against
 8189 (6402-23193). That is inconclusive, and link-time optimization repeats code generation for every program, so the build stays at `-O2`.
-An idle machine should repeat this comparison.
+
+On an otherwise idle machine, in alternating runs (thousand creates/s):
+
+| setting | `shard_benchmark` | `pipelined`, first series | second series |
+| --- | --- | --- | --- |
+| `-O2` | 494, 354, 486 | 257, 236, 236 | 310, 407, 352, 292 |
+| `-O3 -fno-plt -flto` everywhere | 485, 483, 496 | 277, 288, 258 | |
+| The same for the server's layers only | | | 307, 273, 314, 358 |
+| Everywhere, with a profile of `shard_benchmark` | 561, 571, 538 | | |
+
+The first series suggested 12%, but its two binaries were some commits apart, and the second did not confirm it. The link of the
+third setting took a minute on a busy machine. A profile gains 15% on the benchmark that it was trained on, but needs two builds and a training
+run, and was not measured in a cluster. The build stays at `-O2`.
+
+## The pipelined rate with sender threads
+
+[Sender threads](network-threads.md) took the rate from about 270,000 to about 340,000 creates/s. **400,000 is still missed**, except in
+single runs on a quiet host.
+
+| attempt | thousand creates/s without | with | kept |
+| --- | --- | --- | --- |
+| Sender threads | 291, 267, 233 | 310, 407, 352 | yes |
+| The balancer backs off from a pinned hot spot (6.5% of the thread, then 1.3%), with the next row | 235, 277, 256 | 222, 274, 289 | yes |
+| Write prefetch in the reply and log buffers; prefetch of colliding retry records (under 2% in the profile) | | | no |
+| The loop pinned to one vCPU | 257, 236, 236 | 183, 306, 206 | no |
+| 16,384 outstanding requests instead of 4,096 | 386, 325, 340 | 350, 392, 321 | no |
+
+A first run with the deeper queue gave 479,000, which was the host and not the queue. With 1,024 outstanding, one run gave 239,000.
+The clients are about 12% busy, and the shard's thread is saturated:
+
+| part of the thread | share |
+| --- | --- |
+| Entry and directory time: prefetch, search, write, undo | 33% |
+| Paths, permissions and the new inode | 18% |
+| Retry record | 10% |
+| Decoding and starting a request; encoding its reply | 10% |
+| `recv`, decryption and waking other threads | 8% |
+| End of the turn: log entry, replication, releasing replies | 7% |
+| Allocator | 3% |
+
+The state machine alone takes 2.05 µs in `shard_benchmark`, a limit of 490,000/s. Its 14,000 instructions have no function above 8%. Reaching
+the target reliably needs a profile-guided build, or a create that bypasses the general transaction driver.
 
 ## Wrong guesses, and what is left
 

@@ -149,3 +149,16 @@ the target reliably needs a profile-guided build, or a create that bypasses the 
 - Not tried: a client read budget above 500 µs. The kernel is 17% of the primary's thread, mostly per turn, but longer turns would delay handoffs.
 - Not tried: a write-back hash table for directory times. It would save one of two tree descents, but each handoff would have to flush it.
 - Not tried: listings that decode only the inode number and mode. Decoding is a quarter of a full page's time.
+
+## Many servers without batches
+
+With 16 servers at 100,000 operations/s, the sender threads, the TLS record layer and the new pacing together gained only 4%:
+81.4, 73.3, 71.1 µs of server CPU per operation became 78.6, 69.4, 69.7 µs in alternating runs. Clients went from 26.5, 25.4, 24.5 µs to 23.5, 22.0, 22.9 µs.
+
+A turn there serves about three operations. The disk thread takes a fifth of the CPU time. Of the loop's, sends take 25%, receives 12%,
+waking the disk thread 5% and executing requests 14%. What reduces that is fewer turns, at the price of [latency](sync-pacing.md):
+64 servers at 450,000 operations/s, whose turns are four times as far apart, need 35 µs.
+
+Pinning each of the 16 servers to two cores took 84.8 and 81.7 µs to 79.3 and 74.0 µs. It was not kept, because it would confine a hot
+server's threads. Not built: shipping entries to the second backup in larger batches, which would save an estimated eighth of the messages
+but make each commit wait for one particular backup.

@@ -39,6 +39,13 @@ if its sends are estimated to take at least 60 µs, and longer than the loop was
 that one wakes the next. With 64 servers at 450,000 operations/s on the 32 cores, the senders had 34 samples against 10,798 of the
 loops. They are not even started in a server that never needs them. `sender_threads = 0` remains for a single core.
 
+So the threads have no clear cost when servers share cores. Server CPU µs per operation, three alternating runs:
+
+| servers on 32 cores | without the threads | with them |
+| --- | --- | --- |
+| 16, at 100,000 operations/s | 80.9, 59.1, 70.2 | 69.4, 67.0, 70.9 |
+| 64, at 450,000 operations/s | 34.9, 34.4, 34.3 | 35.1, 34.8, 34.4 |
+
 ## TLS records
 
 An `SSL` object cannot read on one thread and write on another, and this kernel has no TLS module. So libssl now performs only the

@@ -17,7 +17,8 @@ move 15/16 of the cold files, which takes seconds at a million records/s.
 `bench load --flat`, and for the last two designs then moved to one shard. The trace is a one-second burst of
 `bench generate flat-empty --rate 0`, with its paths rewritten to that directory, which equals `flat-populated`
 without a load per run. 400,000 creates/s are 524,000 operations/s, about twice one shard's capacity. Every answer
-was checked, the final tree was not. Cells are relief, onset p99.9 and longest write in ms; each is one run.
+was checked, the final tree was not. The runs precede 1f9953c, which leaves larger slices of a flat directory.
+Cells are relief, onset p99.9 and longest write in ms; each is one run.
 
 | Files | Creates/s | Spreading by size | Cursor only | Slots ahead |
 | --- | --- | --- | --- | --- |

@@ -80,4 +80,5 @@ With both fixes on the current code, seeds 1 to 500 passed.
 ## Seeds 1 to 200,000 at 65fb398
 
 No seed had a wrong answer or a loss. In seed 173838, requests had not finished 60 s after the faults stopped. The cause was a congestion
-collapse, which [overload.md](overload.md) describes with its fix.
+collapse, which [overload.md](overload.md) describes with its fix. Over the following protocol changes, 6,000 new seeds passed, in four
+runs on successive commits. The 200,000 were not repeated.

@@ -65,6 +65,7 @@ sanitizer on two cores, 20,000 creates with correct caches caused 62,000 and 65,
 timed out. Every fourth attempt goes to a random shard, which made 16,670 and 9,338 forwards. The client is [fixed](overload.md), and
 the test runs everywhere again. Its expectation of no forward at all was also wrong, since any stall of a few seconds violates it. It now
 checks that each of the 20,000 caches names the owner, and allows one forward per three retransmissions: none in an undisturbed run.
+It passed once under each sanitizer on two cores, without a retransmission in those rounds.
 
 **`small_directory_record_count = 100` in `MergePolicyTest` kept every assertion, but left the default untested.** The balancer had
 deliberately stopped dividing directories of up to 1,024 records, which `DividesSmallDirectoryOnlyWhenSaturated` covers. The test now

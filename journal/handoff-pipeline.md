@@ -59,7 +59,16 @@ then the importer serves nearly all creates, so it is probably the slower side, 
 | 256 KiB, 2 | 715,000 | 20 |
 | 256 KiB, 1 | 683,000 | 29 |
 
-An export therefore starts with 512 KiB, and halves that after 50,000 records.
+An export therefore starts with 512 KiB, and halves that after 50,000 records. Three later runs of
+`scripts/bench.sh move-large move-small` with this rule:
+
+| Benchmark | Result | Longest write, ms |
+| --- | --- | --- |
+| `move-large` | 525,000, 543,000, 586,000 files/s | 33, 32, 21 |
+| `move-small`, which the rule does not affect | 47, 48, 46 ms | 19, 19, 21 |
+
+So the large move still misses 30 ms in two runs of three, and a smaller window would miss the rate. What remains is
+that forwarded requests share a connection with the handoffs. A separate connection was not built.
 
 ## Exports by heat
 

@@ -2,7 +2,7 @@
 # Runs the benchmarks of docs/performance.md on local clusters and prints one line for each.
 # Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
 # BALANCER=off runs the bursts and the steady load without the balancer.
-# RATE sets the background operations per second of many-processes, which runs only if named.
+# LOAD_PERCENT scales the load of many-processes, which runs only if named.
 set -euo pipefail
 
 repository=$(dirname "$(dirname "$(realpath "$0")")")
@@ -112,7 +112,9 @@ run_benchmark() {
       measure "$burst_figures" replay "$workload" --processes 8
       ;;
     many-processes)
-      generate_workload task-directories --rate "${RATE:-100000}" --ramp-seconds 2 --bursts 2 --burst-seconds 1.5 --burst-interval 2
+      local percent=${LOAD_PERCENT:-10}
+      generate_workload task-directories --rate $((4000 * percent)) --burst-rate $((500 * percent)) \
+        --ramp-seconds 2 --bursts 2 --burst-seconds 1.5 --burst-interval 2
       start_cluster 64
       measure "$burst_figures" replay "$workload" --processes 936
       ;;

@@ -18,17 +18,16 @@ constexpr uint64_t kBroadcastDurationMs = 10;
 }  // namespace
 
 void RangeGossip::announce_range(KeyRange range, bool is_hot) {
-  queue_change({std::move(range), context_.shard_count}, is_hot);
+  ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
+    queue_change({row.copy_row(), context_.shard_count}, is_hot);
+    return true;
+  });
 }
 
 void RangeGossip::queue_change(Change change, bool is_hot) {
   if (is_hot) {
-    const KeyRange& range = change.range;
-    ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
-      hot_rows_.push_back({row.copy_row(), clocks_.get_logical_time_ms()});
-      if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
-      return true;
-    });
+    hot_rows_.push_back({change.row, clocks_.get_logical_time_ms()});
+    if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
   }
   (is_hot ? hot_changes_ : cold_changes_).push_back(std::move(change));
 }
@@ -49,7 +48,7 @@ void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
     std::vector<RangeRow> parts = ownership_.learn_hint(hint);
     if (hints.is_broadcast) parts = {hint.copy_row()};
     for (RangeRow& part : parts) {
-      queue_change({std::move(part.range), hints.subtree_size}, hints.are_hot);
+      queue_change({std::move(part), hints.subtree_size, /*is_committed=*/true}, hints.are_hot);
     }
   }
   if (hints.sequence != 0) {
@@ -106,8 +105,7 @@ void RangeGossip::queue_whole_map(Neighbor& neighbor) {
   size_t row_count = 0;
   ownership_.get_map().visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& row) {
     if (++row_count % kRepairRowCount == 0 || row.end == kKeySpaceEnd) {
-      neighbor.pending[++last_sequence_].ranges.push_back(
-          {std::string(page_begin), std::string(row.end)});
+      neighbor.pending[++last_sequence_].page = {std::string(page_begin), std::string(row.end)};
       page_begin = row.end;
     }
     return true;
@@ -120,32 +118,41 @@ RangeHints RangeGossip::make_hints(const PendingHints& pending, uint64_t sequenc
   RangeHints hints{.epoch = context_.epoch,
                    .sequence = sequence,
                    .subtree_size = subtree_size,
-                   .is_broadcast = pending.is_broadcast};
-  for (const KeyRange& range : pending.ranges) {
-    ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
-      if (hints.rows.empty() || hints.rows.back().begin != row.begin) hints.rows.push_back(row);
-      return true;
-    });
+                   .is_broadcast = !pending.broadcast_rows.empty()};
+  for (const RangeRow& row : pending.broadcast_rows) {
+    hints.rows.push_back({row.range.begin, row.range.end, row.ownership});
   }
+  if (hints.is_broadcast) return hints;
+  ownership_.get_map().visit_rows(pending.page.begin, pending.page.end,
+                                  [&](const RangeRowView& row) {
+                                    hints.rows.push_back(row);
+                                    return true;
+                                  });
   return hints;
 }
 
 void RangeGossip::broadcast_changes(std::vector<Change>& changes, bool are_hot) {
   for (auto& [shard, neighbor] : neighbors_) {
-    std::vector<KeyRange> ranges;
+    std::vector<RangeRow> rows;
     uint32_t subtree_size = 0;
+    bool are_committed = true;
     for (const Change& change : changes) {
       if (change.subtree_size <= neighbor.offset) continue;
-      ranges.push_back(change.range);
+      rows.push_back(change.row);
       subtree_size =
           std::clamp(change.subtree_size - neighbor.offset, subtree_size, neighbor.offset);
+      are_committed &= change.is_committed;
     }
-    if (ranges.empty()) continue;
+    if (rows.empty()) continue;
     PendingHints& pending = neighbor.pending[++last_sequence_];
-    pending = {std::move(ranges), start_retransmit_timer(context_), /*is_broadcast=*/true};
+    pending = {{}, std::move(rows), start_retransmit_timer(context_)};
     RangeHints hints = make_hints(pending, last_sequence_, subtree_size);
     hints.are_hot = are_hot;
-    messenger_.send_message(shard, hints);
+    if (are_committed) {
+      messenger_.send_without_commit(shard, hints);
+    } else {
+      messenger_.send_message(shard, hints);
+    }
     if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
   }
   changes.clear();

@@ -62,14 +62,15 @@ class RangeGossip {
   };
 
   struct Change {
-    KeyRange range;
+    RangeRow row;
     uint32_t subtree_size = 0;  // As in RangeHints.
+    bool is_committed = false;  // On the shard that it was received from.
   };
 
   struct PendingHints {
-    std::vector<KeyRange> ranges;
+    KeyRange page;  // Of the whole map; empty in a broadcast.
+    std::vector<RangeRow> broadcast_rows;
     RetransmitTimer timer;
-    bool is_broadcast = false;
   };
 
   struct Neighbor {

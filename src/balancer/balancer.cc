@@ -30,7 +30,8 @@ struct Balancer::State {
   }
 
   bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
-    if (!load.admits_imports) return false;
+    if (context.capacity_level != CapacityLevel::kNormal) return false;
+    if (!context.settings.is_enabled || context.is_paused) return false;
     if (const auto* merge = std::get_if<MergeOffer>(&offer)) {
       return merge_policy.admit_offer(*merge);
     }

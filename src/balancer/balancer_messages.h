@@ -13,9 +13,8 @@ struct LoadReport {
   uint64_t shard_rate = 0;
   uint64_t process_rate = 0;  // Of all shards that the sender's process serves.
   uint64_t record_count = 0;  // Of Table::kEntry.
-  bool admits_imports = false;
 };
-CANOPY_FIELDS(LoadReport, shard_rate, process_rate, record_count, admits_imports)
+CANOPY_FIELDS(LoadReport, shard_rate, process_rate, record_count)
 
 // Admitted if the rate of the receiver's process is at most `max_process_rate`.
 struct HeatOffer {

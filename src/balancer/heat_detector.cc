@@ -16,7 +16,6 @@ constexpr Nanoseconds kMoveTimePerRecordNs = 2 * kMicrosecond;
 constexpr double kContendedBusyFraction = 0.5;
 // The tolerated load has ended once the rate is below this fraction of it.
 constexpr double kEndedLoadFraction = 0.25;
-constexpr double kMinSurgeRate = 10'000;
 
 }  // namespace
 
@@ -92,15 +91,6 @@ bool HeatDetector::is_overloaded() const {
       is_demand_rising() ? settings.report_window_ns : settings.sustained_window_ns));
 }
 
-// In an idle cluster, the same rise could be the start of all load.
-bool HeatDetector::is_surge_rate(double access_rate) const {
-  const BalancerSettings& settings = context_.settings;
-  const LoadWindow sustained = context_.meter.find_window(settings.sustained_window_ns);
-  return access_rate > std::max(kMinSurgeRate, settings.hot_ratio * sustained.get_access_rate()) &&
-         context_.loads.compute_mean_rate() >= settings.min_hot_rate &&
-         sustained.begin.time_ns >= tolerated_since_ns_;
-}
-
 std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const LoadWindow burst = context_.find_burst_window();
   // The backlog after a stall has the rate of a burst, but it has the keys of the earlier load and
@@ -122,8 +112,7 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
 }
 
 bool HeatDetector::justifies_move(const HotSpot& hot_spot, uint64_t record_count) const {
-  const Nanoseconds move_ns = std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs,
-                                                    context_.settings.sustained_window_ns);
+  const Nanoseconds move_ns = std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs, context_.settings.sustained_window_ns);
   if (move_ns <= hot_spot.window.get_duration_ns()) return true;
   return context_.meter.find_window(move_ns).get_access_rate() + hot_spot.colocated_rate >
          context_.settings.hot_ratio * context_.loads.compute_mean_rate();
@@ -144,10 +133,6 @@ HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) con
         hot_spot.demand_rate > kSaturatedDemandFactor * context_.loads.compute_mean_rate()) {
       hot_spot.demand_rate *= kSaturatedDemandFactor;
     }
-  } else if (is_onset && is_surge_rate(hot_spot.demand_rate)) {
-    hot_spot.is_surge = true;
-    hot_spot.urgency = Urgency::kSaturation;
-    hot_spot.demand_rate *= kSaturatedDemandFactor;
   }
   return hot_spot;
 }

@@ -16,9 +16,6 @@ struct HotSpot {
   double colocated_rate = 0;     // Of the process's other shards, if they compete for its time.
   double threshold_rate = 0;     // The shard is hot while its measured rate is above this.
   double max_importer_rate = 0;  // A process above this rate is too loaded to import.
-  // The rate has doubled at once, but the process is not saturated. Its network may be, which hides
-  // the demand and delays each round trip by a growing queue.
-  bool is_surge = false;
 };
 
 class HeatDetector {
@@ -49,7 +46,6 @@ class HeatDetector {
   bool has_new_distribution(const LoadWindow& window) const;
   bool is_demand_rising() const;
   bool is_overloaded() const;
-  bool is_surge_rate(double access_rate) const;
 
   const BalancerContext& context_;
   LoadReading history_begin_ = context_.meter.get_last_reading();

@@ -18,7 +18,6 @@ class HeatPolicy : public ExportPolicy {
   std::vector<Proposal> make_proposals(Nanoseconds now_ns) override;
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
   bool needs_current_loads() const override { return true; }
-  bool skips_replies() const override { return hot_spot_.is_surge; }
 
   // Decides on another shard's offer, given this shard's `load`.
   bool admit_offer(const HeatOffer& offer, const LoadReport& load);

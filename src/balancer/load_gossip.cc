@@ -19,9 +19,7 @@ bool exceeds_tolerance(double first, double second, double tolerance, double min
 LoadReport LoadGossip::make_report(const LoadWindow& window) const {
   const auto shard_rate = static_cast<uint64_t>(window.get_access_rate());
   return {shard_rate, shard_rate + context_.loads.sum_colocated_rates(),
-          context_.state.get_record_count(Table::kEntry),
-          context_.settings.is_enabled && !context_.is_paused &&
-              context_.capacity_level == CapacityLevel::kNormal};
+          context_.state.get_record_count(Table::kEntry)};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -34,8 +32,7 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
   if (entry == sent_reports_.end()) return true;
   const LoadReport& sent = entry->second;
   const BalancerSettings& settings = context_.settings;
-  return sent.admits_imports != current.admits_imports ||
-         exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
+  return exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
                            settings.min_hot_rate) ||
          exceeds_tolerance(sent.process_rate, current.process_rate, kRateTolerance,
                            settings.min_hot_rate) ||

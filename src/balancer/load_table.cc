@@ -27,8 +27,6 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
     const ShardEntry& other = cluster_map.shards[shard];
     if (shard == shard_ || other.epoch == 0) continue;
     entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
-    entries_[shard].is_degraded = absl::c_any_of(
-        other.members, [&](ServerId member) { return !cluster_map.servers[member].is_up; });
     if (other.primary == own.primary) colocated_shards_.push_back(shard);
   }
 }

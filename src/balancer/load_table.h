@@ -33,11 +33,6 @@ class LoadTable {
   // The other shards that this process serves.
   const std::vector<ShardId>& get_colocated_shards() const { return colocated_shards_; }
   std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
-  // Whether the last report of `shard` admits imports, and the cluster map shows all its members
-  // up.
-  bool is_ready_to_import(ShardId shard) const {
-    return entries_[shard].report.admits_imports && !entries_[shard].is_degraded;
-  }
 
   uint64_t sum_colocated_rates() const;
   // Means over the peers; 0 if there is none.
@@ -49,7 +44,6 @@ class LoadTable {
     LoadReport report;
     Nanoseconds unavailable_until_ns = 0;
     bool is_on_backup_server = false;
-    bool is_degraded = false;
   };
 
   double compute_mean(uint64_t LoadReport::*field) const;

@@ -40,11 +40,6 @@ void OfferRound::start_round(Nanoseconds now_ns) {
     gossip_.send_message(proposal.importer,
                          {report, OfferRequest{round_id_, std::move(proposal.offer)}});
   }
-  const auto is_ready = [&](ShardId shard) { return context_.loads.is_ready_to_import(shard); };
-  if (policy_.skips_replies() && absl::c_any_of(pending_shards_, is_ready)) {
-    std::erase_if(pending_shards_, std::not_fn(is_ready));
-    return policy_.start_exports(std::exchange(pending_shards_, {}), now_ns);
-  }
   if (!policy_.needs_current_loads()) return;
   for (const ShardId peer : context_.loads.get_peers()) {
     if (!absl::c_linear_search(pending_shards_, peer))

@@ -23,12 +23,10 @@ class ExportPolicy {
   virtual void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) = 0;
   // Whether a round also queries the peers that get no offer.
   virtual bool needs_current_loads() const { return false; }
-  // Whether the exports of the last proposals start before their offers are answered.
-  virtual bool skips_replies() const { return false; }
 };
 
-// Runs the rounds of one policy, one at a time. A reply also shows that the importer is not failing
-// over, and it updates the importer's load.
+// Runs the rounds of one policy, one at a time. A reply also shows that the importer is serving, so
+// that no range is exported into a failover, and it updates the importer's load.
 class OfferRound {
  public:
   // Rounds are numbered upward from `first_round_id`.

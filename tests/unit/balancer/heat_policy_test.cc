@@ -89,17 +89,6 @@ TEST_P(HeatPolicyTest, SpreadsBurstWithoutDividingTasks) {
   }
 }
 
-TEST_P(HeatPolicyTest, SurgeSpreadsWidelyOverReadyPeersWithoutTheirReplies) {
-  start_cluster(6000);
-  cluster->pause_balancer(5);
-  cluster->mark_server_down(9);  // A member of shards 7, 8 and 9.
-  run_for(300, {});
-  for (ShardId shard = 1; shard < kShardCount; ++shard) cluster->stall_shard(shard, kSecond);
-  run_for(60, {make_task_burst(20'000)});
-  EXPECT_GE(list_job_owners().size(), 8);
-  EXPECT_THAT(list_job_owners(), testing::Each(testing::Not(testing::AnyOf(5, 7, 8, 9))));
-}
-
 TEST_P(HeatPolicyTest, SplitsPopulatedFlatDirectory) {
   start_cluster(6000);
   for (int index = 0; index < 80'000; ++index)

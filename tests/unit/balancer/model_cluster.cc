@@ -143,7 +143,6 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
 ModelCluster::ModelCluster(uint32_t shard_count, uint64_t seed, const BalancerSettings& settings)
     : random_(seed), servers_(shard_count) {
   for (ShardId shard = 0; shard < shard_count; ++shard) {
-    cluster_map_.servers.push_back({.is_up = true});
     cluster_map_.shards.push_back(
         {1, shard, {shard, (shard + 1) % shard_count, (shard + 2) % shard_count}});
     shards_.push_back(std::make_unique<ModelShard>(*this, shard, settings));
@@ -170,15 +169,6 @@ void ModelCluster::pin_subtree(const std::string& directory) {
   const Pin pin{make_subtree_range(directory), directory};
   for (const auto& shard : shards_)
     shard->state.put_record(Table::kPin, pin.range.begin, encode(pin));
-}
-
-void ModelCluster::pause_balancer(ShardId shard) {
-  shards_[shard]->context.is_balancer_paused = true;
-}
-
-void ModelCluster::mark_server_down(ServerId server) {
-  cluster_map_.servers[server].is_up = false;
-  for (const auto& shard : shards_) shard->balancer.handle_cluster_map(cluster_map_);
 }
 
 void ModelCluster::colocate_shard(ShardId shard, ShardId host_shard) {

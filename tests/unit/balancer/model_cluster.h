@@ -42,9 +42,6 @@ class ModelCluster {
   void assign_subtree(const std::string& directory, ShardId shard);
   void create_entry(const std::string& path);
   void pin_subtree(const std::string& directory);
-  void pause_balancer(ShardId shard);
-  // In the cluster map only.
-  void mark_server_down(ServerId server);
   // Makes the server of `host_shard` serve `shard` too, as after a failover.
   void colocate_shard(ShardId shard, ShardId host_shard);
   // The server of `shard` does nothing for `duration_ns`, and counts that time as busy.

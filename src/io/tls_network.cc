@@ -70,6 +70,9 @@ void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::strin
     if (connection->stream.get_queued_bytes() > limit) {
       return close_with_notice(*connection, make_overflow_error(limit));
     }
+    if (connection->coalescer && connection->stream.get_output().is_empty()) {
+      connection->coalescer->prepare_send(get_now_ns());
+    }
     append_frame(connection->stream.get_output(), message);
     connections_.schedule_write(*connection);
     if (destination.kind == NodeKind::kClient &&

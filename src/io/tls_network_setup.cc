@@ -140,6 +140,11 @@ void TlsNetwork::establish_link(TlsConnection& connection, const Hello& hello) {
   established_links_[link] = &connection;
   ++link_counts_by_key_[connection.peer.key_id];
   backoffs_.erase(link);
+  const int descriptor = connection.stream.get_descriptor();
+  if (self_.kind == NodeKind::kClient &&
+      read_min_round_trip_ns(descriptor) >= RequestCoalescer::kMinRoundTripNs) {
+    connection.coalescer.emplace(descriptor);
+  }
   if (const auto entry = attempts_.extract(link)) {
     const Attempt& attempt = entry.mapped();
     if (attempt.connection != nullptr && attempt.connection != &connection) {

@@ -12,6 +12,8 @@ constexpr uint64_t kReferenceFactor = 8;
 // many times the measured rate.
 constexpr double kSaturatedDemandFactor = 3;
 constexpr Nanoseconds kMoveTimePerRecordNs = 2 * kMicrosecond;
+// From this rate on, a slow network can limit the arrivals while the process still has idle time.
+constexpr double kMinNetworkLimitedRate = 20'000;
 // Below this busy fraction, the shards of one process do not delay each other.
 constexpr double kContendedBusyFraction = 0.5;
 // The tolerated load has ended once the rate is below this fraction of it.
@@ -91,6 +93,15 @@ bool HeatDetector::is_overloaded() const {
       is_demand_rising() ? settings.report_window_ns : settings.sustained_window_ns));
 }
 
+// In an idle cluster the ordinary split is wide enough, because the importers have no other load.
+// In a small one, a wide split would leave no importer for a simultaneous burst.
+bool HeatDetector::may_saturate_network(double access_rate) const {
+  const double mean_rate = context_.loads.compute_mean_rate();
+  return mean_rate >= context_.settings.min_hot_rate &&
+         context_.loads.get_peers().size() / 2 >= context_.settings.max_saturated_importer_count &&
+         access_rate > std::max(kMinNetworkLimitedRate, kSaturatedDemandFactor * mean_rate);
+}
+
 std::optional<HotSpot> HeatDetector::find_hot_spot() const {
   const LoadWindow burst = context_.find_burst_window();
   // The backlog after a stall has the rate of a burst, but it has the keys of the earlier load and
@@ -133,6 +144,9 @@ HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) con
         hot_spot.demand_rate > kSaturatedDemandFactor * context_.loads.compute_mean_rate()) {
       hot_spot.demand_rate *= kSaturatedDemandFactor;
     }
+  } else if (is_onset && may_saturate_network(hot_spot.demand_rate)) {
+    hot_spot.urgency = Urgency::kSaturation;
+    hot_spot.demand_rate *= kSaturatedDemandFactor;
   }
   return hot_spot;
 }

@@ -46,6 +46,7 @@ class HeatDetector {
   bool has_new_distribution(const LoadWindow& window) const;
   bool is_demand_rising() const;
   bool is_overloaded() const;
+  bool may_saturate_network(double access_rate) const;
 
   const BalancerContext& context_;
   LoadReading history_begin_ = context_.meter.get_last_reading();

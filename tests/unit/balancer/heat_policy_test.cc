@@ -89,6 +89,20 @@ TEST_P(HeatPolicyTest, SpreadsBurstWithoutDividingTasks) {
   }
 }
 
+TEST_P(HeatPolicyTest, SplitsWidelyIfTheNetworkMayLimitTheMeasuredRate) {
+  start_cluster(2000, 32);
+  run_for(60, {make_task_burst(25'000)});
+  EXPECT_GT(list_job_owners().size(), BalancerSettings().max_importer_count + 1);
+}
+
+TEST_P(HeatPolicyTest, FormerImporterSplitsALaterBurstOfItsEarlierRate) {
+  start_cluster(6000, 4);
+  run_for(700, {make_task_burst(40'000)});
+  run_for(1200, {});
+  run_for(700, {make_task_burst(18'000, "/home3/job")});
+  EXPECT_GT(cluster->list_owners(make_subtree_range("/home3/job")).size(), 1);
+}
+
 TEST_P(HeatPolicyTest, SplitsPopulatedFlatDirectory) {
   start_cluster(6000);
   for (int index = 0; index < 80'000; ++index)

@@ -24,3 +24,9 @@ A server above the margin now starts sessions only at its own heartbeats.
 **Result.** Three servers with `memory_limit_mib = 400` refused `bench load` after 4.1 million
 entries. Their peak resident sizes were 490 to 493 MiB, which includes up to 64 MiB of prefaulted
 heap. That limit is the default for 600 MiB of memory. One run, without an enforcing cgroup.
+
+**The cap in the tests of client limits did nothing.** It was `RLIMIT_AS`, set after the server had reserved its heap's
+address space. A check of the peak resident size showed 830 to 880 MB with 150 clients that do not read, although their
+queues are limited to 128 MiB. Wrong guesses: the allocator (680 to 740 MB when it purges at once), and replies that await
+a commit (850 to 890 MB with a total limit of 32 MiB, which stays because they grew with the client count). A heap profile
+had 647 of 667 MB in send queues, which kept their capacity while they drained. They now shrink, and the peak is below 512 MiB.

@@ -57,3 +57,38 @@ so they are rough.
 
 The slowest operations of the 387 ms run were in a member change, where the shard waits for a second
 etcd write: new members were recorded 60 to 164 ms after their epoch. The bound thus needs a fast etcd.
+
+## The guide on separate machines
+
+Five 4-core virtual machines (3 ms round trip) got the Debian package, with a dedicated etcd beside three of the servers.
+They do not boot systemd and have no SSH access, so each unit's `ExecStart` ran as the user `canopy`, and `server restart`
+ran on the machine that it restarted. The tree had 3.3 to 4 million entries, under 7,000 operations/s. One run each:
+
+| Step | Duration | Longest write |
+| --- | --- | --- |
+| Upgrade and rolling restart | 2.1 to 2.6 s per server | 91 ms |
+| Add a server, including the moves of replicas | 12 s | At most 96 ms |
+| Drain | 4.3 s | 59 ms |
+| Stop the drained server | | 34 ms |
+| Backup | 10 s | 47 ms |
+| Restore from four shards into five, without load | 6 s | |
+| A machine goes silent, and is replaced | | 986 ms |
+| The same, and it was etcd's leader | | 2,925 ms |
+
+New members were recorded 16 to 34 ms after their epoch, which supports the explanation of the 387 ms above.
+
+**The 986 ms were two failovers.** After the drain one server led two shards. The silent server led none once its shard had
+failed over, and a primary's report still listed it as ready, so 14 ms later it received a planned handover. Readiness
+and suspicion had the same timeout. Readiness now ends after half of it. `HandsNoShardToServerThatHasJustGoneSilent`
+fails at its first pause without that change.
+
+**etcd's leader** costs an election (1 to 2 s) and the controller's request timeouts. Nothing was changed; the guide now
+recommends other machines for etcd.
+
+## Replicas for an added server
+
+A fourth server held one replica, while two others went from three to four, so growth raised the largest memory use.
+Computing the initial ring again would move replicas between old servers too, and was rejected on paper. Instead a shard
+whose servers have no other change due replaces a backup by a server with at least two replicas fewer. Each move lowers
+the sum of the squared counts, so the process ends. Mistake: the first version planned before the new server's own shard was
+counted, and made three moves where two suffice.

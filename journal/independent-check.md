@@ -70,4 +70,4 @@ Sampled after each round's tree was removed. Memory and log are the largest of s
 
 Retry records stop growing after their retention of 11 minutes, and the log and the range rows are bounded. Resident memory
 still rose by about 35 MiB in the last ten minutes, and is about three times the allocated memory. The heap returns only whole
-huge pages, which may explain that, but 30 minutes do not prove a bound.
+huge pages, which may explain that, but 30 minutes do not prove a bound. A [later run](soak.md) reached the plateau.

@@ -69,7 +69,7 @@ class OpenFile {
   }
 
   // Frees all but the last step of the file's `size` bytes. Freeing gigabytes at once would occupy
-  // the file system's journal and the device, and delay log syncs; this leaves both idle half the
+  // the device and delay log syncs; this leaves it idle half the
   // time.
   void truncate_gradually(uint64_t size) const {
     while (size > kTruncationStepBytes) {

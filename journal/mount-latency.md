@@ -35,6 +35,8 @@ Backing off after timeouts was not enough, because most polls still succeed ther
 
 ## Fewer requests
 
+Except for the rename, the earlier counts are derived from the code.
+
 | Call | Before | After | Change |
 | --- | --- | --- | --- |
 | `stat` of a directory | 2 | 1 | The lookup gathers the times if the system call is a `stat`. |
@@ -46,6 +48,14 @@ Backing off after timeouts was not enough, because most polls still succeed ther
 
 This work exposed two calls that end after a lookup without a further request, so that the lookup could answer the thread's next call: `statx` with
 `AT_STATX_DONT_SYNC`, and a `rename` that fails with EXDEV. Both are fixed and tested.
+
+## Result
+
+The pipeline took 17.4 s against 12.0 s on ext4 (1.45 times, one run) before the rename change. Half an hour later, with a faster host and newer servers, three alternating
+runs took 12.7, 13.4 and 12.4 s against 9.3, 9.9 and 9.3 s (1.32 to 1.36 times). So the margin to the limit of 1.5 depends on the host.
+
+mdtest's create, stat and remove phases reach 4.3 to 30 times the rate of ceph-fuse. Its read phase reaches only 1.6 and 2.6 times, and misses the goal of 3:
+each `open` is a request here, whereas CephFS can probably use capabilities that it already holds. More than one polling worker per mount was not tried.
 
 ## What remains
 

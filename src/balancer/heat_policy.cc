@@ -51,7 +51,10 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   // A plan takes a millisecond of a saturated thread, and a pinned hot spot never gets one.
   empty_plan_count_ =
       plan.exports.empty() ? std::min(previous_empty_plan_count + 1, kMaxEmptyPlanCount) : 0;
-  next_attempt_ns_ += empty_plan_count_ / 2 * context_.settings.burst_window_ns;
+  // The first plans of a burst are empty too, while its directory is small. They must not delay it.
+  if (empty_plan_count_ == kMaxEmptyPlanCount) {
+    next_attempt_ns_ += kMaxEmptyPlanCount / 2 * context_.settings.burst_window_ns;
+  }
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
     if (proposals.empty() || proposals.back().importer != planned.importer) {
@@ -121,10 +124,12 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
                                       ? kMaxSegmentSizeFactor * context_.get_size_limit()
                                       : context_.state.get_record_count(Table::kEntry)};
   const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
+  const double busy_fraction =
+      context_.meter.find_window(2 * hot_spot_.window.get_duration_ns()).get_busy_fraction();
   const AtomLimits atom_limits{
       .max_sample_count = static_cast<size_t>(
           samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),
-      .max_small_sample_count = hot_spot_.window.get_busy_fraction() < kSmallDirectoryBusyFraction
+      .max_small_sample_count = busy_fraction < kSmallDirectoryBusyFraction
                                     ? samples.size()
                                     : limits.max_slot_sample_count,
       .small_record_count = context_.settings.small_directory_record_count};

@@ -12,6 +12,8 @@ constexpr uint64_t kPiecesPerSizeLimit = 4;
 constexpr size_t kPiecesPerRound = 6;
 // In a smaller cluster, a few slices of twice the even share could all lie on one shard.
 constexpr size_t kMinSliceShardCount = 16;
+// A shard with more than this multiple of its peers' mean size splits even thin slices.
+constexpr double kMaxSliceOwnerSizeRatio = 1.4;
 
 struct Recipient {
   ShardId shard = 0;
@@ -25,6 +27,10 @@ uint64_t get_piece_record_count(const BalancerContext& context) {
 // Whether `range` holds only entries of one directory, and at most twice a shard's even share of
 // its hashes. Names hash uniformly, so no part of it can become hotter or larger than the others.
 bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& range) {
+  if (context.state.get_record_count(Table::kEntry) >
+      kMaxSliceOwnerSizeRatio * context.loads.compute_mean_record_count()) {
+    return false;
+  }
   const auto find_key = [&](uint64_t rank) {
     return context.state.skip_entries(range.begin, range.end, rank).next_key;
   };

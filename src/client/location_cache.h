@@ -30,11 +30,10 @@ class LocationCache {
 
   // The value for ClientRequest::hints_after_ms, given the latest known logical time. Asks at
   // intervals, so that a pipeline of requests receives each move only a few times.
-  uint64_t advance_hint_time(uint64_t logical_time_ms) {
-    constexpr uint64_t kIntervalMs = 10;
-    return logical_time_ms < hint_time_ms_ + kIntervalMs
-               ? 0
-               : std::exchange(hint_time_ms_, logical_time_ms);
+  uint64_t advance_hint_time(uint64_t logical_time_ms, Nanoseconds now_ns) {
+    if (now_ns < next_hint_request_ns_) return 0;
+    next_hint_request_ns_ = now_ns + 10 * kMillisecond;
+    return std::exchange(hint_time_ms_, logical_time_ms);
   }
   void apply_range_hints(const std::vector<RangeRowView>& hints) {
     if (!hints.empty()) ranges_.apply_hints(hints);
@@ -60,6 +59,7 @@ class LocationCache {
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;
   uint64_t hint_time_ms_ = 0;
+  Nanoseconds next_hint_request_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -88,7 +88,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
     message.hints_after_ms =
-        lane.is_anchor_corrected ? 0 : lane.cache->advance_hint_time(logical_time_ms_);
+        lane.is_anchor_corrected ? 0 : lane.cache->advance_hint_time(logical_time_ms_, now_ns);
   } else {
     mark_trace_point("client.retransmit");
     ++counters_.retransmission_count;

@@ -83,7 +83,16 @@ threefold demand left 4. The cause was that the exporter kept a full share while
 backlog for 200 ms. It now keeps 40% of a share, and offers name the estimated demand.
 With both, no seed has one.
 
-## Open
+## Flat directories
 
-A pipelined load into one directory still moves about as many records as it creates. The cost of a
-move does not yet raise the evidence that it needs.
+A pipelined load into one directory moved about half as many records as it created. `one-directory`:
+
+| | millions of records moved | million creates/s |
+| --- | --- | --- |
+| Before (one run; three at other queue depths) | 1.4; 1.9, 2.3, 2.6 | 1.30; 1.01, 1.10, 1.15 |
+| Heat must last as long as the move would | 1.7, 1.3, 1.8 | 1.10, 1.08, 1.13 |
+| Also, thin slices of a flat directory are not split by size | 0, 0, 0.07, 0.05 | 1.16, 1.19, 1.23, 1.22 |
+
+Wrong guess: that heat caused the moves. Size did, and every shard sent its pieces to the same empty one, which
+then became hot. The first rule stayed without a measured gain. The second at first exempted a shard that held
+several slices, which a simulation test caught.

@@ -54,7 +54,19 @@ which would allow a large window without the queue.
 | 25 rows on the forwarded reply | 0.24 |
 | 129 rows for a cold cache, and hot moves on every server's replies | 0.03 to 0.05 |
 
-The two parts were not measured separately, and push was not built.
+The two parts were not measured separately there. Later, on one machine, with push built as well
+(003f0b3, reverted; each logical client is sent its own message). Three alternating runs:
+
+| design | 50,000/s: forwards per operation | onset p99.9 ms | 600,000/s: forwards | onset p99.9 ms |
+| --- | --- | --- | --- | --- |
+| on the forwarded reply only | 0.110, 0.093, 0.119 | 12, 13, 14 | 0.040, 0.041, 0.038 | 56, 68, 95 |
+| also on every server's replies (kept) | 0.038, 0.043, 0.048 | 14, 13, 17 | 0.023, 0.022, 0.025 | 61, 57, 116 |
+| push | 0.006, 0.007, 0.007 | 21, 16, 20 | 0.019, 0.019, 0.021 | 60, 57, 73 |
+
+The third run at 600,000/s had a busy host. No design changes the latency much, now that a forward waits for
+no commit. At 600,000/s every client has queued at the exporter within 33 ms, before any hint can arrive.
+Push costs 20,000 messages per split, to idle clients too, and 125 logical clients shared each packet here.
+Hints on replies cost no message and halve the forwards, which matters where packets are the limit.
 
 ## Coalescing turns
 
@@ -66,15 +78,86 @@ A client read budget of 1.5 ms instead of 0.5 ms, one run each: onset p99.9 of t
 627, 169, 379 ms against 183, 217, 299 ms; pipelined creates 288,000 against 312,000/s. Kept, although
 both differences are within the variation between runs.
 
+## From 593 ms to 80 ms at 600,000 creates/s
+
+A log of each proposal, split and finished export, beside the completions per 10 ms, showed four causes. Each
+row below disables one fix in the final code; three alternating runs, the third on a busy host.
+
+| disabled | onset p99.9 ms | relief ms |
+| --- | --- | --- |
+| nothing | 61, 57, 116 | 100, 50, none |
+| Bursts of distinct clients skip the tree-walk delay, which the bulk load had armed | 136, 141, 198 | 300, 300, none |
+| Forwards, offers, probes and grant requests skip output commit | 75, 80, 154 | 100, 150, none |
+| A split queries all peers first. With stale reports each importer thought itself hot | 62, 67, 78 | 250, 400, 200 |
+
+The fourth was the [handoff window](handoff-pipeline.md). Twice the sampling rate and 15 importers instead
+of 12 were not measured alone. What remains of the onset is about 5 ms to detect, 10 ms to plan and export,
+and then 20,000 stale requests at 2 to 3 µs each on the exporter. That is the floor for this design.
+
+Wrong guess: that huge pages in the replayer would cut its 16 µs per operation. It stayed at 17.
+
+## The CPU of the disk's interrupts
+
+`write-rename` had onsets from 30 to 200 ms with an even load of 15,000 operations/s per server. The debug log
+showed slow turns filling 100 ms of every 100 ms, as if one server at a time were slow, and the busiest
+thread's profile contained block-layer completions. The disk has one queue, so one CPU takes all its
+interrupts, and the scheduler leaves a busy loop there. Three alternating runs:
+
+| | all 32 CPUs | without that CPU |
+| --- | --- | --- |
+| `write-rename`, onset p99.9 ms | 44, 98, 184 | 23, 23, 24 |
+| `one-directory`, million creates/s | 1.21, 1.20, 1.06 | 1.64, 1.61, 1.68 |
+| its longest write, ms | 360, 426, 367 | 59, 46, 39 |
+
+Local clusters and benchmark processes now avoid that CPU. Before finding it I suspected page faults and the
+balancer's moves, and changed the latter twice ([balancer](balancer.md#flat-directories)).
+
+## Ancestors renamed under writers
+
+After each rename four writes in five mispredicted their key, so they registered on one shard and travelled:
+two commits. Re-anchoring on the server is unsafe, because a retransmission could not find the retry record.
+The shard now answers the first attempt with the placement, and the client sends it again. Three runs:
+
+| | relief ms | median write ms | cross-shard share |
+| --- | --- | --- | --- |
+| the transaction travels | 650, 250, none (busy host) | 6.0, 5.6, 9.5 | 0.22 |
+| anchor correction | 0, 0, 0 | 3.6, 3.4, 3.5 | 0.04 |
+
+The balancer still splits the empty range that the wrong anchors point to, about seven rows per rename.
+
+## 64 servers
+
+Three causes of writes above 300 ms, in the order found. Hints for 20,000 cold caches saturated the replayer
+([range cache](client-range-cache.md)). The hottest directory of ten files was divided, because one sample in a
+short-lived subdirectory disqualified it as a unit; its listings then took up to 730 ms and paused its writers.
+With that fixed, the run's longest write went from between 217 and 1,952 ms (eight runs, busy host) to 147, 100
+and 131 ms. The rest is the shared disk: a sync takes about 4 ms with 64 writers, so the median write is 7 to
+10 ms, close to the 10 ms that defines relief.
+
+| sync interval, turn interval (µs) | median write ms | server CPU µs |
+| --- | --- | --- |
+| 3,840, 1,920 | 7.4, 7.7, 7.6 | 30 |
+| 2,000, 2,000 | 8.6, 8.4, 8.3 | 30 |
+| 2,500, 1,250 | 7.5, 7.8, 7.3 | 33 |
+| 1,000, 1,500 | 7.9, 7.3, 7.6 | 32 |
+| 3,000, 1,000 | 7.5, 6.8, 7.0 | 35 |
+
+Turns are now at most 1 ms apart. Not built: releasing reads before unrelated writes commit. It would not
+shorten a write, and would add sends on a machine that is short of CPU.
+
+## Migration, no balancer, and static hashing
+
+[docs/performance.md](../docs/performance.md#migration-against-the-alternatives) has the table. Static hashing
+(67093f2, reverted) places each directory by the hash of its path.
+
+It is a stronger rival than expected. It needs no reaction, so its onset is as good or better, above all at
+600,000/s and for hard links. It pays with a remote read for each `stat` of a directory, which raises the
+background p99.9, and it cannot spread one directory at all; at 50,000/s that does not show, because one server
+now takes that rate. For the same reason the balancer gains nothing on half of the workloads, and a single owner
+needs a quarter of the CPU, since its batches are larger. Migration is the only one of the three that has no
+failing case by construction. A flat directory above one server's capacity was not run under static hashing.
+
 ## What remains
 
-- The balancer usually decides 7 to 12 ms after the onset. Afterwards single importers saturate and split
-  again, because a cut may be half a share from its quantile. Disabling the tree-walk filter made no
-  clear difference.
-- At 600,000 creates/s the servers alone need about 20 of the 32 cores.
-- With 64 servers the longest write is in the first 0.3 s, when 20,000 cold caches start at full rate.
-- One run each at 0ade11c, onset p99.9 / longest write in ms: `flat-empty` 21/36, `flat-populated` 50/64,
-  `populated-tree` 97/153, `purge` 73/133, `hard-links` 124/163, `ancestor-rename` 121/175 (no relief:
-  after each rename every client mispredicts its anchor once). Directory renames: 186,000/s.
-- Not done: static hashing as a comparison, CephFS in the same run, io_uring, separate network threads,
-  and handing over requested names ahead of the cursor.
+`hard-links` needs two splits. The four inodes get no accesses of their own until the first split has made the
+links remote, and the second split follows about 45 ms later.

@@ -22,3 +22,13 @@ Rough: a shared 32-core machine at a load average above 40.
 | `RangeCache` | 4.9, 6.1, 5.1 µs | 369 MB |
 
 The original replay was not repeated. In a lighter one (4 servers, 0.14 forwards per operation), no function of the client took more than 3.3% of its CPU.
+
+## Second design: one catalog per process
+
+With 64 servers at 400,000 operations/s the replayer was saturated for the first 0.3 s, while 20,000 cold caches each merged about 450 rows.
+A process now stores each distinct row once, and a cache is one bit per row. A lookup returns the newest row whose bit is set, so each client
+still knows only what it was told; a test compares three caches of one catalog with three independent maps. Applying a known row is one hash
+lookup in memory that stays in the CPU caches. A full catalog is emptied, which needs no reference counts. The library gives each cache its own catalog.
+
+Measured together with 513 instead of 129 rows for a cold cache, one run each: the replayer's longest lateness went from 73 to 34 ms, and
+the worst onset p99.9 from 189 to 83 ms.

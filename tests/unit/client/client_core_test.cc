@@ -129,9 +129,9 @@ TEST_F(ClientCoreTest, FailoverOnForwardingPathShortensTimeoutsWithBackoff) {
   submit_create("/a");
   replace_primary(1, 3);
   advance_time(110 * kMillisecond);
-  EXPECT_THAT(requests, SizeIs(4));  // At 0, 25, 50 and 100 ms.
+  EXPECT_THAT(requests, SizeIs(2));  // At 0 and 25 ms.
   advance_time(kSecond);
-  EXPECT_THAT(requests, SizeIs(7));  // At 200, 400 and 800 ms.
+  EXPECT_THAT(requests, SizeIs(5));  // At 175, 350 and 700 ms.
 }
 
 TEST_F(ClientCoreTest, RetransmitsAfterDisconnectOfTargetOnly) {

@@ -11,6 +11,8 @@ namespace canopy {
 namespace {
 
 constexpr size_t kBucketsPerRecord = 3;
+// Every export begins with a scan of records that are not cached. See journal/full-size.md.
+constexpr size_t kScanPrefetchDistance = 16;
 
 inline uint32_t hash_key(std::string_view key) {
   if (key.size() == sizeof(uint64_t) + sizeof(uint32_t)) {  // A lane's key; hashed without a call.
@@ -40,6 +42,9 @@ void RecordHashTable::prefetch_record(std::string_view key) const {
 std::optional<uint64_t> RecordHashTable::scan_records(uint64_t end_index,
                                                       RecordVisitor visit) const {
   for (uint64_t index = std::min(end_index, get_record_count()); index-- > 0;) {
+    if (index >= kScanPrefetchDistance) {
+      prefetch_bytes<sizeof(Record) / 2>(&get_record(index - kScanPrefetchDistance));
+    }
     const Record& record = get_record(index);
     if (!visit(record.get_key(), record.get_value())) return index;
   }

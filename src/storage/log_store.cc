@@ -16,11 +16,27 @@ constexpr uint64_t kMinPacedEntryCount = 4;
 // The log limit is half the size of the checkpoints, so a sustained load needs at least 2.
 constexpr uint64_t kCheckpointBytesPerLogByte = 3;
 constexpr uint64_t kInitialCheckpointBudgetMs = 100;
+// An entry of this size is a handoff or a batch of queued requests, so the event loop is busy.
+// Backups see it too. See journal/full-size.md.
+constexpr size_t kLargeEntryBytes = 24 << 10;
+constexpr Nanoseconds kCheckpointPauseNs = 20 * kMillisecond;
 
 struct RunningCheckpoint {
+  void pause_time_budget(Nanoseconds now_ns) {
+    paused_ns += now_ns + kCheckpointPauseNs - std::max(now_ns, resume_ns);
+    resume_ns = now_ns + kCheckpointPauseNs;
+  }
+
+  uint64_t get_time_budget_ms(Nanoseconds now_ns) const {
+    if (now_ns < resume_ns) return 0;
+    return kInitialCheckpointBudgetMs + (now_ns - start_ns - paused_ns) / kMillisecond;
+  }
+
   CheckpointWriter writer;
   Nanoseconds start_ns = 0;
   LogOffset start_offset = 0;  // The end of the log at `start_ns`.
+  Nanoseconds resume_ns = 0;
+  Nanoseconds paused_ns = 0;  // The sum of the pauses through `resume_ns`.
 };
 
 }  // namespace
@@ -143,6 +159,11 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
 LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
                                    std::string_view redo) {
   if (position.index - committed_index >= kMinPacedEntryCount) enable_pacing();
+  if (redo.size() >= kLargeEntryBytes && !is_space_low_) {
+    for (auto& [checkpoint_shard, checkpoint] : state_->checkpoints) {
+      checkpoint.pause_time_budget(clock_.get_monotonic_ns());
+    }
+  }
   return state_->add_entry({shard, position, committed_index, redo});
 }
 
@@ -202,10 +223,10 @@ LogStore::CheckpointProgress LogStore::advance_checkpoint(ShardId shard, const S
 
 bool LogStore::is_checkpoint_throttled(ShardId shard) const {
   const RunningCheckpoint& checkpoint = state_->checkpoints.at(shard);
-  const uint64_t elapsed_ms = (clock_.get_monotonic_ns() - checkpoint.start_ns) / kMillisecond;
+  const uint64_t budget_ms = checkpoint.get_time_budget_ms(clock_.get_monotonic_ns());
   const uint64_t logged_bytes = state_->segments.get_end() - checkpoint.start_offset;
   return checkpoint.writer.get_reference().file_size >
-         std::max((kInitialCheckpointBudgetMs + elapsed_ms) * settings_.checkpoint_bytes_per_ms,
+         std::max(budget_ms * settings_.checkpoint_bytes_per_ms,
                   logged_bytes * kCheckpointBytesPerLogByte);
 }
 

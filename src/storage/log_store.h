@@ -110,7 +110,8 @@ class LogStore {
   // Copies one slice of `state`, which may change between the calls (a fuzzy checkpoint).
   CheckpointProgress advance_checkpoint(ShardId shard, const StateStore& state);
   // Whether a running checkpoint that nothing waits for should skip this turn. It may write
-  // `checkpoint_bytes_per_ms`, or a multiple of the log's growth if that is more.
+  // `checkpoint_bytes_per_ms`, or a multiple of the log's growth if that is more. For a short time
+  // after a large entry only the log's growth counts, unless space is low.
   bool is_checkpoint_throttled(ShardId shard) const;
   void abort_checkpoint(ShardId shard);  // Does nothing if none is running.
 

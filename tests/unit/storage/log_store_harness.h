@@ -21,6 +21,7 @@ class LogStoreHarness : public Clock {
   Nanoseconds get_monotonic_ns() const override { return now_ns_; }
   Nanoseconds get_wall_ns() const override { return now_ns_; }
   Nanoseconds get_busy_ns() const override { return 0; }
+  void advance_time(Nanoseconds duration_ns) { now_ns_ += duration_ns; }
 
   std::vector<RecoveredReplica> crash_and_recover(uint64_t cluster_id = kClusterId,
                                                   ServerId server = kServer) {

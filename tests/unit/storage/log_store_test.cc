@@ -94,6 +94,73 @@ TEST_F(LogStoreTest, ThrottlesCheckpointUntilLogGrows) {
   EXPECT_FALSE(log->is_checkpoint_throttled(0));
 }
 
+// A running checkpoint that has written 1,000 KiB, which is its time budget for 99 ms.
+class CheckpointPauseTest : public LogStoreTest {
+ protected:
+  CheckpointPauseTest() {
+    settings.checkpoint_bytes_per_ms = 10'400;
+    settings.checkpoint_slice_bytes = 500 << 10;
+    crash_and_recover();
+    wait_until_durable(append_entry(0, 1));
+    for (int index = 0; index < 3000; ++index) {
+      state_.put_record(Table::kCounters, std::to_string(index), std::string(1000, 'x'));
+    }
+    log->begin_checkpoint(0, {1, 1});
+    write_frame();
+  }
+
+  void write_frame() {
+    log->advance_checkpoint(0, state_);
+    log->advance_checkpoint(0, state_);
+  }
+
+  void append_large_entry() {
+    MutationBatch batch;
+    batch.add_put(Table::kCounters, "large", std::string(32 << 10, 'x'));
+    ++large_entry_count_;
+    log->append_entry(1, {1, large_entry_count_}, large_entry_count_ - 1, batch.take_bytes());
+  }
+
+ private:
+  StateStore state_;
+  uint64_t large_entry_count_ = 0;
+};
+
+TEST_F(CheckpointPauseTest, PausesAfterLargeEntryOfAnyShard) {
+  append_entry(0, 2);
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+  append_large_entry();
+  advance_time(19 * kMillisecond);
+  EXPECT_TRUE(log->is_checkpoint_throttled(0));
+  advance_time(kMillisecond);
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+}
+
+TEST_F(CheckpointPauseTest, ExcludesPausesFromTimeBudget) {
+  for (int index = 0; index < 12; ++index) {
+    append_large_entry();
+    advance_time(10 * kMillisecond);
+  }
+  advance_time(10 * kMillisecond);
+  write_frame();
+  EXPECT_TRUE(log->is_checkpoint_throttled(0));
+  advance_time(100 * kMillisecond);
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+}
+
+TEST_F(CheckpointPauseTest, FollowsLogGrowthDuringPause) {
+  for (int index = 0; index < 12; ++index) append_large_entry();
+  run_until_idle();
+  append_large_entry();
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+}
+
+TEST_F(CheckpointPauseTest, DoesNotPauseWhenSpaceIsLow) {
+  log->set_space_low(true);
+  append_large_entry();
+  EXPECT_FALSE(log->is_checkpoint_throttled(0));
+}
+
 TEST_F(LogStoreTest, ReportsMissingSegmentAndKeepsOtherFiles) {
   for (uint64_t index = 1; index <= 20; ++index) wait_until_durable(append_entry(0, index));
   edit_files([](auto& files) { files.erase("log-000000000002"); });

@@ -5,7 +5,9 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kBroadcastIntervalNs = 10 * kMillisecond;
+constexpr Nanoseconds kMinBroadcastIntervalNs = 10 * kMillisecond;
+constexpr Nanoseconds kBroadcastIntervalPerShardNs = 150 * kMicrosecond;
+constexpr int kUnpacedHotBroadcastCount = 16;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
 constexpr size_t kMaxPendingBroadcastCount = 256;
@@ -76,17 +78,29 @@ void RangeGossip::handle_disconnect(ShardId shard) {
 
 Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
   if (known_shard_count_ != context_.shard_count) reset_neighbors();
-  if (!hot_changes_.empty()) broadcast_changes(hot_changes_, true);
-  if (!cold_changes_.empty() && next_broadcast_ns_ <= now_ns) {
-    broadcast_changes(cold_changes_, false);
-    next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
-  }
+  const Nanoseconds broadcast_deadline_ns = broadcast_due_changes(now_ns);
   if (next_repair_ns_ <= now_ns) {
     if (context_.shard_count > 1) send_repair_page();
     next_repair_ns_ = now_ns + kRepairIntervalNs;
   }
-  const Nanoseconds deadline_ns = std::min(next_repair_ns_, send_overdue_hints(now_ns));
-  return cold_changes_.empty() ? deadline_ns : std::min(deadline_ns, next_broadcast_ns_);
+  return std::min({broadcast_deadline_ns, next_repair_ns_, send_overdue_hints(now_ns)});
+}
+
+// The rate of changes grows with the cluster, and every shard receives each. The interval grows
+// alike, so that batches grow instead of the number of messages. Hot changes have a token bucket.
+Nanoseconds RangeGossip::broadcast_due_changes(Nanoseconds now_ns) {
+  const Nanoseconds interval_ns =
+      std::max(kMinBroadcastIntervalNs, context_.shard_count * kBroadcastIntervalPerShardNs);
+  if (!hot_changes_.empty() && hot_refill_ns_ < now_ns + kUnpacedHotBroadcastCount * interval_ns) {
+    hot_refill_ns_ = std::max(hot_refill_ns_, now_ns) + interval_ns;
+    broadcast_changes(hot_changes_, true);
+  }
+  if (hot_changes_.empty() && cold_changes_.empty()) return kNoDeadline;
+  if (now_ns < next_broadcast_ns_) return next_broadcast_ns_;
+  next_broadcast_ns_ = now_ns + interval_ns;
+  broadcast_changes(hot_changes_, true);
+  broadcast_changes(cold_changes_, false);
+  return kNoDeadline;
 }
 
 void RangeGossip::reset_neighbors() {

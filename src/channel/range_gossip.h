@@ -84,6 +84,8 @@ class RangeGossip {
   void queue_whole_map(Neighbor& neighbor);
   RangeHints make_hints(const PendingHints& pending, uint64_t sequence,
                         uint32_t subtree_size) const;
+  // Returns the time at which the remaining changes are due.
+  Nanoseconds broadcast_due_changes(Nanoseconds now_ns);
   void broadcast_changes(std::vector<Change>& changes, bool are_hot);
   // Returns the time of the next transmission.
   Nanoseconds send_overdue_hints(Nanoseconds now_ns);
@@ -103,6 +105,7 @@ class RangeGossip {
   std::vector<Change> hot_changes_;
   std::deque<HotRow> hot_rows_;  // Oldest first.
   Nanoseconds next_broadcast_ns_ = 0;
+  Nanoseconds hot_refill_ns_ = 0;  // When the token bucket of hot broadcasts is full again.
   Nanoseconds next_repair_ns_ = 0;
   std::string repair_cursor_;
   uint32_t repair_offset_ = 1;

@@ -61,6 +61,22 @@ TEST_F(LargeClusterTest, MoveReachesEveryShardWithLinearMessageCount) {
   EXPECT_LT(move.message_count, idle.message_count + 3 * kServerCount);
 }
 
+TEST_F(LargeClusterTest, FrequentMovesShareBroadcasts) {
+  constexpr int kMoveCount = 50;
+  std::vector<KeyRange> ranges(kMoveCount);
+  for (int index = 0; index < kMoveCount; ++index) {
+    ranges[index] = fetch_entry_range(fmt::format("/a/f{}", index));
+  }
+  const Traffic traffic = measure_traffic(TrafficClass::kShard, [&] {
+    for (const KeyRange& range : ranges) {
+      start_move(range, kSpareShard);
+      run_for(2 * kMillisecond);
+    }
+  });
+  EXPECT_LT(traffic.message_count, kMoveCount * kServerCount / 2);
+  EXPECT_EQ(count_shards_with_boundary(ranges.back().begin), kServerCount);
+}
+
 TEST_F(LargeClusterTest, BroadcastResumesAfterFailoverOfInnerTreeNode) {
   const KeyRange range = fetch_entry_range("/a/f");
   crash_server(kInnerShard, CrashKind::kPowerLoss);

@@ -52,24 +52,75 @@ Removing the previous checkpoint took 200 ms, during which log syncs took 23 to 
 - One `bench peak` of about 45 failed after pinning its empty directory, and its message was discarded. 113 short runs on one
   machine did not repeat that.
 
-## Missed: moves during a checkpoint
+## Moves during a checkpoint
 
-On one machine, a move of 10,000 files under 50,000 creates/s should take 50 ms, with no write above 30 ms.
+A move of 10,000 files under 50,000 creates/s should take 50 ms, with no write above 30 ms. At full size and during a
+checkpoint it took 84 to 116 ms, with 62 to 90 ms. Once event loops avoided the CPU of the disk's interrupts, it took
+49 to 64 ms, with 27 to 41 ms: still a miss. All runs below are `bench move` on three servers on one 32-core machine.
+Temporary switches forced or suspended checkpoints and selected the design, so the variants of a series alternate
+within the same processes. Cells are the median and the range, in ms.
 
-| Files in the shard | Checkpoint | Runs | Move, ms | Longest write, ms |
+### Two bottlenecks
+
+| State | Runs | Retry records | Move | Longest write |
 | --- | --- | --- | --- | --- |
-| Under 2 million | No | 2 | 39–63 | 23–43 |
-| 31 million | No | 1 | 72 | 53 |
-| 31 million | Yes | 3 | 84–116 | 62–90 |
-| Almost none (a later build) | No | 6 | 29–58 | 17–38 |
-| 8 million (the same) | No | 6 | 46–68 | 25–45 |
-| 8 million (the same) | Yes | 6 | 48–76 | 28–53 |
+| Nearly empty | 5 | 6,000–10,000 | 41 (32–43) | 22 (16–24) |
+| Full, no checkpoint | 4 | 15,000–27,000 | 50 (47–58) | 31 (26–39) |
+| Full, checkpoint | 4 | 16,000–28,000 | 57 (49–64) | 38 (27–41) |
 
-On separate machines the network dominates, and neither size nor throttling showed: 291–318 ms nearly empty, 207–281 ms
-full, 201–279 ms during an unthrottled checkpoint and 175–213 ms during a throttled one.
+**The retry table.** An export begins with a scan of it, in one turn, and each record was a cache miss: 50 to 200 ns.
+Earlier profiles of whole runs had shown nothing, because a move is a twentieth of a run. Restricted to the 50 ms after
+each export's start, the exporter's samples grew from 36.1 ms on an empty shard to 41.5 ms on a full one, and 4.1 ms of
+that were in the first read of each retry record. No function of the tree grew by more than 0.3 ms. A full shard had
+more retry records only because more benchmarks had run on it: each leaves about 6,000 for 11 minutes, and the balancer
+returns the exported ones with their ranges.
 
-A third series had 35–55 ms on an empty shard and 47–65 ms with 5 million files. Profiles of the exporter's event loop over six
-runs each had 10,300 and 10,700 samples and no new entry, so no step scans the shard's files. A move does scan the retry
-table, which grew from 3,000 to 21,000 records during the series, and the two causes were not separated. The empty shard is
-already near the target, and suspending the checkpoint during a move could gain at most the difference between the rows
-above, which is not enough. The bottleneck is not established.
+**Checkpoint slices on the event loops.** The exporter and the importer are busy for most of a move, so a slice adds to
+it directly. On three servers the importer is also a backup of the exporter, and its slice first waits for the apply
+thread, mostly for less than 1 ms.
+
+Wrong guess: that checkpoint writes delay log syncs. In 12 runs during a checkpoint, no call on a log took over 4 ms.
+
+### Designs
+
+Series A had 32,000 to 178,000 retry records and six runs per row. Series B had 173,000 to 426,000 and eight runs.
+In both, the balancer was at times returning the ranges of earlier runs.
+
+| Design, during a checkpoint | A: move | A: longest write | B: move | B: longest write |
+| --- | --- | --- | --- | --- |
+| None | 66 (57–82) | 46 (41–63) | 89 (65–109) | 69 (50–89) |
+| 1. Prefetch in the scan | | | 68 (52–87) | 49 (29–66) |
+| 2. As 1, and in the importer's bucket splits | | | 73 (53–91) | 55 (41–71) |
+| 3. As 2, with slices of 64 KiB instead of 256 KiB | | | 64 (60–73) | 48 (41–52) |
+| 4. Pause the checkpoint after a large log entry | 56 (37–72) | 37 (19–42) | 66 (57–105) | 51 (39–86) |
+| 2 and 4 | 37 (30–40) | 22 (18–26) | 54 (42–66) | 38 (24–115) |
+| For comparison: none, without a checkpoint | 54 (39–63) | 39 (25–47) | | |
+| For comparison: 2, without a checkpoint | 43 (32–48) | 24 (15–32) | 58 (42–95) | 40 (25–68) |
+
+Chosen: 1 and 4. Design 2 gained nothing over 1. Smaller slices shorten each turn but leave the same work, whereas the
+pause removes the checkpoint's whole cost. The one write of 115 ms is not explained.
+
+The pause lasts 20 ms after any entry of 24 KiB or more. The size of an entry is a signal that the exporter, the importer
+and all their backups already have, so it needs no message. Only the budget of 100 MB/s pauses. Three times the log's
+growth still applies, which is what bounds the log, so a long move or a sustained peak cannot starve a checkpoint.
+Paused time earns no budget, or the checkpoint would run unthrottled just after the move.
+
+### Result
+
+On a newly loaded cluster with 13,000 to 24,000 retry records, during checkpoints, alternately:
+
+| Design | Move | Longest write |
+| --- | --- | --- |
+| None | 43, 63, 60, 53, 59, 65 | 28, 42, 40, 32, 37, 45 |
+| 1 and 4 | 43, 38, 54, 35, 41, 34 | 24, 26, 32, 18, 18, 15 |
+| 1 and 4, before loading and without a checkpoint | 34, 39, 32 | 19, 20, 16 |
+
+Five runs of six meet both targets. Directly afterwards, and still during a checkpoint, `bench peak create
+--one-per-message` reached 71,000, 95,000 and 84,000 creates/s on one shard. A single-threaded TCP echo server with 256
+connections, run alternately with the checkpoint suspended, reached 46,000, 58,000 and 66,000 requests/s.
+
+### What remains
+
+The scan still takes about 30 ns per retry record, 8 to 16 ms for 400,000, and series B misses both targets. A permanent
+index by anchor would cost every mutation, and a scan over several turns would shorten the stall but not the move.
+Neither was built.

@@ -105,6 +105,54 @@ TEST_F(MountTest, LookupOfRenameAcrossMountsDoesNotAnswerLaterCall) {
   }
 }
 
+// Both calls have the same registers, because they use the same buffers.
+TEST_F(MountTest, LookupOfRenameAcrossMountsDoesNotAnswerRenameToAnotherDestination) {
+  fs::create_directory(first / "outputs");
+  const std::string source = first / "outputs/file";
+  std::string destination;
+  destination.reserve(PATH_MAX);
+  const auto rename_source = [&](const fs::path& path) {
+    destination.assign(path.c_str());
+    return get_errno(static_cast<int>(
+        syscall(SYS_renameat2, AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), 0L, 0L)));
+  };
+  ASSERT_EQ(rename_source(second / "outputs/file"), EXDEV);
+  write_text(second / "outputs/file", "");
+  EXPECT_EQ(rename_source(first / "renamed"), 0);
+}
+
+TEST_F(MountTest, RenamesDirectoryThatAnotherMountHasMoved) {
+  for (const char* name : {"queued/job/outputs", "running", "done"})
+    fs::create_directories(first / name);
+  const auto move_job = [](const fs::path& mount, const char* source, const char* destination) {
+    return get_errno(
+        rename((mount / source / "job").c_str(), (mount / destination / "job").c_str()));
+  };
+  ASSERT_EQ(move_job(second, "queued", "running"), 0);
+  ASSERT_EQ(move_job(first, "running", "done"), 0);
+  ASSERT_EQ(move_job(second, "done", "queued"), 0);
+  // This call holds the lock of the parent in which its mount has cached the directory.
+  ASSERT_EQ(move_job(first, "queued", "done"), 0);
+  EXPECT_TRUE(fs::is_directory(second / "done/job/outputs"));
+}
+
+TEST_F(MountTest, OnlyOneOfTwoIdenticalRenamesSucceeds) {
+  for (const char* name : {"queued", "claimed"}) fs::create_directory(first / name);
+  write_text(first / "queued/job", "");
+  fs::create_directory_symlink(first, first / "link");
+  // The stopped mount blocks the first call between the lookups of its two paths.
+  const fs::path stopped = add_mount("stopped");
+  signal_mount(stopped, SIGSTOP);
+  auto first_result = std::async(std::launch::async, [&] {
+    return get_errno(
+        rename((first / "queued/job").c_str(), (stopped / "link/claimed/job").c_str()));
+  });
+  first_result.wait_for(std::chrono::milliseconds(500));
+  EXPECT_EQ(rename((second / "queued/job").c_str(), (second / "claimed/job").c_str()), 0);
+  signal_mount(stopped, SIGCONT);
+  EXPECT_EQ(first_result.get(), ENOENT);
+}
+
 TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {
   write_text(first / "program", "");
   EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), EACCES);

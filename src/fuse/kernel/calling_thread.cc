@@ -53,6 +53,10 @@ std::optional<SystemCall> SystemCall::read_current(pid_t thread) {
   char* position = text.data();
   call.number_ = std::strtoll(position, &position, 10);
   for (uint64_t& argument : call.arguments_) argument = std::strtoull(position, &position, 16);
+  for (const size_t index : call.list_path_indexes()) {
+    const std::string bytes = call.read_memory(call.arguments_[index], kMaxPredictedPathSize);
+    call.paths_.push_back(bytes.substr(0, bytes.find('\0')));
+  }
   return call;
 }
 
@@ -79,15 +83,6 @@ std::vector<size_t> SystemCall::list_path_indexes() const {
   }
 }
 
-std::vector<std::string> SystemCall::read_paths() const {
-  std::vector<std::string> paths;
-  for (const size_t index : list_path_indexes()) {
-    const std::string bytes = read_memory(arguments_[index], kMaxPredictedPathSize);
-    paths.push_back(bytes.substr(0, bytes.find('\0')));
-  }
-  return paths;
-}
-
 bool SystemCall::is_stat() const {
 #ifdef SYS_stat
   if (number_ == SYS_stat || number_ == SYS_lstat) return true;
@@ -95,6 +90,13 @@ bool SystemCall::is_stat() const {
   if (number_ == SYS_newfstatat) return (arguments_[3] & AT_STATX_DONT_SYNC) == 0;
   return number_ == SYS_statx && (arguments_[2] & AT_STATX_DONT_SYNC) == 0 &&
          (arguments_[3] & STATX_BASIC_STATS) != 0;
+}
+
+bool SystemCall::is_rename() const {
+#ifdef SYS_rename
+  if (number_ == SYS_rename) return true;
+#endif
+  return number_ == SYS_renameat || number_ == SYS_renameat2;
 }
 
 bool SystemCall::is_write() const {

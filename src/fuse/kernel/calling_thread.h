@@ -21,10 +21,11 @@ class SystemCall {
 
   bool operator==(const SystemCall&) const = default;
   // The path arguments. Only a prediction: the caller's memory can change.
-  std::vector<std::string> read_paths() const;
+  const std::vector<std::string>& get_paths() const { return paths_; }
   // Whether the kernel follows the last lookup with a getattr.
   bool is_stat() const;
   bool has_two_paths() const { return list_path_indexes().size() == 2; }
+  bool is_rename() const;
   bool is_write() const;
   // The flags of an open. Connecting or sending to a socket counts as O_WRONLY.
   std::optional<int> read_open_flags() const;
@@ -37,6 +38,7 @@ class SystemCall {
   pid_t thread_ = 0;
   int64_t number_ = 0;
   std::array<uint64_t, 4> arguments_{};
+  std::vector<std::string> paths_;  // Distinguishes calls that reuse their buffers.
 };
 
 }  // namespace canopy::fuse

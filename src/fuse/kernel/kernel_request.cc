@@ -9,10 +9,6 @@ namespace {
 constexpr Nanoseconds kMinInterruptibleWait = 5 * kSecond;
 constexpr blksize_t kPreferredTransferSize = 128 << 10;
 
-KernelConnection& get_connection(fuse_req_t request) {
-  return *static_cast<KernelConnection*>(fuse_req_userdata(request));
-}
-
 timespec make_timespec(Nanoseconds time_ns) {
   const Nanoseconds remainder_ns = time_ns % kSecond;
   if (remainder_ns < 0) return {time_ns / kSecond - 1, remainder_ns + kSecond};
@@ -20,6 +16,10 @@ timespec make_timespec(Nanoseconds time_ns) {
 }
 
 }  // namespace
+
+KernelConnection& get_connection(fuse_req_t request) {
+  return *static_cast<KernelConnection*>(fuse_req_userdata(request));
+}
 
 struct stat convert_attributes(const Attributes& attributes) {
   struct stat result {};

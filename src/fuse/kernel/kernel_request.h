@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fuse/kernel/directory_aliases.h"
 #include "fuse/kernel/kernel_session.h"
 
 namespace canopy::fuse {
@@ -11,7 +12,10 @@ namespace canopy::fuse {
 struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
+  DirectoryAliases aliases;
 };
+
+KernelConnection& get_connection(fuse_req_t request);
 
 class KernelRequest : public Caller {
  public:

@@ -25,16 +25,27 @@ Status check_special_file_access(KernelRequest& request, const Attributes& attri
   return request.check_access(attributes, get_open_access(flags));
 }
 
+void record_alias(KernelRequest& request, uint64_t directory, std::string_view name,
+                  const fuse_entry_param& entry) {
+  if (!S_ISDIR(entry.attr.st_mode)) return;
+  KernelConnection& connection = get_connection(request.native);
+  connection.aliases.record_lookup(connection.session, {directory, std::string(name)}, entry.ino);
+}
+
 Status handle_lookup(KernelRequest& request, fuse_ino_t directory, const char* name) {
   ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name));
   RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
+  RETURN_IF_ERROR(request.walk.check_for_remote_rename(directory, name, inode.attributes));
   ASSIGN_OR_RETURN(entry, request.make_entry(directory, std::move(inode)));
+  record_alias(request, directory, name, entry);
   request.continue_walk();
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
 Status handle_forget(KernelRequest& request, fuse_ino_t inode_number, uint64_t count) {
   request.file_system.inodes.remove_references(inode_number, count);
+  if (!request.file_system.inodes.find_inode(inode_number).get_status().is_ok())
+    get_connection(request.native).aliases.forget_directory(inode_number);
   fuse_reply_none(request.native);
   return {};
 }
@@ -53,6 +64,7 @@ Status add_entry(KernelRequest& request, uint64_t base, uint64_t directory,
   ASSIGN_OR_RETURN(response, request.execute_at(base, creation));
   ASSIGN_OR_RETURN(entry, request.make_entry(directory, {response.handle, response.attributes,
                                                          sequence, creation.value}));
+  record_alias(request, directory, creation.location.path, entry);
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
@@ -93,7 +105,11 @@ Status handle_rename(KernelRequest& request, fuse_ino_t directory, const char* n
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
-  return send_status(request, request.execute_at(directory, std::move(rename)).get_status());
+  RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
+  DirectoryAliases& aliases = get_connection(request.native).aliases;
+  aliases.record_rename({directory, name}, {new_directory, new_name},
+                        (flags & RENAME_EXCHANGE) != 0);
+  return send_status(request, {});
 }
 
 }  // namespace

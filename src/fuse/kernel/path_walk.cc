@@ -39,7 +39,7 @@ std::string PathWalk::predict_path(pid_t thread, std::string_view name) {
   if (!system_call_ || system_call_ != previous_call) names_.clear();
   if (names_.empty()) rename_source_.reset();
   if (names_.empty() && system_call_) {
-    const std::vector<std::string> paths = system_call_->read_paths();
+    const std::vector<std::string>& paths = system_call_->get_paths();
     for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
       if (!names_.empty()) names_.emplace_back();
       prepend_path(*path);
@@ -65,6 +65,19 @@ void PathWalk::store_results(uint64_t directory, uint64_t linked_sequence, Respo
     results_.emplace_back(KnownInode{std::move(entry->handle), *entry->attributes, linked_sequence,
                                      std::exchange(end.symlink_target, {})});
   }
+}
+
+Status PathWalk::check_for_remote_rename(uint64_t directory, std::string_view name,
+                                         const Attributes& attributes) {
+  if (!system_call_ || !system_call_->is_rename()) return {};
+  const FinishedLookup previous =
+      std::exchange(last_lookup_, {directory, std::string(name), attributes});
+  if (previous.attributes.inode_number != attributes.inode_number ||
+      (previous.directory == directory && previous.name == name)) {
+    return {};
+  }
+  // A rename changes the ctime, so an equal one proves that both names existed at one instant.
+  return {previous.attributes.ctime_ns == attributes.ctime_ns ? 0 : ESTALE};
 }
 
 void PathWalk::follow_symlink(std::string_view target) {
@@ -107,7 +120,7 @@ PathWalk PathWalkTable::take_walk(pid_t thread) {
   // A call with two paths ends without a request if it fails with EXDEV.
   if (is_recent && !walk.is_for_two_paths()) return walk;
   // Before its last lookup, a call may wait longer for the kernel's lock on a busy directory.
-  if ((is_recent || walk.has_results()) && walk.is_call_current(thread)) return walk;
+  if ((walk.is_for_two_paths() || walk.has_results()) && walk.is_call_current(thread)) return walk;
   return {};
 }
 

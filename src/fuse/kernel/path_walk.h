@@ -23,6 +23,11 @@ class PathWalk {
   // Stores the response to a kEachName request for the predicted path.
   void store_results(uint64_t directory, uint64_t linked_sequence, Response response);
   void follow_symlink(std::string_view target);
+  // Call with the result of each lookup. Fails with ESTALE, which makes the kernel retry the call,
+  // if the inode was renamed between the lookups of a source and a destination. The kernel would
+  // treat those as two hard links, and report a successful rename without a request.
+  Status check_for_remote_rename(uint64_t directory, std::string_view name,
+                                 const Attributes& attributes);
 
   // Whether the last lookup returned this inode for the last component of the call's path.
   bool has_ended_at(uint64_t inode_number) const {
@@ -33,7 +38,7 @@ class PathWalk {
   bool is_call_current(pid_t thread) const {
     return system_call_ && system_call_ == SystemCall::read_current(thread);
   }
-  bool has_results() const { return !results_.empty() || rename_source_; }
+  bool has_results() const { return !results_.empty(); }
   bool is_for_two_paths() const { return system_call_ && system_call_->has_two_paths(); }
   bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
   // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
@@ -46,6 +51,12 @@ class PathWalk {
     Result<KnownInode> result;
   };
 
+  struct FinishedLookup {
+    uint64_t directory = 0;
+    std::string name;
+    Attributes attributes;
+  };
+
   void prepend_path(std::string_view path);
   // Drops the names before `name`, or all.
   void skip_to_name(std::string_view name);
@@ -56,6 +67,7 @@ class PathWalk {
   std::vector<Result<KnownInode>> results_;
   uint64_t position_ = 0;  // The inode that the next result is relative to.
   Attributes stat_attributes_;
+  FinishedLookup last_lookup_;
   // A rename looks up its source only after the ancestors of its destination.
   std::optional<DeferredLookup> rename_source_;
 };

@@ -8,11 +8,10 @@
 namespace canopy {
 
 std::vector<Proposal> CapacityPolicy::make_proposals(Nanoseconds now_ns) {
-  if (context_.capacity_level < CapacityLevel::kShedding || now_ns < next_survey_ns_ ||
-      !context_.host.get_exports().empty()) {
+  if (context_.capacity_level < CapacityLevel::kShedding || !context_.host.get_exports().empty()) {
     return {};
   }
-  next_survey_ns_ = now_ns + context_.settings.idle_interval_ns;  // Unless a peer admits the offer.
+  schedule_survey(now_ns + context_.settings.idle_interval_ns);  // Unless a peer admits the offer.
   const std::optional<KeyRange> piece = find_piece(now_ns);
   if (!piece) return {};
   const Offer offer = SizeOffer{context_.count_records(*piece)};
@@ -27,7 +26,7 @@ void CapacityPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds n
   const std::optional<KeyRange> piece = find_piece(now_ns);
   if (!piece) return;
   mark_trace_point("balancer.shed_for_capacity");
-  next_survey_ns_ = now_ns + context_.settings.survey_interval_ns;
+  schedule_survey(now_ns + context_.settings.survey_interval_ns);
   const ShardId importer = *absl::c_min_element(importers, [&](ShardId left, ShardId right) {
     return context_.loads.get_report(left).record_count <
            context_.loads.get_report(right).record_count;

@@ -21,7 +21,6 @@ class CapacityPolicy : public ExportPolicy {
   std::optional<KeyRange> find_piece(Nanoseconds now_ns) const;
 
   const BalancerContext& context_;
-  Nanoseconds next_survey_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -123,7 +123,8 @@ std::optional<HotSpot> HeatDetector::find_hot_spot() const {
 }
 
 bool HeatDetector::justifies_move(const HotSpot& hot_spot, uint64_t record_count) const {
-  const Nanoseconds move_ns = std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs, context_.settings.sustained_window_ns);
+  const Nanoseconds move_ns = std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs,
+                                                    context_.settings.sustained_window_ns);
   if (move_ns <= hot_spot.window.get_duration_ns()) return true;
   return context_.meter.find_window(move_ns).get_access_rate() + hot_spot.colocated_rate >
          context_.settings.hot_ratio * context_.loads.compute_mean_rate();

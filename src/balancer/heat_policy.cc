@@ -38,10 +38,9 @@ void HeatPolicy::record_import(const KeyRange& range, Nanoseconds now_ns) {
 }
 
 std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
-  if (now_ns < next_attempt_ns_ || context_.find_burst_window().begin.time_ns < last_split_ns_ ||
-      !detector_.is_rate_high())
+  if (context_.find_burst_window().begin.time_ns < last_split_ns_ || !detector_.is_rate_high())
     return {};
-  next_attempt_ns_ = now_ns + 2 * context_.settings.burst_window_ns;
+  schedule_survey(now_ns + 2 * context_.settings.burst_window_ns);
   const int previous_empty_plan_count = std::exchange(empty_plan_count_, 0);
   const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
   if (!hot_spot || !sweep_filter_.accept_hot_spot()) return {};
@@ -53,7 +52,7 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
       plan.exports.empty() ? std::min(previous_empty_plan_count + 1, kMaxEmptyPlanCount) : 0;
   // The first plans of a burst are empty too, while its directory is small. They must not delay it.
   if (empty_plan_count_ == kMaxEmptyPlanCount) {
-    next_attempt_ns_ += kMaxEmptyPlanCount / 2 * context_.settings.burst_window_ns;
+    schedule_survey(now_ns + (2 + kMaxEmptyPlanCount / 2) * context_.settings.burst_window_ns);
   }
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
@@ -81,7 +80,8 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   const double share_rate =
       hot_spot_.window.get_access_rate() / (context_.settings.max_importer_count + 1);
   detector_.tolerate_rate(std::min(plan.retained_rate, 2 * share_rate));
-  last_split_ns_ = next_attempt_ns_ = now_ns;
+  last_split_ns_ = now_ns;
+  schedule_survey(now_ns);
 }
 
 bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {

@@ -42,9 +42,8 @@ class HeatPolicy : public ExportPolicy {
   const BalancerContext& context_;
   HeatDetector detector_;
   SweepFilter& sweep_filter_;
-  HotSpot hot_spot_;          // The cause of the last proposals.
-  int empty_plan_count_ = 0;  // Consecutive ones.
-  Nanoseconds next_attempt_ns_ = 0;
+  HotSpot hot_spot_;               // The cause of the last proposals.
+  int empty_plan_count_ = 0;       // Consecutive ones.
   Nanoseconds last_split_ns_ = 0;  // The next split needs a burst window that begins after this.
   double admitted_rate_ = 0;       // The expected rate of this shard with the last admitted offer.
 };

@@ -48,8 +48,7 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
 }
 
 std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
-  if (now_ns < next_survey_ns_) return {};
-  next_survey_ns_ = now_ns + context_.settings.idle_interval_ns;
+  schedule_survey(now_ns + context_.settings.idle_interval_ns);
   offered_fragments_.clear();
   std::vector<Proposal> proposals;
   for (const KeyRange& fragment : list_fragments(now_ns)) {
@@ -72,7 +71,7 @@ void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_
       continue;
     mark_trace_point("balancer.merge");
     context_.host.start_export(fragment, importer, MoveReason::kMerge);
-    next_survey_ns_ = now_ns + context_.settings.survey_interval_ns;
+    schedule_survey(now_ns + context_.settings.survey_interval_ns);
   }
 }
 

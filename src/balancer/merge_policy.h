@@ -26,7 +26,6 @@ class MergePolicy : public ExportPolicy {
 
   const BalancerContext& context_;
   absl::btree_map<ShardId, KeyRange> offered_fragments_;
-  Nanoseconds next_survey_ns_ = 0;
 };
 
 }  // namespace canopy

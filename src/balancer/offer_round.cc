@@ -29,7 +29,7 @@ Nanoseconds OfferRound::advance_round(Nanoseconds now_ns) {
 }
 
 void OfferRound::start_round(Nanoseconds now_ns) {
-  if (context_.is_paused) return;
+  if (context_.is_paused || !policy_.is_survey_due(now_ns)) return;
   std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
   if (proposals.empty()) return;
   ++round_id_;

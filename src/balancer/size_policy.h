@@ -24,7 +24,6 @@ class SizePolicy : public ExportPolicy {
   std::optional<KeyRange> find_oversized_range(Nanoseconds now_ns) const;
 
   const BalancerContext& context_;
-  Nanoseconds next_survey_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -69,8 +69,7 @@ class OpenFile {
   }
 
   // Frees all but the last step of the file's `size` bytes. Freeing gigabytes at once would occupy
-  // the device and delay log syncs; this leaves it idle half the
-  // time.
+  // the device and delay log syncs; this leaves it idle half the time.
   void truncate_gradually(uint64_t size) const {
     while (size > kTruncationStepBytes) {
       const auto start_time = std::chrono::steady_clock::now();
@@ -251,9 +250,10 @@ void FileDisk::remove_file(DiskQueue queue, const std::string& name) {
     const std::filesystem::path path = directory_->get_path() / name;
     const OpenFile file(path, O_WRONLY);
     const uint64_t size = std::filesystem::file_size(path);
+    const bool has_other_links = std::filesystem::hard_link_count(path) > 1;
     std::filesystem::remove(path);
-    // A crash must not leave a truncated file under its name.
-    if (size > kTruncationStepBytes) directory_->sync_entries();
+    if (has_other_links || size <= kTruncationStepBytes) return;
+    directory_->sync_entries();  // A crash must not leave a truncated file under its name.
     file.truncate_gradually(size);
   });
 }

@@ -42,17 +42,25 @@ TEST(DataDirectoryTest, RecoversAcrossCheckpointsAndSegmentRecycling) {
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "missing/data/log-000000000001"));
 }
 
-TEST(DataDirectoryTest, RemovesLargeUnreferencedCheckpoint) {
+TEST(DataDirectoryTest, RemovesLargeUnreferencedCheckpointsAndPreservesTheirHardLinks) {
   const TemporaryDirectory directory;
   {
     FileLog file_log(directory.get_path(), kSettings);
     file_log.wait_until_durable(file_log.log.mark_intact(0));
   }
   const std::filesystem::path checkpoint = directory.write_file("checkpoint-000000000007", "");
-  resize_file(checkpoint, 100 << 20);
+  const std::filesystem::path linked_checkpoint =
+      directory.write_file("checkpoint-000000000008", "");
+  constexpr uint64_t kCheckpointSize = 100 << 20;
+  resize_file(checkpoint, kCheckpointSize);
+  resize_file(linked_checkpoint, kCheckpointSize);
+  const TemporaryDirectory copy_directory;
+  create_hard_link(linked_checkpoint, copy_directory.get_path() / "copy");
   FileLog file_log(directory.get_path(), kSettings);
   file_log.write_checkpoint(0, {}, StateStore());  // Follows the removal in its queue.
   EXPECT_FALSE(exists(checkpoint));
+  EXPECT_FALSE(exists(linked_checkpoint));
+  EXPECT_EQ(file_size(copy_directory.get_path() / "copy"), kCheckpointSize);
 }
 
 TEST(DataDirectoryTest, RefusesDirectoryInUse) {

@@ -19,7 +19,7 @@ constexpr uint64_t kBroadcastDurationMs = 10;
 
 }  // namespace
 
-void RangeGossip::announce_range(KeyRange range, bool is_hot) {
+void RangeGossip::announce_range(const KeyRange& range, bool is_hot) {
   ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
     queue_change({row.copy_row(), context_.shard_count}, is_hot);
     return true;

@@ -45,7 +45,7 @@ class RangeGossip {
 
   // A hot change is broadcast without delay, and every shard teaches it to the clients that it
   // answers, so that most clients learn it without queueing at the overloaded exporter.
-  void announce_range(KeyRange range, bool is_hot);
+  void announce_range(const KeyRange& range, bool is_hot);
   // Appends the hot changes that a client which last asked at `after_ms` may have missed.
   void append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const;
   void handle_hints(ShardId sender, const RangeHints& hints);

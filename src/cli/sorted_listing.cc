@@ -28,9 +28,7 @@ void decode_entry(Decoder& decoder, DirectoryEntry& entry) {
 void sort_by_name(std::span<SortKey> keys, size_t offset) {
   for (SortKey& key : keys) {
     const auto name = Decoder(key.encoded_entry).read<std::string_view>();
-    std::array<char, sizeof(key.head)> head = {};
-    name.copy(head.data(), head.size(), std::min(offset, name.size()));
-    key.head = load_big_endian64(head.data());
+    key.head = load_padded_big_endian64(name, offset);
   }
   if (!std::is_sorted(keys.begin(), keys.end())) std::sort(keys.begin(), keys.end());
   for (auto begin = keys.begin(); begin != keys.end();) {

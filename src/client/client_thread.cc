@@ -65,10 +65,6 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
   return responses;
 }
 
-void ClientThread::abandon_requests() {
-  runtime_.get_loop().post([this] { runtime_.get_core().abandon_requests(); });
-}
-
 std::string ClientThread::get_last_network_error() {
   if (is_current_thread()) return runtime_.get_last_network_error();
   const auto result = std::make_shared<std::promise<std::string>>();

@@ -23,8 +23,6 @@ class ClientThread {
   // Blocks until all have completed.
   std::vector<Response> execute_requests(const std::shared_ptr<LocationCache>& cache,
                                          std::vector<Request> requests);
-  // Makes the outstanding requests fail with kOutcomeUnknown.
-  void abandon_requests();
   std::string get_last_network_error();
 
  private:

@@ -173,7 +173,7 @@ class Controller::Components {
       network_.set_address(make_server_node(server), report.address);
     }
     if (map_.version > 0 && report.map_version == map_.version && server > map_.servers.size()) {
-      send_to_server(server, RegistrationRefusal{fmt::format(
+      send_to_server(server, ChangeRefusal{fmt::format(
                                  "server ids must be consecutive: start server {} before server {}",
                                  map_.servers.size(), server)});
     }
@@ -265,7 +265,7 @@ class Controller::Components {
         "rebuild-map`",
         server_ahead, map_.version, key_);
     for (const auto& [server, report] : monitor_.get_reports()) {
-      send_to_server(server, RegistrationRefusal{cause});
+      send_to_server(server, ChangeRefusal{cause});
     }
     fail_request(cause);
   }
@@ -278,7 +278,7 @@ class Controller::Components {
     for (const auto& [server, report] : monitor_.get_reports()) {
       if (!report.is_registered ||
           absl::c_any_of(report.replicas, std::mem_fn(&ReplicaReport::suspects_primary))) {
-        send_to_server(server, RegistrationRefusal{cause});
+        send_to_server(server, ChangeRefusal{cause});
       }
     }
     fail_request(cause);

@@ -10,7 +10,7 @@ namespace canopy {
 
 // Format 1 is the encoded ClusterMap alone. Every later format starts with this marker and then its
 // number as a varint. Read as format 1, the marker is version 0, which is never stored, with more
-// servers than the value has bytes, so release 0.1.0 also refuses it.
+// servers than the value has bytes, so no valid map starts with it.
 inline constexpr std::string_view kMapFormatMarker{"\0\xff\xff\xff\xff\x0f", 6};
 
 // Throws DecodeError if `value` is malformed or has a format that this release cannot read.

@@ -60,7 +60,8 @@ class ByteQueue {
   void reallocate(size_t additional_size) {
     const size_t size = get_size();
     const size_t spare_size = size < kMaxIdleCapacity / 2 ? size : size / 2;
-    capacity_ = std::max(size + (additional_size > 0 ? spare_size : 0) + additional_size, initial_capacity_);
+    capacity_ = std::max(size + (additional_size > 0 ? spare_size : 0) + additional_size,
+                         initial_capacity_);
     auto data = std::make_unique_for_overwrite<char[]>(capacity_);
     end_ = get_bytes().copy(data.get(), size);
     begin_ = 0;

@@ -13,6 +13,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -68,6 +69,12 @@ inline uint32_t load_big_endian32(const char* bytes) {
 }
 inline uint64_t load_big_endian64(const char* bytes) {
   return uint64_t{load_big_endian32(bytes)} << 32 | load_big_endian32(bytes + 4);
+}
+// The eight bytes at `offset`, padded with zeros, as an integer that sorts as they do.
+inline uint64_t load_padded_big_endian64(std::string_view bytes, size_t offset) {
+  std::array<char, sizeof(uint64_t)> padded = {};
+  if (offset < bytes.size()) bytes.copy(padded.data(), padded.size(), offset);
+  return load_big_endian64(padded.data());
 }
 
 std::string make_slot(std::string_view placement, uint32_t hash32);

@@ -55,11 +55,11 @@ CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, ma
               is_registered, capacity_level)
 
 // Why the controller does not make a change that the server waits for, and what to do.
-struct RegistrationRefusal {
+struct ChangeRefusal {
   std::string cause;
 };
-CANOPY_FIELDS(RegistrationRefusal, cause)
+CANOPY_FIELDS(ChangeRefusal, cause)
 
-using ControllerMessage = std::variant<MapUpdate, RegistrationRefusal>;
+using ControllerMessage = std::variant<MapUpdate, ChangeRefusal>;
 
 }  // namespace canopy

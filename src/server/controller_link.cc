@@ -57,7 +57,7 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
 }
 
 std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage& message) {
-  if (const auto* refusal = std::get_if<RegistrationRefusal>(&message)) {
+  if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
     refusal_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_interval_ns;
     if (std::exchange(refusal_cause_, refusal->cause) != refusal->cause) {
       settings_.log_event(refusal->cause);

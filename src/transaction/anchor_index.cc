@@ -44,10 +44,9 @@ std::optional<AnchorIndex::Entry> AnchorIndex::make_entry(std::string_view ancho
   const auto range =
       absl::c_partition_point(ranges_, [&](const KeyRange& other) { return other.end <= anchor; });
   if (range == ranges_.end() || anchor < range->begin) return std::nullopt;
-  std::array<char, sizeof(uint64_t)> head = {};
-  anchor.copy(head.data(), head.size(), get_common_prefix_size(range->begin, range->end));
-  return Entry{static_cast<size_t>(range - ranges_.begin()), load_big_endian64(head.data()),
-               anchor};
+  const size_t prefix_size = get_common_prefix_size(range->begin, range->end);
+  return Entry{static_cast<size_t>(range - ranges_.begin()),
+               load_padded_big_endian64(anchor, prefix_size), anchor};
 }
 
 std::string_view AnchorIndex::copy_to_arena(std::string_view bytes) {

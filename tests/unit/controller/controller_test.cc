@@ -27,7 +27,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   void set_address(NodeId, const std::string&) override {}
   void send(NodeId, TrafficClass, std::string_view bytes) override {
     const auto message = decode<ControllerMessage>(bytes.substr(1));
-    if (const auto* refusal = std::get_if<RegistrationRefusal>(&message)) {
+    if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
       refusal_cause = refusal->cause;
     }
   }

@@ -21,8 +21,7 @@ HttpResponse route_request(const mg_connection* connection) {
   }
 }
 
-int serve_request(mg_connection* connection) {
-  const HttpResponse response = route_request(connection);
+void send_response(mg_connection* connection, const HttpResponse& response) {
   const std::string bytes = fmt::format(
       "HTTP/1.1 {} {}\r\n"
       "Content-Type: {}\r\n"
@@ -36,7 +35,18 @@ int serve_request(mg_connection* connection) {
       response.status, mg_get_response_code_text(connection, response.status),
       response.content_type, response.body.size(), response.body);
   mg_write(connection, bytes.data(), bytes.size());
+}
+
+int serve_request(mg_connection* connection) {
+  const HttpResponse response = route_request(connection);
+  send_response(connection, response);
   return response.status;
+}
+
+// Replaces CivetWeb's error page, whose Date header calls gmtime, which is not thread-safe.
+int send_error(mg_connection* connection, int status, const char* message) {
+  send_response(connection, {status, fmt::format("{}\n", message)});
+  return 0;
 }
 
 }  // namespace
@@ -48,7 +58,7 @@ HttpServer::HttpServer(const std::string& address, HttpRoutes routes)
                                              "request_timeout_ms", "2000",        //
                                              "tcp_nodelay", "1",                  //
                                              nullptr});
-  const mg_callbacks callbacks{.begin_request = serve_request};
+  const mg_callbacks callbacks{.begin_request = serve_request, .http_error = send_error};
   mg_init_library(0);
   context_.reset(mg_start(&callbacks, &routes_, options.data()));
   if (!context_) {

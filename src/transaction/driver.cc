@@ -125,26 +125,29 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
       return wait_for_reply(task, *blocker.wait);
     case Blocker::Kind::kNeedsLocks:
       return lock_accesses(task, execution);
-    case Blocker::Kind::kRemoteRecord: {
-      if (task.transaction.is_mutation() && !task.transaction.is_durable()) {
-        const std::optional<PlacementHint>& hint = execution.get_placement_hint();
-        if (hint && execution.get_accesses().empty() &&
-            gate_.correct_anchor(task.transaction, *hint)) {
-          return Step::kDone;
-        }
-        if (is_outbox_full(blocker.key)) {
-          gate_.refuse_transaction(task.transaction);
-          return Step::kDone;
-        }
-      }
-      const Step step = lock_accesses(task, execution);
-      if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
-      return move_transaction(task, blocker.key);
-    }
+    case Blocker::Kind::kRemoteRecord:
+      return handle_remote_record(task, execution, blocker.key);
     case Blocker::Kind::kRunAgain:
       break;
   }
   return Step::kContinue;
+}
+
+TransactionDriver::Step TransactionDriver::handle_remote_record(Task& task, Execution& execution,
+                                                                const std::string& key) {
+  if (task.transaction.is_mutation() && !task.transaction.is_durable()) {
+    const std::optional<PlacementHint>& hint = execution.get_placement_hint();
+    if (hint && execution.get_accesses().empty() && gate_.correct_anchor(task.transaction, *hint)) {
+      return Step::kDone;
+    }
+    if (is_outbox_full(key)) {
+      gate_.refuse_transaction(task.transaction);
+      return Step::kDone;
+    }
+  }
+  const Step step = lock_accesses(task, execution);
+  if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
+  return move_transaction(task, key);
 }
 
 // Returns std::nullopt once no record that the task has locked has a sharer.

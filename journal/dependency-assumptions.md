@@ -24,8 +24,8 @@ up to 130 bytes each and ten versions per second stay below 520 MB. Without comp
 
 ## A format number for the map
 
-Writing a header now would have kept release 0.1.0 from reading an otherwise unchanged map, and a second key would need a transaction over
-both. Instead the present value is format 1, and later formats start with a marker that no map can start with and that 0.1.0 fails to decode.
+Writing a header now would have kept earlier builds from reading an otherwise unchanged map, and a second key would need a transaction over
+both. Instead the present value is format 1, and later formats start with a marker that no map can start with and that those builds fail to decode.
 `StoredMapTest` fixes the bytes of every field of format 1.
 
 ## Assumptions that held

@@ -142,15 +142,19 @@ TEST_F(MountTest, OnlyOneOfTwoIdenticalRenamesSucceeds) {
   fs::create_directory_symlink(first, first / "link");
   // The stopped mount blocks the first call between the lookups of its two paths.
   const fs::path stopped = add_mount("stopped");
-  signal_mount(stopped, SIGSTOP);
-  auto first_result = std::async(std::launch::async, [&] {
-    return get_errno(
-        rename((first / "queued/job").c_str(), (stopped / "link/claimed/job").c_str()));
-  });
-  first_result.wait_for(std::chrono::milliseconds(500));
-  EXPECT_EQ(rename((second / "queued/job").c_str(), (second / "claimed/job").c_str()), 0);
-  signal_mount(stopped, SIGCONT);
-  EXPECT_EQ(first_result.get(), ENOENT);
+  for (int round = 0; round < 2; ++round) {
+    signal_mount(stopped, SIGSTOP);
+    auto first_result = std::async(std::launch::async, [&] {
+      return get_errno(
+          rename((first / "queued/job").c_str(), (stopped / "link/claimed/job").c_str()));
+    });
+    first_result.wait_for(std::chrono::milliseconds(500));
+    EXPECT_EQ(rename((second / "queued/job").c_str(), (second / "claimed/job").c_str()), 0);
+    signal_mount(stopped, SIGCONT);
+    EXPECT_EQ(first_result.get(), ENOENT) << "round=" << round;
+    ASSERT_TRUE(fs::exists(first / "claimed/job"));  // Caches the destination for the next round.
+    fs::rename(second / "claimed/job", second / "queued/job");
+  }
 }
 
 TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {

@@ -35,7 +35,11 @@ void record_alias(KernelRequest& request, uint64_t directory, std::string_view n
 Status handle_lookup(KernelRequest& request, fuse_ino_t directory, const char* name) {
   ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name));
   RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
-  RETURN_IF_ERROR(request.walk.check_for_remote_rename(directory, name, inode.attributes));
+  const Status status = request.walk.check_for_remote_rename(directory, name, inode.attributes);
+  if (!status.is_ok()) {
+    request.continue_walk();  // The kernel repeats a failed revalidation as a lookup.
+    return status;
+  }
   ASSIGN_OR_RETURN(entry, request.make_entry(directory, std::move(inode)));
   record_alias(request, directory, name, entry);
   request.continue_walk();

@@ -70,14 +70,14 @@ void PathWalk::store_results(uint64_t directory, uint64_t linked_sequence, Respo
 Status PathWalk::check_for_remote_rename(uint64_t directory, std::string_view name,
                                          const Attributes& attributes) {
   if (!system_call_ || !system_call_->is_rename()) return {};
-  const FinishedLookup previous =
-      std::exchange(last_lookup_, {directory, std::string(name), attributes});
-  if (previous.attributes.inode_number != attributes.inode_number ||
-      (previous.directory == directory && previous.name == name)) {
-    return {};
-  }
   // A rename changes the ctime, so an equal one proves that both names existed at one instant.
-  return {previous.attributes.ctime_ns == attributes.ctime_ns ? 0 : ESTALE};
+  if (last_lookup_.attributes.inode_number == attributes.inode_number &&
+      last_lookup_.attributes.ctime_ns != attributes.ctime_ns &&
+      (last_lookup_.directory != directory || last_lookup_.name != name)) {
+    return {ESTALE};
+  }
+  last_lookup_ = {directory, std::string(name), attributes};
+  return {};
 }
 
 void PathWalk::follow_symlink(std::string_view target) {

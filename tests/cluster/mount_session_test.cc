@@ -98,7 +98,8 @@ TEST_F(MountTest, TerminationSignalPublishesWritesAndUnmounts) {
   signal_mount(first, SIGTERM);
   EXPECT_TRUE(
       wait_until([&] { return get_errno(access((first / "file").c_str(), F_OK)) == ENOENT; }));
-  EXPECT_EQ(wait_for_mount_exit(first).exit_code, 0);
+  const CommandResult result = wait_for_mount_exit(first);
+  EXPECT_EQ(result.exit_code, 0) << result;
   EXPECT_EQ(read_small_file(second / "file"), "data");
 }
 

@@ -68,7 +68,7 @@ Status fetch_page(KernelRequest& request, uint64_t directory, off_t offset,
 
 Status handle_opendir(KernelRequest& request, fuse_ino_t directory, fuse_file_info* info) {
   RETURN_IF_ERROR(check_open_access(request, directory, R_OK));
-  info->fh = reinterpret_cast<uint64_t>(new DirectoryDescription);
+  info->fh = request.get_descriptions().add_description(DirectoryDescription{});
   return send_reply(request, fuse_reply_open, info);
 }
 
@@ -98,7 +98,7 @@ Status handle_readdir(KernelRequest& request, fuse_ino_t directory, size_t size,
 }
 
 Status handle_releasedir(KernelRequest& request, fuse_ino_t /*directory*/, fuse_file_info* info) {
-  delete &get_description<DirectoryDescription>(info);
+  request.get_descriptions().remove_description(info->fh);
   return send_status(request, {});
 }
 

@@ -30,7 +30,8 @@ Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file
     return file.resize_contents(request, request.get_user(), 0);
   };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
-  info->fh = reinterpret_cast<uint64_t>(new FileDescription{std::move(file), request.get_user()});
+  info->fh = request.get_descriptions().add_description(
+      FileDescription{std::move(file), request.get_user()});
   // The page cache would split an append, and another mount's could land between the parts.
   info->direct_io = (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
   return {};
@@ -109,12 +110,14 @@ Status handle_flush(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_fi
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
 Status handle_release(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info) {
-  const std::unique_ptr<FileDescription> released(&get_description(info));
-  std::ignore = released->file->unlock_owners(
+  const FileDescription& released = get_description(info);
+  std::ignore = released.file->unlock_owners(
       request, [&](const LockOwner&, OpenFile::Description description) {
-        return description == released.get();
+        return description == &released;
       });
-  return send_status(request, request.file_system.files.close_file(request, released->file));
+  const Status status = request.file_system.files.close_file(request, released.file);
+  request.get_descriptions().remove_description(info->fh);
+  return send_status(request, status);
 }
 
 }  // namespace

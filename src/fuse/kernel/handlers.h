@@ -17,7 +17,7 @@ struct FileDescription {
   Credentials user;
 };
 
-// fuse_file_info::fh owns a description from the open to the release.
+// From the open to the release, fuse_file_info::fh points into the DescriptionTable.
 template <typename Description = FileDescription>
 Description& get_description(const fuse_file_info* info) {
   return *reinterpret_cast<Description*>(info->fh);  // NOLINT(performance-no-int-to-ptr)

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fuse/kernel/description_table.h"
 #include "fuse/kernel/directory_aliases.h"
 #include "fuse/kernel/kernel_session.h"
 
@@ -13,6 +14,7 @@ struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
   DirectoryAliases aliases;
+  DescriptionTable descriptions;
 };
 
 KernelConnection& get_connection(fuse_req_t request);
@@ -26,6 +28,7 @@ class KernelRequest : public Caller {
   bool has_signal() const;
   pid_t get_thread() const { return fuse_req_ctx(native)->pid; }
   const Credentials& get_user();
+  DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
   // `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
   Status check_access(const Attributes& attributes, uint32_t access);
 

@@ -74,11 +74,8 @@ ControllerReading take_reading(const Controller& controller) {
   return {controller.get_status(), map.servers, map.version, controller.is_active()};
 }
 
-// Empty for a healthy process.
-std::string describe_problem(const ServerReading& server) {
-  if (!server.status.problem.empty()) return server.status.problem;
-  if (server.map_version == 0) return "no controller has sent the cluster map";
-  for (const ReplicaStatus& replica : server.status.replicas) {
+std::string describe_first_replica_problem(const ServerStatus& status) {
+  for (const ReplicaStatus& replica : status.replicas) {
     if (!replica.problem.empty())
       return fmt::format("shard {}: {}", replica.shard, replica.problem);
     if (replica.state == ReplicaState::kCatchingUp || replica.state == ReplicaState::kRecovering) {
@@ -86,6 +83,17 @@ std::string describe_problem(const ServerReading& server) {
     }
   }
   return {};
+}
+
+// Empty for a healthy process.
+std::string describe_problem(const ServerReading& server) {
+  const std::string& server_problem = server.status.problem;
+  if (server.map_version == 0) {
+    return server_problem.empty() ? "no controller has sent the cluster map" : server_problem;
+  }
+  const std::string replica_problem = describe_first_replica_problem(server.status);
+  const bool has_both = !replica_problem.empty() && !server_problem.empty();
+  return replica_problem + (has_both ? "; " : "") + server_problem;
 }
 
 std::string describe_problem(const ControllerReading& controller) {

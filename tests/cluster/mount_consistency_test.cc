@@ -157,6 +157,26 @@ TEST_F(MountTest, OnlyOneOfTwoIdenticalRenamesSucceeds) {
   }
 }
 
+TEST_F(MountTest, EachSuccessOfRacingRenamesMovesTheFile) {
+  for (const char* name : {"0", "1"}) fs::create_directory(first / name);
+  write_text(first / "0/file", "");
+  // Returns the successes from 0 to 1, minus those from 1 to 0.
+  const auto rename_repeatedly = [](const fs::path& mount) {
+    int balance = 0;
+    for (int round = 0; round < 1000; ++round) {
+      const int error = get_errno(rename((mount / std::to_string(round % 2) / "file").c_str(),
+                                         (mount / std::to_string(1 - round % 2) / "file").c_str()));
+      EXPECT_THAT(error, testing::AnyOf(0, ENOENT));
+      if (error == 0) balance += round % 2 == 0 ? 1 : -1;
+    }
+    return balance;
+  };
+  auto first_balance = std::async(std::launch::async, rename_repeatedly, first);
+  const int second_balance = rename_repeatedly(second);
+  const int total_balance = first_balance.get() + second_balance;
+  EXPECT_EQ(total_balance, fs::exists(first / "1/file") ? 1 : 0);
+}
+
 TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {
   write_text(first / "program", "");
   EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), EACCES);

@@ -33,13 +33,14 @@ void record_alias(KernelRequest& request, uint64_t directory, std::string_view n
 }
 
 Status handle_lookup(KernelRequest& request, fuse_ino_t directory, const char* name) {
-  ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name));
-  RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
-  const Status status = request.walk.check_for_remote_rename(directory, name, inode.attributes);
-  if (!status.is_ok()) {
-    request.continue_walk();  // The kernel repeats a failed revalidation as a lookup.
-    return status;
+  Result<KnownInode> result = lookup_name(request, directory, name);
+  if (request.walk.is_for_rename()) {
+    request.walk.hide_renamed_source(directory, name, result);
+    // The kernel repeats a failed revalidation as a lookup.
+    if (!result.get_status().is_ok()) request.continue_walk();
   }
+  ASSIGN_OR_RETURN(inode, std::move(result));
+  RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
   ASSIGN_OR_RETURN(entry, request.make_entry(directory, std::move(inode)));
   record_alias(request, directory, name, entry);
   request.continue_walk();

@@ -67,17 +67,26 @@ void PathWalk::store_results(uint64_t directory, uint64_t linked_sequence, Respo
   }
 }
 
-Status PathWalk::check_for_remote_rename(uint64_t directory, std::string_view name,
-                                         const Attributes& attributes) {
-  if (!system_call_ || !system_call_->is_rename()) return {};
-  // A rename changes the ctime, so an equal one proves that both names existed at one instant.
-  if (last_lookup_.attributes.inode_number == attributes.inode_number &&
-      last_lookup_.attributes.ctime_ns != attributes.ctime_ns &&
-      (last_lookup_.directory != directory || last_lookup_.name != name)) {
-    return {ESTALE};
+void PathWalk::hide_renamed_source(uint64_t directory, std::string_view name,
+                                   Result<KnownInode>& result) {
+  if (result.get_status().is_ok()) {
+    const Attributes& attributes = result.get_value().attributes;
+    // A rename changes the ctime, so an equal one proves that both names existed at one instant.
+    if (last_lookup_.attributes.inode_number != attributes.inode_number ||
+        last_lookup_.attributes.ctime_ns == attributes.ctime_ns ||
+        (last_lookup_.directory == directory && last_lookup_.name == name)) {
+      const bool is_destination =
+          std::exchange(has_failed_at_destination_, false) || names_.empty();
+      last_lookup_ = is_destination ? FinishedLookup()
+                                    : FinishedLookup{directory, std::string(name), attributes};
+      return;
+    }
+    result = Status{ENOENT};
   }
-  last_lookup_ = {directory, std::string(name), attributes};
-  return {};
+  has_failed_at_destination_ |= names_.empty();
+  // The call may end here, and its results must not answer the next one.
+  results_.clear();
+  rename_source_.reset();
 }
 
 void PathWalk::follow_symlink(std::string_view target) {

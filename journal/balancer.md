@@ -94,5 +94,21 @@ A pipelined load into one directory moved about half as many records as it creat
 | Also, thin slices of a flat directory are not split by size | 0, 0, 0.07, 0.05 | 1.16, 1.19, 1.23, 1.22 |
 
 Wrong guess: that heat caused the moves. Size did, and every shard sent its pieces to the same empty one, which
-then became hot. The first rule stayed without a measured gain. The second at first exempted a shard that held
+then became hot. The first rule gained nothing here, but see below. The second at first exempted a shard that held
 several slices, which a simulation test caught.
+
+## Overload of a million existing files
+
+Spreading by size left shards with 0 to 3 times the mean share of such a burst, and a saturated shard then needs
+100 to 500 ms to shed 100,000 records. Longest write in ms, three alternating runs:
+
+| | `populated-tree`, 400,000/s | `flat-populated`, 600,000/s |
+| --- | --- | --- |
+| Size limit 100,000 | 272, 1,577, 676 | 154, 290, 581 |
+| Without the rule that heat must last as long as the move | 461, 1,629, 1,293 | 288, 671, 728 |
+| That, and priority for exports of up to 200,000 records | 684, 933, 874 | 262, 976, 879 |
+| Without the rule, size limit 25,000 | 205, 205, 475 | 241, 819, 905 |
+
+Wrong guess: that the rule's delay of about 200 ms was the cause. Moving sooner is worse, because the move takes
+the CPU that the backlog needs. The rule stays and the limit is now 25,000, which doubles the rows of such a tree.
+Not built: choosing a piece's recipient by its share of the same tree instead of its total size.

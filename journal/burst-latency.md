@@ -154,8 +154,8 @@ It is a stronger rival than expected. It needs no reaction, so its onset is as g
 600,000/s and for hard links. It pays with a remote read for each `stat` of a directory, which raises the
 background p99.9, and it cannot spread one directory at all; at 50,000/s that does not show, because one server
 now takes that rate. For the same reason the balancer gains nothing on half of the workloads, and a single owner
-needs a quarter of the CPU, since its batches are larger. Migration is the only one of the three that has no
-failing case by construction. A flat directory above one server's capacity was not run under static hashing.
+needs a quarter of the CPU, since its batches are larger. Only migration handles a flat directory above one
+server's capacity.
 
 ## What remains
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the benchmarks of docs/performance.md on local clusters and prints one line for each.
 # Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
+# KIND@RATE runs bursts of RATE creates per second.
 # BALANCER=off runs the bursts and the steady load without the balancer.
 # LOAD_PERCENT scales the load of many-processes, which runs only if named.
 set -euo pipefail
@@ -51,8 +52,9 @@ run_burst() {
   measure "$burst_figures" replay "$workload" --processes "${process_count:-8}"
 }
 
+# Arguments: the kind of workload and its creates per second.
 run_overload() {
-  process_count=10 run_burst creates --burst-rate "$1" --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2
+  process_count=10 run_burst "$1" --burst-rate "$2" --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2
 }
 
 run_peak() {
@@ -87,7 +89,7 @@ run_failover() {
 
 run_benchmark() {
   case $1 in
-    overload-*) run_overload "${1#overload-}" ;;
+    *@*) run_overload "${1%@*}" "${1#*@}" ;;
     move-small) run_move 10000 1 ;;
     move-large) run_move 1000000 4 ;;
     operations-small) run_operations 500000 ;;
@@ -125,7 +127,9 @@ run_benchmark() {
 
 if (($# == 0)); then
   set -- task-directories populated-tree flat-empty flat-populated write-rename hard-links \
-    ancestor-rename overlapping pulsing purge overload-400000 overload-800000 move-small move-large kill silence single \
+    ancestor-rename overlapping pulsing purge creates@350000 creates@800000 \
+    {task-directories,flat-empty,flat-populated,populated-tree}@350000 \
+    move-small move-large kill silence single \
     pipelined one-directory rename-file rename-directory memory steady full-load
 fi
 for benchmark in "$@"; do

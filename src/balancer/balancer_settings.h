@@ -32,8 +32,8 @@ struct BalancerSettings {
   uint32_t cheap_record_count = 1000;  // Cold records that an export may include to save a cut.
 
   // Splitting by size, and merging.
-  uint32_t max_range_record_count = 100'000;  // Rises in large namespaces; see get_size_limit.
-  uint32_t merge_row_count = 32;              // A shard with at most this many rows merges none.
+  uint32_t max_range_record_count = 25'000;  // Rises in large namespaces; see get_size_limit.
+  uint32_t merge_row_count = 32;             // A shard with at most this many rows merges none.
   Nanoseconds survey_interval_ns = 50 * kMillisecond;
 
   // How long a range stays after the event that brought it here.

@@ -112,3 +112,8 @@ Spreading by size left shards with 0 to 3 times the mean share of such a burst, 
 Wrong guess: that the rule's delay of about 200 ms was the cause. Moving sooner is worse, because the move takes
 the CPU that the backlog needs. The rule stays and the limit is now 25,000, which doubles the rows of such a tree.
 Not built: choosing a piece's recipient by its share of the same tree instead of its total size.
+
+Two model tests depended on the old limit. The tree walk now counts only exports by heat. The directory of 80,000
+files keeps a limit of 100,000, so that heat must still split all of it. With the new limit it exposed a weakness
+that remains: a split by size in the first milliseconds of a burst led to a split by heat of only three ways, and
+8 of 12 seeds still had a backlog after 400 ms. Letting heat replace the moves by size did not help.

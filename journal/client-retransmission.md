@@ -31,3 +31,6 @@ Rough: a shared 32-core machine at a load average of about 20.
 | --- | --- | --- |
 | SIGKILL | 60, 32, 34 ms | 79, 49, 53 ms |
 | SIGSTOP | 427, 418, 430 ms | 441, 435, 429 ms |
+
+Later, the client began to infer the ancestor's placement after all: one hint then corrects a whole renamed tree, instead of one directory. The
+alternation described above remains possible, and costs one [anchor correction](burst-latency.md#ancestors-renamed-under-writers) each time. It was not measured.

@@ -34,8 +34,7 @@ uint64_t get_max_served_count(const ModelCluster::Statistics& statistics) {
 class HeatPolicyTest : public testing::TestWithParam<int> {
  protected:
   void start_cluster(double rate_per_shard, uint32_t shard_count = kShardCount) {
-    cluster = std::make_unique<ModelCluster>(shard_count, GetParam(),
-                                             BalancerSettings{.merge_row_count = 100});
+    cluster = std::make_unique<ModelCluster>(shard_count, GetParam(), settings);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
       cluster->assign_subtree(fmt::format("/home{}", shard), shard);
       for (uint64_t index = 0; index < kHomeFileCount; ++index)
@@ -58,6 +57,7 @@ class HeatPolicyTest : public testing::TestWithParam<int> {
     return cluster->list_owners(make_subtree_range("/home0/job"));
   }
 
+  BalancerSettings settings{.merge_row_count = 100};
   std::unique_ptr<ModelCluster> cluster;
   Traffic background;
 };
@@ -104,6 +104,7 @@ TEST_P(HeatPolicyTest, FormerImporterSplitsALaterBurstOfItsEarlierRate) {
 }
 
 TEST_P(HeatPolicyTest, SplitsPopulatedFlatDirectory) {
+  settings.max_range_record_count = 100'000;  // As in a large namespace: only heat splits it.
   start_cluster(6000);
   for (int index = 0; index < 80'000; ++index)
     cluster->create_entry(fmt::format("/home0/job/old{}", index));
@@ -184,7 +185,9 @@ TEST_P(HeatPolicyTest, StopsFollowingTreeWalkAndStillSplitsBurst) {
     size_t export_count = 0;
     for (int index = first_index; index < end_index; ++index) {
       const std::string subtree = fmt::format("/home{}/walk{}", index % 8, index);
-      export_count += run_for(30, {make_task_burst(kCapacity, subtree)}).started_exports.size();
+      export_count += absl::c_count_if(
+          run_for(30, {make_task_burst(kCapacity, subtree)}).started_exports,
+          [](const Export& migration) { return migration.reason == MoveReason::kHeat; });
     }
     return export_count;
   };

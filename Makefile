@@ -36,7 +36,7 @@ build: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) canopy
 
 test: configure
-	@scripts/install-packages.sh chromium prometheus
+	@scripts/install-packages.sh chromium chromium-sandbox prometheus
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
 

@@ -167,6 +167,8 @@ TEST_F(MountTest, EachSuccessOfRacingRenamesMovesTheFile) {
       const int error = get_errno(rename((mount / std::to_string(round % 2) / "file").c_str(),
                                          (mount / std::to_string(1 - round % 2) / "file").c_str()));
       EXPECT_THAT(error, testing::AnyOf(0, ENOENT));
+      // Caches the name, so that a later rename revalidates it.
+      std::ignore = fs::exists(mount / std::to_string(round / 2 % 2) / "file");
       if (error == 0) balance += round % 2 == 0 ? 1 : -1;
     }
     return balance;

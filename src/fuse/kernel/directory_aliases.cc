@@ -1,5 +1,7 @@
 #include "fuse/kernel/directory_aliases.h"
 
+#include <algorithm>
+
 namespace canopy::fuse {
 namespace {
 
@@ -10,11 +12,11 @@ constexpr std::chrono::milliseconds kRetriedLookupTimeout{5000};
 
 }  // namespace
 
-void DirectoryAliases::record_lookup(fuse_session* session, const EntryName& name,
+void DirectoryAliases::record_lookup(fuse_session* session, pid_t thread, const EntryName& name,
                                      fuse_ino_t directory) {
   std::unique_lock lock(mutex_);
   std::erase_if(invalidations_, [](const auto& entry) {
-    return entry.second.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    return entry.completion.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
   });
   const auto known = names_.find(directory);
   const bool has_new_parent = known != names_.end() && known->second.first != name.first;
@@ -22,11 +24,17 @@ void DirectoryAliases::record_lookup(fuse_session* session, const EntryName& nam
     auto invalidate_entry = [session, old = known->second] {
       fuse_lowlevel_notify_inval_entry(session, old.first, old.second.c_str(), old.second.size());
     };
-    invalidations_.emplace(directory, std::async(std::launch::async, std::move(invalidate_entry)));
+    invalidations_.push_back(
+        {directory, thread, std::async(std::launch::async, std::move(invalidate_entry))});
   }
   set_name(directory, name);
-  if (!invalidations_.contains(directory)) return;
-  const std::shared_future<void> latest = std::prev(invalidations_.upper_bound(directory))->second;
+  // A retried call waits in its first lookup, before it can take the old parent's lock again.
+  const auto pending =
+      std::find_if(invalidations_.rbegin(), invalidations_.rend(), [&](const auto& entry) {
+        return entry.directory == directory || (thread != 0 && entry.thread == thread);
+      });
+  if (pending == invalidations_.rend()) return;
+  const std::shared_future<void> latest = pending->completion;
   lock.unlock();
   latest.wait_for(has_new_parent ? kFirstLookupTimeout : kRetriedLookupTimeout);
 }

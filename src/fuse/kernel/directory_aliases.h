@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <string>
+#include <vector>
 
 namespace canopy::fuse {
 
@@ -18,7 +19,8 @@ class DirectoryAliases {
   using EntryName = std::pair<fuse_ino_t, std::string>;  // The parent and the name in it.
 
   // Call before a reply tells the kernel that `name` refers to `directory`. May wait.
-  void record_lookup(fuse_session* session, const EntryName& name, fuse_ino_t directory);
+  void record_lookup(fuse_session* session, pid_t thread, const EntryName& name,
+                     fuse_ino_t directory);
   // Call after a rename of any file type on this mount.
   void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
   void forget_directory(fuse_ino_t directory);
@@ -26,6 +28,12 @@ class DirectoryAliases {
   void wait_for_invalidations() { invalidations_.clear(); }
 
  private:
+  struct Invalidation {
+    fuse_ino_t directory = 0;
+    pid_t thread = 0;
+    std::shared_future<void> completion;
+  };
+
   // These require `mutex_`.
   void set_name(fuse_ino_t directory, const EntryName& name);
   // Returns the directory that had `name`, or 0.
@@ -34,7 +42,7 @@ class DirectoryAliases {
   std::mutex mutex_;
   std::map<fuse_ino_t, EntryName> names_;
   std::map<EntryName, fuse_ino_t> directories_;  // The inverse of `names_`.
-  std::multimap<fuse_ino_t, std::shared_future<void>> invalidations_;
+  std::vector<Invalidation> invalidations_;      // Oldest first.
 };
 
 }  // namespace canopy::fuse

@@ -29,7 +29,8 @@ void record_alias(KernelRequest& request, uint64_t directory, std::string_view n
                   const fuse_entry_param& entry) {
   if (!S_ISDIR(entry.attr.st_mode)) return;
   KernelConnection& connection = get_connection(request.native);
-  connection.aliases.record_lookup(connection.session, {directory, std::string(name)}, entry.ino);
+  connection.aliases.record_lookup(connection.session, request.get_thread(),
+                                   {directory, std::string(name)}, entry.ino);
 }
 
 Status handle_lookup(KernelRequest& request, fuse_ino_t directory, const char* name) {

@@ -51,12 +51,13 @@ class PathWalk {
     Result<KnownInode> result;
   };
 
-  struct FinishedLookup {
+  struct SourceLookup {
     uint64_t directory = 0;
-    std::string name;
     Attributes attributes;
   };
 
+  bool detect_renamed_source(uint64_t directory, std::string_view name,
+                             const Attributes& attributes);
   void prepend_path(std::string_view path);
   // Drops the names before `name`, or all.
   void skip_to_name(std::string_view name);
@@ -67,8 +68,7 @@ class PathWalk {
   std::vector<Result<KnownInode>> results_;
   uint64_t position_ = 0;  // The inode that the next result is relative to.
   Attributes stat_attributes_;
-  FinishedLookup last_lookup_;  // Of a rename, before its destination.
-  bool has_failed_at_destination_ = false;
+  std::optional<SourceLookup> source_lookup_;  // What the kernel has received for a rename.
   // A rename looks up its source only after the ancestors of its destination.
   std::optional<DeferredLookup> rename_source_;
 };

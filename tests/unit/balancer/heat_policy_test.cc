@@ -112,6 +112,14 @@ TEST_P(HeatPolicyTest, SplitsPopulatedFlatDirectory) {
   EXPECT_LE(run_for(100, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 10 * kMillisecond);
 }
 
+TEST_P(HeatPolicyTest, SplitsFlatDirectoryAboveTheSizeLimit) {
+  start_cluster(6000);
+  for (int index = 0; index < 80'000; ++index)
+    cluster->create_entry(fmt::format("/home0/job/old{}", index));
+  EXPECT_LE(run_for(500, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 300 * kMillisecond);
+  EXPECT_LE(run_for(500, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 10 * kMillisecond);
+}
+
 TEST_P(HeatPolicyTest, SpreadsSlowBurstInSmallIdleCluster) {
   start_cluster(10, 3);
   run_for(700, {make_task_burst(2000)});

@@ -82,3 +82,18 @@ With both fixes on the current code, seeds 1 to 500 passed.
 No seed had a wrong answer or a loss. In seed 173838, requests had not finished 60 s after the faults stopped. The cause was a congestion
 collapse, which [overload.md](overload.md) describes with its fix. Over the following protocol changes, 6,000 new seeds passed, in four
 runs on successive commits. The 200,000 were not repeated.
+
+## 292,000 seeds after the speed work
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| bf158af | 1,000,001 to 1,072,000 | All passed |
+| 8b740fd | 173838, and 2,000,001 to 2,200,000 | Two inconclusive searches; all others passed |
+| affaffd, which changes only the mount | 3,000,001 to 3,020,000 | All passed |
+
+Both inconclusive histories are linearizable. Each seed passed with a temporary restriction of its history, which can only remove orders:
+
+- **2106630:** the search put an exchange of `/bulk` after two creates, and a listing contradicted that about 160 events later. It passes with the exchange ordered first.
+- **2134215:** the search applied three creates with an unknown outcome, which a listing contradicted about 650 events later. It passes without them.
+
+Planning the blocked listing at each earlier step resolved neither, so the search is unchanged and both seeds still report `inconclusive`.

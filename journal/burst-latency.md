@@ -161,3 +161,11 @@ server's capacity.
 
 `hard-links` needs two splits. The four inodes get no accesses of their own until the first split has made the
 links remote, and the second split follows about 45 ms later.
+
+`write-rename` and `hard-links` at 350,000 creates/s keep a backlog for the whole burst; neither was profiled. The first
+makes 1.15 million calls/s with the background, more than the million creates/s at which this machine already loses
+relief. The second sends about 110,000 calls/s to each of four inodes, and an owner was saturated near that rate.
+
+With the size limit of 25,000, `creates` at 800,000/s had no relief in three runs (median write 9 to 14 ms). Earlier, with
+100,000 and a slightly different trace, it had 200 and 100 ms, and none on a busy host. The two were not alternated, so a
+regression is possible but not shown.

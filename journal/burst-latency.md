@@ -163,7 +163,7 @@ server's capacity.
 links remote, and the second split follows about 45 ms later.
 
 `write-rename` and `hard-links` at 350,000 creates/s keep a backlog for the whole burst; neither was profiled. The first
-makes 1.15 million calls/s with the background, more than the million creates/s at which this machine already loses
+makes about 1.2 million calls/s with the background, more than the million creates/s at which this machine already loses
 relief. The second sends about 110,000 calls/s to each of four inodes, and an owner was saturated near that rate.
 
 With the size limit of 25,000, `creates` at 800,000/s had no relief in three runs (median write 9 to 14 ms). Earlier, with

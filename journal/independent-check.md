@@ -131,3 +131,9 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
 | `StopsFollowingTreeWalkAndStillSplitsBurst` | The same bound on exports by heat. The lower size limit adds nine exports by size, which no bound covers. |
 | `SplitsPopulatedFlatDirectory` | **Weaker:** it no longer uses the default size limit, under which 8 of 12 seeds need up to 500 ms instead of 400. `SplitsFlatDirectoryAboveTheSizeLimit` now covers the default, with 500 ms. |
 | All others | Refactorings, or exact values of a changed behaviour. |
+
+### Tests that failed once
+
+- `MountTest.EachSuccessOfRacingRenamesMovesTheFile` failed under ThreadSanitizer at 53930ad (`total_balance` -1 instead of 0), before the last fix of
+  finding 9. At 32d8592 it passed 128 of 128 runs. It has no seed, and it is not proven that the fix removed that cause.
+- `RefusesLanesBeyondLimit` failed with a test binary older than the server's token bucket, and one `bench peak` failed after pinning. Neither recurred or was diagnosed.

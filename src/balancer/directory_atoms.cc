@@ -9,7 +9,6 @@ namespace canopy {
 namespace {
 
 constexpr double kMaxSubdirectoryFraction = 0.25;
-constexpr size_t kMaxSamplesPerListing = 200;
 
 // The parent's placement and the directory's hash32. `placement` is not the root's.
 std::string_view get_entry_prefix(std::string_view placement) {

@@ -9,6 +9,9 @@
 
 namespace canopy {
 
+// A directory is listed often if at least one in this many of its samples is a listing.
+inline constexpr size_t kMaxSamplesPerListing = 200;
+
 // The most samples with which a directory is indivisible. A small one that is listed often always
 // is, because each of its owners would serve every listing.
 struct AtomLimits {

@@ -131,7 +131,7 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
           samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),
       .max_small_sample_count = busy_fraction < kSmallDirectoryBusyFraction
                                     ? samples.size()
-                                    : limits.max_slot_sample_count,
+                                    : std::min(limits.max_slot_sample_count, kMaxSamplesPerListing),
       .small_record_count = context_.settings.small_directory_record_count};
   collapse_directories(samples, atom_limits, context_.state);
   const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);

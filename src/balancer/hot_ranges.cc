@@ -71,12 +71,16 @@ class HotRangeSelector {
     absl::c_stable_sort(segments_, [&](const Segment& left, const Segment& right) {
       return get_cost(left) < get_cost(right);
     });
+    // Cold segments must not substitute for the samples of a slot that is too hot to move.
+    size_t movable_count = 0;
+    for (const Segment& segment : segments_) movable_count += segment.samples.size();
+    const size_t min_sample_count = std::min(limits_.sample_count, movable_count) / 2;
     std::vector<Segment> kept;
     size_t sample_count = 0;
     uint64_t record_count = 0;
     for (const Segment& segment : segments_) {
       if (sample_count + segment.samples.size() / 2 >= limits_.sample_count) continue;
-      if (2 * sample_count >= limits_.sample_count &&
+      if (sample_count > 0 && sample_count >= min_sample_count &&
           segment.record_count > limits_.cheap_record_count + kMaxRelativeCost * record_count *
                                                                   segment.samples.size() /
                                                                   sample_count) {

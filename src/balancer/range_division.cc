@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "balancer/cut_point.h"
 
@@ -24,26 +25,54 @@ size_t choose_sample_count(SampleSpan samples, double quota, size_t assigned_cou
   return std::upper_bound(samples.begin(), samples.end(), samples[max_count]) - samples.begin();
 }
 
+// The number of samples of each slot of `ranges`, in descending order.
+std::vector<size_t> count_slot_samples(const std::vector<SampledRange>& ranges) {
+  std::vector<size_t> counts;
+  for (const auto& [range, samples] : ranges) {
+    for (size_t index = 0; index < samples.size(); ++index) {
+      if (index == 0 || samples[index] != samples[index - 1]) counts.push_back(0);
+      ++counts.back();
+    }
+  }
+  std::sort(counts.rbegin(), counts.rend());
+  return counts;
+}
+
+// The samples per access/s of the `shares`. A slot above the mean quota occupies one importer
+// whatever its count, so the other importers divide only the other samples.
+double compute_quota_ratio(const std::vector<SampledRange>& ranges,
+                           std::span<const ImporterShare> shares) {
+  const std::vector<size_t> counts = count_slot_samples(ranges);
+  size_t sample_count = std::reduce(counts.begin(), counts.end());
+  size_t importer_count = shares.size();
+  for (const size_t count : counts) {
+    if (importer_count == 1 || count * importer_count <= sample_count) break;
+    sample_count -= count;
+    --importer_count;
+  }
+  double total_rate = 0;
+  for (const ImporterShare& share : shares) total_rate += share.access_rate;
+  return static_cast<double>(sample_count) / importer_count * shares.size() / total_rate;
+}
+
 }  // namespace
 
 std::vector<PlannedExport> divide_ranges(const std::vector<SampledRange>& ranges,
                                          const std::vector<ImporterShare>& shares) {
   std::vector<SampledRange> unassigned(ranges.rbegin(), ranges.rend());
-  size_t unassigned_count = 0;
-  for (const SampledRange& range : ranges) unassigned_count += range.samples.size();
-  double unassigned_rate = 0;
-  for (const ImporterShare& share : shares) unassigned_rate += share.access_rate;
-
   std::vector<PlannedExport> exports;
   for (const ImporterShare& share : shares) {
     const bool is_last = &share == &shares.back();
-    const double quota =
-        std::max(kMinQuota, unassigned_count * share.access_rate / unassigned_rate);
+    const double quota = std::max(
+        kMinQuota, share.access_rate *
+                       compute_quota_ratio(unassigned, {&share, std::to_address(shares.end())}));
     size_t assigned_count = 0;
     while (!unassigned.empty() && (is_last || assigned_count < (1 - kQuotaTolerance / 2) * quota)) {
       auto& [range, samples] = unassigned.back();
       const size_t count =
           is_last ? samples.size() : choose_sample_count(samples, quota, assigned_count);
+      // A slot is indivisible, so the quota may be closer without it.
+      if (!is_last && assigned_count > 0 && assigned_count + count / 2.0 > quota) break;
       assigned_count += count;
       if (count < samples.size()) {
         const std::string cut = make_cut(samples[count - 1], samples[count]);
@@ -54,8 +83,6 @@ std::vector<PlannedExport> divide_ranges(const std::vector<SampledRange>& ranges
       exports.push_back({std::move(range), share.importer, count});
       unassigned.pop_back();
     }
-    unassigned_count -= assigned_count;
-    unassigned_rate -= share.access_rate;
   }
   return exports;
 }

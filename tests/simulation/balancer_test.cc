@@ -141,6 +141,21 @@ TEST_F(BalancerTest, RenamesInsideDirectoriesStayLocalAfterSplit) {
   EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
 }
 
+TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
+  start_cluster({.small_directory_record_count = 1});
+  create_tree("/job");
+  create_tree("/genome");
+  const auto make_task = [](const std::string& root, uint64_t index) {
+    const std::string path = make_nested_path(root, index);
+    return std::vector{make_link(fmt::format("/genome/reference{}", index % 4), path),
+                       make_stat(path), make_unlink(path)};
+  };
+  for (int step = 0; step < 100 && fetch_subtree_owners("/job").size() == 1; ++step) {
+    run_tasks(make_task, "/job", 10'000, 10);
+  }
+  EXPECT_GE(fetch_subtree_owners("/genome").size(), 4);
+}
+
 TEST_F(BalancerTest, PinSurvivesFailoverAndEndsWithUnpin) {
   start_cluster({.max_range_record_count = 500});
   create_tree("/job");

@@ -90,6 +90,10 @@ class HotRangesTest : public testing::Test {
       sampler.record_access(make_test_key(fmt::format("{}/d{}/f", directory, index)));
   }
 
+  void add_slot_accesses(const std::string& path, int access_count) {
+    for (int index = 0; index < access_count; ++index) sampler.record_access(make_test_key(path));
+  }
+
   std::vector<SampledRange> select_ranges(size_t sample_count) {
     samples = sampler.list_samples(0);
     const HotRangeLimits limits{.sample_count = sample_count,
@@ -123,6 +127,29 @@ TEST_F(HotRangesTest, PrefersFewerRecordsAtEqualHeat) {
   const auto ranges = select_ranges(100);
   ASSERT_EQ(ranges.size(), 1);
   EXPECT_EQ(ranges[0].range, make_subtree_range("/small"));
+}
+
+TEST_F(HotRangesTest, SelectsNoColdSegmentInsteadOfAnImmovableSlot) {
+  add_files("/cold", 50'000);
+  add_accesses("/cold", 10);
+  add_accesses("/job", 40);
+  add_slot_accesses("/hot", 200);
+  const auto ranges = select_ranges(230);
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges[0].range, make_subtree_range("/job"));
+}
+
+TEST_F(HotRangesTest, DivisionUsesEveryImporterDespiteHotSlots) {
+  add_accesses("/job", 120);
+  for (const char* path : {"/a", "/b", "/c"}) add_slot_accesses(path, 90);
+  std::vector<ImporterShare> shares;
+  for (ShardId importer = 0; importer < 9; ++importer) shares.push_back({importer, 1000});
+  std::map<ShardId, size_t> sample_counts;
+  for (const PlannedExport& planned : divide_ranges(select_ranges(390), shares)) {
+    sample_counts[planned.importer] += planned.sample_count;
+  }
+  EXPECT_EQ(sample_counts.size(), shares.size());
+  for (const auto& [importer, sample_count] : sample_counts) EXPECT_LE(sample_count, 110);
 }
 
 TEST_F(HotRangesTest, DivisionIsContiguousAndProportional) {

@@ -40,7 +40,9 @@ const ClusterMap& BlockingClient::wait_for_cluster_map() {
 }
 
 Response BlockingClient::execute_request(Request request) {
-  return std::move(execute_requests({std::move(request)}).front());
+  std::vector<Request> requests;
+  requests.push_back(std::move(request));
+  return std::move(execute_requests(std::move(requests)).front());
 }
 
 std::vector<Response> BlockingClient::execute_requests(std::vector<Request> requests) {

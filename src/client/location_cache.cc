@@ -8,10 +8,6 @@
 namespace canopy {
 namespace {
 
-const Location& get_anchor_location(const Request& request) {
-  return request.operation == Operation::kLink ? request.destination : request.location;
-}
-
 uint64_t extend_path_hash(uint64_t path_hash, std::string_view component) {
   return (std::rotl(path_hash, 23) ^ hash_name(component)) * 0x9e3779b97f4a7c15;
 }

@@ -61,6 +61,11 @@ struct AttemptId {
 };
 CANOPY_FIELDS(AttemptId, request, attempt)
 
+// The path from which a client predicts the anchor. A link starts at its new name.
+inline const Location& get_anchor_location(const Request& request) {
+  return request.operation == Operation::kLink ? request.destination : request.location;
+}
+
 struct ClientRequest {
   AttemptId id;
   // The slot on whose owner the request starts. Any slot gives the right answer; the predicted one
@@ -74,6 +79,10 @@ struct ClientRequest {
   uint64_t hints_after_ms = 0;
   Request request;
   Handle root;  // The directory that is "/". The entry server overwrites it with Peer::root.
+
+  // True for at most one request of a location cache in several milliseconds, so not for most of a
+  // pipeline, and never for a request whose anchor has been corrected.
+  bool accepts_hints() const { return hints_after_ms != 0; }
 };
 CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, is_region_unknown,
               hints_after_ms, request, root)
@@ -85,7 +94,7 @@ enum class ReplyStatus : uint8_t {
   kOverLimit,   // This attempt was not executed: its client is over a limit (docs/security.md).
   kEvicted,     // This attempt was not executed: an administrator has evicted the client process.
   // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
-  // identifies. Only answers a first attempt with `hints_after_ms`, so at most once per request.
+  // identifies. Only answers a first attempt that accepts hints, so at most once per request.
   kMispredicted,
 };
 

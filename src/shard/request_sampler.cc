@@ -7,8 +7,7 @@ constexpr size_t kMaxDirectorySize = 512;  // A longer path is attributed to an 
 
 // The directory whose entries `request` reads or changes, with a trailing slash.
 std::string get_accessed_directory(const Request& request) {
-  const Location& location =
-      request.operation == Operation::kLink ? request.destination : request.location;
+  const Location& location = get_anchor_location(request);
   if (!location.path.starts_with('/')) return {};
   std::string path = location.path.substr(0, kMaxDirectorySize);
   if (request.operation == Operation::kReaddir && path.size() < kMaxDirectorySize) path += '/';

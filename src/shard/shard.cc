@@ -188,7 +188,7 @@ class Shard::Components : public BalancerHost {
 
   void record_access(std::string_view key, const ClientRequest& request) {
     balancer_.record_access(key);
-    if (request.hints_after_ms != 0) balancer_.record_client_arrival();
+    if (request.accepts_hints()) balancer_.record_client_arrival();
   }
 
   void start_task(std::unique_ptr<Task> task) {

@@ -59,7 +59,7 @@ void RequestGate::refuse_transaction(const Transaction& transaction) {
 
 bool RequestGate::correct_anchor(const Transaction& transaction, const PlacementHint& hint) {
   const ClientRequest& request = transaction.client_request;
-  if (request.id.attempt > 0 || request.hints_after_ms == 0) return false;
+  if (request.id.attempt > 0 || !request.accepts_hints()) return false;
   mark_trace_point("transaction.corrected_anchor");
   const ReplyHeader header{.id = request.id,
                            .status = ReplyStatus::kMispredicted,
@@ -134,7 +134,7 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
     header.range_hints = transport_.ownership.get_map().list_rows_around(
         request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
-  if (request.hints_after_ms != 0)
+  if (request.accepts_hints())
     transport_.gossip.append_hot_rows(request.hints_after_ms, header.range_hints);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);

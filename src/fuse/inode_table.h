@@ -1,5 +1,5 @@
-// The inodes that the kernel refers to. A FUSE node id is the inode number, except that the
-// mount's root directory always has kRootInodeNumber.
+// The inodes that the kernel refers to. The mount's root directory is stored under
+// kRootInodeNumber.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

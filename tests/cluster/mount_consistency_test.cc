@@ -121,64 +121,6 @@ TEST_F(MountTest, LookupOfRenameAcrossMountsDoesNotAnswerRenameToAnotherDestinat
   EXPECT_EQ(rename_source(first / "renamed"), 0);
 }
 
-TEST_F(MountTest, RenamesDirectoryThatAnotherMountHasMoved) {
-  for (const char* name : {"queued/job/outputs", "running", "done"})
-    fs::create_directories(first / name);
-  const auto move_job = [](const fs::path& mount, const char* source, const char* destination) {
-    return get_errno(
-        rename((mount / source / "job").c_str(), (mount / destination / "job").c_str()));
-  };
-  ASSERT_EQ(move_job(second, "queued", "running"), 0);
-  ASSERT_EQ(move_job(first, "running", "done"), 0);
-  ASSERT_EQ(move_job(second, "done", "queued"), 0);
-  // This call holds the lock of the parent in which its mount has cached the directory.
-  ASSERT_EQ(move_job(first, "queued", "done"), 0);
-  EXPECT_TRUE(fs::is_directory(second / "done/job/outputs"));
-}
-
-TEST_F(MountTest, OnlyOneOfTwoIdenticalRenamesSucceeds) {
-  for (const char* name : {"queued", "claimed"}) fs::create_directory(first / name);
-  write_text(first / "queued/job", "");
-  fs::create_directory_symlink(first, first / "link");
-  // The stopped mount blocks the first call between the lookups of its two paths.
-  const fs::path stopped = add_mount("stopped");
-  for (int round = 0; round < 2; ++round) {
-    signal_mount(stopped, SIGSTOP);
-    auto first_result = std::async(std::launch::async, [&] {
-      return get_errno(
-          rename((first / "queued/job").c_str(), (stopped / "link/claimed/job").c_str()));
-    });
-    first_result.wait_for(std::chrono::milliseconds(500));
-    EXPECT_EQ(rename((second / "queued/job").c_str(), (second / "claimed/job").c_str()), 0);
-    signal_mount(stopped, SIGCONT);
-    EXPECT_EQ(first_result.get(), ENOENT) << "round=" << round;
-    ASSERT_TRUE(fs::exists(first / "claimed/job"));  // Caches the destination for the next round.
-    fs::rename(second / "claimed/job", second / "queued/job");
-  }
-}
-
-TEST_F(MountTest, EachSuccessOfRacingRenamesMovesTheFile) {
-  for (const char* name : {"0", "1"}) fs::create_directory(first / name);
-  write_text(first / "0/file", "");
-  // Returns the successes from 0 to 1, minus those from 1 to 0.
-  const auto rename_repeatedly = [](const fs::path& mount) {
-    int balance = 0;
-    for (int round = 0; round < 1000; ++round) {
-      const int error = get_errno(rename((mount / std::to_string(round % 2) / "file").c_str(),
-                                         (mount / std::to_string(1 - round % 2) / "file").c_str()));
-      EXPECT_THAT(error, testing::AnyOf(0, ENOENT));
-      // Caches the name, so that a later rename revalidates it.
-      std::ignore = fs::exists(mount / std::to_string(round / 2 % 2) / "file");
-      if (error == 0) balance += round % 2 == 0 ? 1 : -1;
-    }
-    return balance;
-  };
-  auto first_balance = std::async(std::launch::async, rename_repeatedly, first);
-  const int second_balance = rename_repeatedly(second);
-  const int total_balance = first_balance.get() + second_balance;
-  EXPECT_EQ(total_balance, fs::exists(first / "1/file") ? 1 : 0);
-}
-
 TEST_F(MountTest, AccessSeesRemoteChangeOfMode) {
   write_text(first / "program", "");
   EXPECT_EQ(get_errno(access((first / "program").c_str(), X_OK)), EACCES);

@@ -39,7 +39,7 @@ Result<bool> publish_writes(KernelRequest& request, uint64_t inode_number) {
   return file ? file->publish_size(request) : false;
 }
 
-Status handle_getattr(KernelRequest& request, fuse_ino_t inode_number, fuse_file_info* info) {
+Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   if (info == nullptr) {
     ASSIGN_OR_RETURN(has_fetched_attributes, publish_writes(request, inode_number));
     if (has_fetched_attributes) return send_attributes(request, inode_number);
@@ -102,7 +102,7 @@ bool is_chmod_for_write(KernelRequest& request, const Request& setattr) {
   return call && call->is_write();
 }
 
-Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct stat* values,
+Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
@@ -120,7 +120,7 @@ Status handle_setattr(KernelRequest& request, fuse_ino_t inode_number, struct st
   return send_attributes(request, inode_number);
 }
 
-Status handle_access(KernelRequest& request, fuse_ino_t inode_number, int access) {
+Status handle_access(KernelRequest& request, uint64_t inode_number, int access) {
   if (request.walk.has_ended_at(inode_number) &&
       request.walk.is_call_current(request.get_thread())) {
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
@@ -130,7 +130,7 @@ Status handle_access(KernelRequest& request, fuse_ino_t inode_number, int access
   return send_status(request, request.execute_at(inode_number, check).get_status());
 }
 
-Status handle_statfs(KernelRequest& request, fuse_ino_t /*inode_number*/) {
+Status handle_statfs(KernelRequest& request, uint64_t /*inode_number*/) {
   ASSIGN_OR_RETURN(usage, request.file_system.data.read_usage());
   usage.f_namemax = kMaxNameSize;
   return send_reply(request, fuse_reply_statfs, &usage);
@@ -145,7 +145,7 @@ Status send_xattr_value(KernelRequest& request, uint64_t inode_number, Request q
   return send_reply(request, fuse_reply_buf, value.data(), value.size());
 }
 
-Status handle_getxattr(KernelRequest& request, fuse_ino_t inode_number, const char* name,
+Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        size_t buffer_size) {
   if (name == kCapabilityXattr) return {ENODATA};
   const bool is_posix_acl = std::string_view(name).starts_with("system.");
@@ -154,11 +154,11 @@ Status handle_getxattr(KernelRequest& request, fuse_ino_t inode_number, const ch
                           buffer_size);
 }
 
-Status handle_listxattr(KernelRequest& request, fuse_ino_t inode_number, size_t buffer_size) {
+Status handle_listxattr(KernelRequest& request, uint64_t inode_number, size_t buffer_size) {
   return send_xattr_value(request, inode_number, {Operation::kListXattr}, buffer_size);
 }
 
-Status handle_setxattr(KernelRequest& request, fuse_ino_t inode_number, const char* name,
+Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        const char* value, size_t size, int flags) {
   if (name == kCapabilityXattr || name == kSelinuxXattr) return {EOPNOTSUPP};
   Request change{.operation = Operation::kSetXattr, .name = name, .value = {value, size}};
@@ -167,7 +167,7 @@ Status handle_setxattr(KernelRequest& request, fuse_ino_t inode_number, const ch
   return send_status(request, request.execute_at(inode_number, std::move(change)).get_status());
 }
 
-Status handle_removexattr(KernelRequest& request, fuse_ino_t inode_number, const char* name) {
+Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const char* name) {
   const Request change{.operation = Operation::kRemoveXattr, .name = name};
   return send_status(request, request.execute_at(inode_number, change).get_status());
 }
@@ -179,7 +179,7 @@ void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
   handlers.setattr = dispatch_request<handle_setattr>;
   handlers.access = dispatch_request<handle_access>;
   handlers.statfs = dispatch_request<handle_statfs>;
-  handlers.getxattr = dispatch_request<handle_getxattr>;
+  handlers.getxattr = dispatch_request<handle_getxattr, /*kEndsLookups=*/false>;
   handlers.listxattr = dispatch_request<handle_listxattr>;
   handlers.setxattr = dispatch_request<handle_setxattr>;
   handlers.removexattr = dispatch_request<handle_removexattr>;

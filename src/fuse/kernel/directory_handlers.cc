@@ -66,13 +66,13 @@ Status fetch_page(KernelRequest& request, uint64_t directory, off_t offset,
   return {};
 }
 
-Status handle_opendir(KernelRequest& request, fuse_ino_t directory, fuse_file_info* info) {
+Status handle_opendir(KernelRequest& request, uint64_t directory, fuse_file_info* info) {
   RETURN_IF_ERROR(check_open_access(request, directory, R_OK));
   info->fh = request.get_descriptions().add_description(DirectoryDescription{});
   return send_reply(request, fuse_reply_open, info);
 }
 
-Status handle_readdir(KernelRequest& request, fuse_ino_t directory, size_t size, off_t offset,
+Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, off_t offset,
                       fuse_file_info* info) {
   auto& page = get_description<DirectoryDescription>(info);
   EntryBuffer buffer(request, size);
@@ -97,7 +97,7 @@ Status handle_readdir(KernelRequest& request, fuse_ino_t directory, size_t size,
   return buffer.send_entries();
 }
 
-Status handle_releasedir(KernelRequest& request, fuse_ino_t /*directory*/, fuse_file_info* info) {
+Status handle_releasedir(KernelRequest& request, uint64_t /*directory*/, fuse_file_info* info) {
   request.get_descriptions().remove_description(info->fh);
   return send_status(request, {});
 }
@@ -108,7 +108,7 @@ Status handle_releasedir(KernelRequest& request, fuse_ino_t /*directory*/, fuse_
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   handlers.opendir = dispatch_request<handle_opendir>;
   handlers.readdir = dispatch_request<handle_readdir>;
-  handlers.releasedir = dispatch_request<handle_releasedir>;
+  handlers.releasedir = dispatch_request<handle_releasedir, /*kEndsLookups=*/false>;
 }
 
 }  // namespace canopy::fuse

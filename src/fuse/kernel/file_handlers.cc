@@ -6,14 +6,23 @@ namespace {
 
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
-// Opens the file, and closes it again unless `prepare` succeeds.
+Status close_node(KernelRequest& request, const std::shared_ptr<OpenFile>& file) {
+  request.nodes.remove_open(request.node);
+  return request.file_system.files.close_file(request, file);
+}
+
+// Opens the file through `request.node`, and closes it again unless `prepare` succeeds.
 Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint64_t inode_number,
                                                    absl::FunctionRef<Status(OpenFile&)> prepare) {
   OpenFileTable& files = request.file_system.files;
   ASSIGN_OR_RETURN(file, files.open_file(request, inode_number));
+  if (const Status status = request.nodes.add_open(request.node); !status.is_ok()) {
+    std::ignore = files.close_file(request, file);
+    return status;
+  }
   const Status status = prepare(*file);
   if (status.is_ok()) return std::move(file);
-  std::ignore = files.close_file(request, file);
+  std::ignore = close_node(request, file);
   // ESTALE makes the kernel repeat the lookup and the open.
   return file->is_lost() ? Status{ESTALE} : status;
 }
@@ -37,7 +46,7 @@ Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file
   return {};
 }
 
-Status handle_open(KernelRequest& request, fuse_ino_t inode_number, fuse_file_info* info) {
+Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   RETURN_IF_ERROR(open_description(request, inode_number, info, /*is_new=*/false));
   return send_reply(request, fuse_reply_open, info);
 }
@@ -57,20 +66,22 @@ Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
   }
 }
 
-Status handle_create(KernelRequest& request, fuse_ino_t directory, const char* name, mode_t mode,
+Status handle_create(KernelRequest& request, uint64_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(
       response, create_or_find_file(request, directory, name, mode, (info->flags & O_EXCL) != 0));
-  ASSIGN_OR_RETURN(entry,
-                   request.make_entry(directory, {response.handle, response.attributes, sequence}));
-  const Status status = open_description(request, entry.ino, info, response.created);
+  ASSIGN_OR_RETURN(entry, request.make_entry({request.node, name},
+                                             {response.handle, response.attributes, sequence}));
+  request.node = entry.ino;
+  const Status status =
+      open_description(request, response.attributes.inode_number, info, response.created);
   if (status.is_ok()) return send_reply(request, fuse_reply_create, &entry, info);
-  request.file_system.inodes.remove_references(entry.ino, 1);
+  request.remove_references(entry.ino, 1);
   return status;
 }
 
-Status handle_read(KernelRequest& request, fuse_ino_t /*inode_number*/, size_t size, off_t offset,
+Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
                    fuse_file_info* info) {
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
   ASSIGN_OR_RETURN(read_size,
@@ -78,7 +89,7 @@ Status handle_read(KernelRequest& request, fuse_ino_t /*inode_number*/, size_t s
   return send_reply(request, fuse_reply_buf, buffer.get(), read_size);
 }
 
-Status handle_write(KernelRequest& request, fuse_ino_t inode_number, const char* bytes, size_t size,
+Status handle_write(KernelRequest& request, uint64_t inode_number, const char* bytes, size_t size,
                     off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_description(info);
   // The kernel's offset for an append ignores what other mounts have written.
@@ -92,13 +103,13 @@ Status handle_write(KernelRequest& request, fuse_ino_t inode_number, const char*
   return send_reply(request, fuse_reply_write, written_size);
 }
 
-Status handle_fsync(KernelRequest& request, fuse_ino_t /*inode_number*/, int /*is_data_only*/,
+Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
                     fuse_file_info* info) {
   return send_status(request, get_description(info).file->sync_contents(request));
 }
 
 // Each close(2) sends a flush, and removes the fcntl locks of its process.
-Status handle_flush(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info) {
+Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   OpenFile& file = *get_description(info).file;
   RETURN_IF_ERROR(file.publish_writes(request));
   const auto is_closing_process = [&](const LockOwner& owner, OpenFile::Description) {
@@ -109,13 +120,13 @@ Status handle_flush(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_fi
 }
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
-Status handle_release(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info) {
+Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& released = get_description(info);
   std::ignore = released.file->unlock_owners(
       request, [&](const LockOwner&, OpenFile::Description description) {
         return description == &released;
       });
-  const Status status = request.file_system.files.close_file(request, released.file);
+  const Status status = close_node(request, released.file);
   request.get_descriptions().remove_description(info->fh);
   return send_status(request, status);
 }
@@ -144,17 +155,17 @@ Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t si
     return file.resize_contents(request, request.get_user(), size);
   };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, resize));
-  return request.file_system.files.close_file(request, file);
+  return close_node(request, file);
 }
 
 void add_file_handlers(fuse_lowlevel_ops& handlers) {
   handlers.open = dispatch_request<handle_open>;
   handlers.create = dispatch_request<handle_create>;
-  handlers.read = dispatch_request<handle_read>;
-  handlers.write = dispatch_request<handle_write>;
+  handlers.read = dispatch_request<handle_read, /*kEndsLookups=*/false>;
+  handlers.write = dispatch_request<handle_write, /*kEndsLookups=*/false>;
   handlers.fsync = dispatch_request<handle_fsync>;
   handlers.flush = dispatch_request<handle_flush>;
-  handlers.release = dispatch_request<handle_release>;
+  handlers.release = dispatch_request<handle_release, /*kEndsLookups=*/false>;
 }
 
 }  // namespace canopy::fuse

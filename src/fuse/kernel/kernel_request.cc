@@ -38,9 +38,11 @@ struct stat convert_attributes(const Attributes& attributes) {
   return result;
 }
 
-KernelRequest::KernelRequest(fuse_req_t request)
+KernelRequest::KernelRequest(fuse_req_t request, NodeId target)
     : native(request),
+      node(target),
       file_system(get_connection(request).file_system),
+      nodes(get_connection(request).nodes),
       walk(file_system.walks.take_walk(get_thread())),
       session_(get_connection(request).session) {}
 
@@ -104,15 +106,23 @@ Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) const {
   return convert_attributes(inode.attributes);
 }
 
-Result<fuse_entry_param> KernelRequest::make_entry(uint64_t directory, KnownInode inode) const {
-  const uint64_t inode_number = inode.attributes.inode_number;
-  inode.parent_inode_number = directory;
+Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) const {
+  inode.parent_inode_number = nodes.get_inode_number(name.parent);
   file_system.inodes.add_reference(inode);
-  Result<struct stat> attributes = make_stat(inode_number);
-  if (attributes.get_status().is_ok())
-    return fuse_entry_param{.ino = inode_number, .attr = attributes.get_value()};
-  file_system.inodes.remove_references(inode_number, 1);
-  return attributes.get_status();
+  Result<struct stat> attributes = make_stat(inode.attributes.inode_number);
+  if (!attributes.get_status().is_ok()) {
+    file_system.inodes.remove_references(inode.attributes.inode_number, 1);
+    return attributes.get_status();
+  }
+  const std::optional<SystemCall>& call = walk.get_system_call();
+  const LookupContext context{get_thread(), walk.node_version, call && call->is_retriable()};
+  return fuse_entry_param{.ino = nodes.add_reference(context, name, inode.attributes),
+                          .attr = attributes.get_value()};
+}
+
+void KernelRequest::remove_references(NodeId referenced, uint64_t count) const {
+  file_system.inodes.remove_references(nodes.get_inode_number(referenced), count);
+  nodes.remove_references(referenced, count);
 }
 
 }  // namespace canopy::fuse

@@ -4,8 +4,8 @@
 #include <fuse_lowlevel.h>
 
 #include "fuse/kernel/description_table.h"
-#include "fuse/kernel/directory_aliases.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/node_table.h"
 
 namespace canopy::fuse {
 
@@ -13,7 +13,7 @@ namespace canopy::fuse {
 struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
-  DirectoryAliases aliases;
+  NodeTable nodes;
   DescriptionTable descriptions;
 };
 
@@ -21,7 +21,7 @@ KernelConnection& get_connection(fuse_req_t request);
 
 class KernelRequest : public Caller {
  public:
-  explicit KernelRequest(fuse_req_t request);
+  KernelRequest(fuse_req_t request, NodeId target);
 
   bool is_interrupted(bool is_repeatable) override;
   // Whether the caller has received any signal, or the mount is ending.
@@ -39,17 +39,18 @@ class KernelRequest : public Caller {
                                    Request request = {.flags = kSkipDirectoryTimes});
   // The attributes in the InodeTable, with the size of unpublished writes.
   Result<struct stat> make_stat(uint64_t inode_number) const;
-  // Adds a reference to `inode`.
-  Result<fuse_entry_param> make_entry(uint64_t directory, KnownInode inode) const;
-  // Writes back and drops the kernel's cached pages of a file.
-  void invalidate_pages(uint64_t inode_number) const {
-    fuse_lowlevel_notify_inval_inode(session_, inode_number, 0, 0);
-  }
+  // Adds a reference to `inode`, which has `name`.
+  Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode) const;
+  void remove_references(NodeId referenced, uint64_t count) const;
+  // Writes back and drops the kernel's cached pages of `node`.
+  void invalidate_pages() const { fuse_lowlevel_notify_inval_inode(session_, node, 0, 0); }
   // Passes `walk` on to the thread's next request. Must precede the reply.
   void continue_walk() { file_system.walks.store_walk(get_thread(), std::move(walk)); }
 
   fuse_req_t native;
+  NodeId node;  // The one that the request is addressed to.
   FileSystem& file_system;
+  NodeTable& nodes;
   PathWalk walk;
 
  private:
@@ -60,11 +61,15 @@ class KernelRequest : public Caller {
 
 struct stat convert_attributes(const Attributes& attributes);
 
-// Adapts a handler to libfuse. A handler either replies and succeeds, or returns an error.
-template <auto kHandler, typename... Arguments>
-void dispatch_request(fuse_req_t native, Arguments... arguments) {
-  KernelRequest request(native);
-  const Status status = kHandler(request, arguments...);
+// Adapts a handler to libfuse, and replaces the first argument, a node id, by its inode number. A
+// handler either replies and succeeds, or returns an error. `kEndsLookups` must be false for a
+// request that can arrive between the two lookups of its thread's rename, such as an asynchronous
+// one.
+template <auto kHandler, bool kEndsLookups = true, typename... Arguments>
+void dispatch_request(fuse_req_t native, fuse_ino_t node, Arguments... arguments) {
+  KernelRequest request(native, node);
+  if (kEndsLookups) request.nodes.begin_other_request(request.get_thread(), node);
+  const Status status = kHandler(request, request.nodes.get_inode_number(node), arguments...);
   if (!status.is_ok()) fuse_reply_err(native, status.error);
 }
 

@@ -52,10 +52,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
       fuse_session_mount(session, options.mount_point.c_str()) != 0) {
     throw std::runtime_error("cannot mount on " + options.mount_point.native());
   }
-  const absl::Cleanup unmount = [&] {
-    connection.aliases.wait_for_invalidations();
-    fuse_session_unmount(session);
-  };
+  const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
   on_mounted();
   run_worker_pool(session);
 }

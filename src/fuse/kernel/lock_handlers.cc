@@ -32,7 +32,7 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   for (auto interval = kMinPollInterval;;
        interval = std::min(2 * interval, kInterruptPollInterval)) {
     ASSIGN_OR_RETURN(outcome, file.set_lock(request, lock, &description));
-    if (outcome.has_remote_changes) request.invalidate_pages(file.get_inode_number());
+    if (outcome.has_remote_changes) request.invalidate_pages();
     if (!outcome.conflict) return send_status(request, {});
     if (!is_blocking && --attempt_count == 0) return {EAGAIN};
     std::this_thread::sleep_for(interval);
@@ -40,7 +40,7 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   }
 }
 
-Status handle_getlk(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock) {
   ASSIGN_OR_RETURN(outcome,
                    get_description(info).file->test_lock(request, convert_lock(*lock, info)));
@@ -57,12 +57,12 @@ Status handle_getlk(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_fi
   return send_reply(request, fuse_reply_lock, lock);
 }
 
-Status handle_setlk(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+Status handle_setlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock, int is_blocking) {
   return acquire_lock(request, get_description(info), convert_lock(*lock, info), is_blocking != 0);
 }
 
-Status handle_flock(KernelRequest& request, fuse_ino_t /*inode_number*/, fuse_file_info* info,
+Status handle_flock(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     int operation) {
   const FileLock lock{.owner = {LockKind::kFlock, info->lock_owner},
                       .type = (operation & LOCK_SH) != 0   ? LockType::kShared

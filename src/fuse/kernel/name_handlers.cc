@@ -8,6 +8,7 @@ Result<KnownInode> lookup_name(KernelRequest& request, uint64_t directory, std::
   PathWalk& walk = request.walk;
   if (auto prefetched = walk.take_result(directory, name)) return std::move(*prefetched);
   const uint64_t sequence = request.file_system.session.get_status().sequence;
+  walk.node_version = request.nodes.get_version();
   Request lookup{.location = {{}, walk.predict_path(request.get_thread(), name)},
                  .flags = kEachName};
   if (walk.is_for_stat()) lookup.flags |= kWithAttributes;
@@ -25,108 +26,98 @@ Status check_special_file_access(KernelRequest& request, const Attributes& attri
   return request.check_access(attributes, get_open_access(flags));
 }
 
-void record_alias(KernelRequest& request, uint64_t directory, std::string_view name,
-                  const fuse_entry_param& entry) {
-  if (!S_ISDIR(entry.attr.st_mode)) return;
-  KernelConnection& connection = get_connection(request.native);
-  connection.aliases.record_lookup(connection.session, request.get_thread(),
-                                   {directory, std::string(name)}, entry.ino);
-}
-
-Status handle_lookup(KernelRequest& request, fuse_ino_t directory, const char* name) {
-  Result<KnownInode> result = lookup_name(request, directory, name);
-  if (request.walk.is_for_rename()) {
-    request.walk.hide_renamed_source(directory, name, result);
-    // The kernel repeats a failed revalidation as a lookup.
-    if (!result.get_status().is_ok()) request.continue_walk();
-  }
-  ASSIGN_OR_RETURN(inode, std::move(result));
+Status handle_lookup(KernelRequest& request, uint64_t directory, const char* name) {
+  const EntryName entry_name{request.node, name};
+  request.nodes.begin_lookup(request.get_thread(), entry_name);
+  ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name));
   RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
-  ASSIGN_OR_RETURN(entry, request.make_entry(directory, std::move(inode)));
-  record_alias(request, directory, name, entry);
+  ASSIGN_OR_RETURN(entry, request.make_entry(entry_name, std::move(inode)));
   request.continue_walk();
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
-Status handle_forget(KernelRequest& request, fuse_ino_t inode_number, uint64_t count) {
-  request.file_system.inodes.remove_references(inode_number, count);
-  if (!request.file_system.inodes.find_inode(inode_number).get_status().is_ok())
-    get_connection(request.native).aliases.forget_directory(inode_number);
+Status handle_forget(KernelRequest& request, uint64_t /*inode_number*/, uint64_t count) {
+  request.remove_references(request.node, count);
   fuse_reply_none(request.native);
   return {};
 }
 
-Status handle_readlink(KernelRequest& request, fuse_ino_t inode_number) {
+Status handle_readlink(KernelRequest& request, uint64_t inode_number) {
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   request.walk.follow_symlink(inode.symlink_target);
   request.continue_walk();
   return send_reply(request, fuse_reply_readlink, inode.symlink_target.c_str());
 }
 
-// Executes `creation` at `base`, and replies with the new entry of `directory`.
-Status add_entry(KernelRequest& request, uint64_t base, uint64_t directory,
+// Executes `creation` at `base`, and replies with the inode that then has `name`.
+Status add_entry(KernelRequest& request, uint64_t base, const EntryName& name,
                  const Request& creation) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, request.execute_at(base, creation));
-  ASSIGN_OR_RETURN(entry, request.make_entry(directory, {response.handle, response.attributes,
-                                                         sequence, creation.value}));
-  record_alias(request, directory, creation.location.path, entry);
+  ASSIGN_OR_RETURN(entry, request.make_entry(name, {response.handle, response.attributes, sequence,
+                                                    creation.value}));
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
-Status handle_mknod(KernelRequest& request, fuse_ino_t directory, const char* name, mode_t mode,
+Status handle_mknod(KernelRequest& request, uint64_t directory, const char* name, mode_t mode,
                     dev_t device) {
   return add_entry(
-      request, directory, directory,
+      request, directory, {request.node, name},
       {.operation = Operation::kMknod, .location = {{}, name}, .mode = mode, .device = device});
 }
 
-Status handle_mkdir(KernelRequest& request, fuse_ino_t directory, const char* name, mode_t mode) {
-  return add_entry(request, directory, directory,
+Status handle_mkdir(KernelRequest& request, uint64_t directory, const char* name, mode_t mode) {
+  return add_entry(request, directory, {request.node, name},
                    {.operation = Operation::kMkdir, .location = {{}, name}, .mode = mode});
 }
 
-Status handle_symlink(KernelRequest& request, const char* target, fuse_ino_t directory,
-                      const char* name) {
-  return add_entry(request, directory, directory,
+Status handle_symlink(KernelRequest& request, uint64_t directory, const char* name,
+                      const char* target) {
+  return add_entry(request, directory, {request.node, name},
                    {.operation = Operation::kSymlink, .location = {{}, name}, .value = target});
 }
 
-Status handle_link(KernelRequest& request, fuse_ino_t inode_number, fuse_ino_t directory,
+Result<KnownInode> find_node_inode(const KernelRequest& request, NodeId node) {
+  return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
+}
+
+Status handle_link(KernelRequest& request, uint64_t inode_number, NodeId parent_node,
                    const char* name) {
-  ASSIGN_OR_RETURN(parent, request.file_system.inodes.find_inode(directory));
-  return add_entry(request, inode_number, directory,
+  ASSIGN_OR_RETURN(parent, find_node_inode(request, parent_node));
+  return add_entry(request, inode_number, {parent_node, name},
                    {.operation = Operation::kLink, .destination = {parent.handle, name}});
 }
 
 template <Operation kOperation>
-Status handle_removal(KernelRequest& request, fuse_ino_t directory, const char* name) {
+Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
   return send_status(request, request.execute_at(directory, {kOperation, {{}, name}}).get_status());
 }
 
-Status handle_rename(KernelRequest& request, fuse_ino_t directory, const char* name,
-                     fuse_ino_t new_directory, const char* new_name, unsigned flags) {
+Status handle_rename(KernelRequest& request, uint64_t directory, const char* name,
+                     NodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
-  ASSIGN_OR_RETURN(new_parent, request.file_system.inodes.find_inode(new_directory));
+  ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
-  DirectoryAliases& aliases = get_connection(request.native).aliases;
-  aliases.record_rename({directory, name}, {new_directory, new_name},
-                        (flags & RENAME_EXCHANGE) != 0);
+  request.nodes.record_rename({request.node, name}, {new_parent_node, new_name},
+                              (flags & RENAME_EXCHANGE) != 0);
   return send_status(request, {});
 }
 
 }  // namespace
 
 void add_name_handlers(fuse_lowlevel_ops& handlers) {
-  handlers.lookup = dispatch_request<handle_lookup>;
-  handlers.forget = dispatch_request<handle_forget>;
+  handlers.lookup = dispatch_request<handle_lookup, /*kEndsLookups=*/false>;
+  handlers.forget = dispatch_request<handle_forget, /*kEndsLookups=*/false>;
   handlers.readlink = dispatch_request<handle_readlink>;
   handlers.mknod = dispatch_request<handle_mknod>;
   handlers.mkdir = dispatch_request<handle_mkdir>;
-  handlers.symlink = dispatch_request<handle_symlink>;
+  handlers.symlink = [](fuse_req_t native, const char* target, fuse_ino_t parent,
+                        const char* name) {
+    dispatch_request<handle_symlink>(native, parent, name, target);
+  };
   handlers.link = dispatch_request<handle_link>;
   handlers.unlink = dispatch_request<handle_removal<Operation::kUnlink>>;
   handlers.rmdir = dispatch_request<handle_removal<Operation::kRmdir>>;

@@ -12,11 +12,6 @@ bool is_ordinary_name(std::string_view name) {
   return !name.empty() && name != "." && name != "..";
 }
 
-std::string_view get_last_name(std::string_view path) {
-  path = path.substr(0, path.find_last_not_of('/') + 1);
-  return path.substr(path.rfind('/') + 1);
-}
-
 }  // namespace
 
 std::optional<Result<KnownInode>> PathWalk::take_result(uint64_t directory, std::string_view name) {
@@ -70,36 +65,6 @@ void PathWalk::store_results(uint64_t directory, uint64_t linked_sequence, Respo
     results_.emplace_back(KnownInode{std::move(entry->handle), *entry->attributes, linked_sequence,
                                      std::exchange(end.symlink_target, {})});
   }
-}
-
-void PathWalk::hide_renamed_source(uint64_t directory, std::string_view name,
-                                   Result<KnownInode>& result) {
-  if (result.get_status().is_ok()) {
-    if (!detect_renamed_source(directory, name, result.get_value().attributes)) return;
-    result = Status{ENOENT};
-  }
-  // The call may end here, and its results must not answer the next one.
-  results_.clear();
-  rename_source_.reset();
-}
-
-// The kernel looks up the ancestors of both paths, then the source, then the destination. It may
-// repeat any of these lookups.
-bool PathWalk::detect_renamed_source(uint64_t directory, std::string_view name,
-                                     const Attributes& attributes) {
-  const std::vector<std::string>& paths = system_call_->get_paths();
-  const bool has_source_name = name == get_last_name(paths[0]);
-  const bool is_destination = source_lookup_ && name == get_last_name(paths[1]) &&
-                              directory != source_lookup_->attributes.inode_number &&
-                              !(has_source_name && directory == source_lookup_->directory);
-  if (!is_destination) {
-    source_lookup_.reset();
-    if (has_source_name) source_lookup_ = SourceLookup{directory, attributes};
-    return false;
-  }
-  // A rename changes the ctime, so an equal one proves that both names existed at one instant.
-  return attributes.inode_number == source_lookup_->attributes.inode_number &&
-         attributes.ctime_ns != source_lookup_->attributes.ctime_ns;
 }
 
 void PathWalk::follow_symlink(std::string_view target) {

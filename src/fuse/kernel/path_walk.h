@@ -23,10 +23,6 @@ class PathWalk {
   // Stores the response to a kEachName request for the predicted path.
   void store_results(uint64_t directory, uint64_t linked_sequence, Response response);
   void follow_symlink(std::string_view target);
-  // Call with the result of each lookup of a rename. Replaces it with ENOENT if another mount has
-  // just renamed the source to this name, so that the cluster decides the call. The kernel would
-  // treat the two names as hard links, and report success without a request.
-  void hide_renamed_source(uint64_t directory, std::string_view name, Result<KnownInode>& result);
 
   // Whether the last lookup returned this inode for the last component of the call's path.
   bool has_ended_at(uint64_t inode_number) const {
@@ -39,10 +35,11 @@ class PathWalk {
   }
   bool has_results() const { return !results_.empty(); }
   bool is_for_two_paths() const { return system_call_ && system_call_->has_two_paths(); }
-  bool is_for_rename() const { return system_call_ && system_call_->is_rename(); }
   bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
   // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
   const Attributes& get_stat_attributes() const { return stat_attributes_; }
+
+  uint64_t node_version = 0;  // NodeTable::get_version() before the last request.
 
  private:
   struct DeferredLookup {
@@ -51,13 +48,6 @@ class PathWalk {
     Result<KnownInode> result;
   };
 
-  struct SourceLookup {
-    uint64_t directory = 0;
-    Attributes attributes;
-  };
-
-  bool detect_renamed_source(uint64_t directory, std::string_view name,
-                             const Attributes& attributes);
   void prepend_path(std::string_view path);
   // Drops the names before `name`, or all.
   void skip_to_name(std::string_view name);
@@ -68,7 +58,6 @@ class PathWalk {
   std::vector<Result<KnownInode>> results_;
   uint64_t position_ = 0;  // The inode that the next result is relative to.
   Attributes stat_attributes_;
-  std::optional<SourceLookup> source_lookup_;  // What the kernel has received for a rename.
   // A rename looks up its source only after the ancestors of its destination.
   std::optional<DeferredLookup> rename_source_;
 };

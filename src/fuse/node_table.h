@@ -1,0 +1,128 @@
+// Assigns the node ids by which the kernel refers to inodes. See journal/mount-renames.md.
+//
+// An inode normally has one node, because page caches, pipes and dentries belong to a node. It gets
+// another one where the kernel would mishandle a rename by another mount:
+//
+// - If both names of a rename yield one node, the kernel reports success without a request.
+// - A directory node has one dentry. Moving it to another parent fails with ESTALE unless a lock is
+//   free, which it never is during a rename.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/result.h"
+#include "canopy/types.h"
+
+namespace canopy::fuse {
+
+using NodeId = uint64_t;
+constexpr NodeId kRootNode = 1;
+// The kernel's thread id for every caller outside the mount's PID namespace.
+constexpr pid_t kAnonymousThread = 0;
+
+struct EntryName {
+  NodeId parent = 0;  // 0 if unknown.
+  std::string name;
+
+  bool operator==(const EntryName&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash,
+                            const EntryName& entry) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), entry.parent, entry.name);
+  }
+};
+
+struct LookupContext {
+  pid_t thread = kAnonymousThread;
+  // NodeTable::get_version() before the request to the cluster, which may have been a prefetch.
+  uint64_t version = 0;
+  bool is_retriable = false;  // Whether the kernel repeats the system call after an ESTALE.
+};
+
+// Thread-safe.
+class NodeTable {
+ public:
+  NodeTable();
+
+  // Increases whenever a node is given a name.
+  uint64_t get_version() const { return version_; }
+  // Returns 0 for a node without references.
+  uint64_t get_inode_number(NodeId node) const;
+
+  // Call for each request that `thread` waits for, before the other functions.
+  void begin_lookup(pid_t thread, const EntryName& name);
+  void begin_other_request(pid_t thread, NodeId node);
+
+  // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
+  NodeId add_reference(const LookupContext& context, const EntryName& name,
+                       const Attributes& attributes);
+  void remove_references(NodeId node, uint64_t count);
+  // Call after a rename on this mount, which moves the kernel's dentries.
+  void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
+
+  // All opens of a regular file share one page cache. So this fails with ESTALE if the file is open
+  // through another node; the kernel then repeats its lookup, which yields that node.
+  Status add_open(NodeId node);
+  void remove_open(NodeId node);
+
+ private:
+  struct Node {
+    uint64_t inode_number = 0;
+    EntryName name;  // For a directory, the location of its dentry.
+    uint64_t reference_count = 0;
+    uint64_t name_version = 0;
+    uint64_t lookup_version = 0;  // When the kernel last received this node.
+  };
+
+  struct InodeNodes {
+    absl::InlinedVector<NodeId, 1> nodes;  // Oldest first.
+    NodeId opened_node = 0;                // The last one that was opened.
+    uint64_t open_count = 0;
+    // An anonymous thread may be in a rename at any time, so each node must keep its name.
+    bool has_anonymous_caller = false;
+    Attributes attributes;        // At the last lookup.
+    uint64_t rename_version = 0;  // When a lookup last found that only the ctime had changed.
+  };
+
+  struct Lookup {
+    EntryName name;
+    NodeId node = 0;
+    int64_t ctime_ns = 0;
+  };
+
+  // The lookups of a thread since its last other request. The last two names of a rename are its
+  // source and destination, each of which the kernel may look up twice.
+  struct ThreadLookups {
+    Lookup previous;
+    Lookup latest;
+    // The directory whose dentry the kernel was asked to move. Until the thread continues there,
+    // it may be in the call's only retry.
+    std::optional<Lookup> unconfirmed_move;
+  };
+
+  // These require `mutex_`. The selections return 0 if the inode needs a new node.
+  NodeId select_file_node(const InodeNodes& inode, const EntryName& name) const;
+  NodeId select_directory_node(const InodeNodes& inode, const EntryName& name,
+                               uint64_t version) const;
+  NodeId find_named_node(const InodeNodes& inode, const EntryName& name) const;
+  bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
+  void confirm_move(ThreadLookups& lookups, NodeId node);
+  void set_name(NodeId node, const EntryName& name);
+  NodeId erase_name(const EntryName& name);
+  void remove_ended_threads();
+
+  mutable std::mutex mutex_;
+  std::atomic<uint64_t> version_ = 0;
+  NodeId next_node_ = kRootNode + 1;
+  absl::flat_hash_map<NodeId, Node> nodes_;
+  absl::flat_hash_map<uint64_t, InodeNodes> inodes_;
+  absl::flat_hash_map<EntryName, NodeId> names_;  // The last node that was given each name.
+  absl::flat_hash_map<pid_t, ThreadLookups> threads_;
+  size_t thread_cleanup_size_ = 0;
+};
+
+}  // namespace canopy::fuse

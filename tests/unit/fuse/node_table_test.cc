@@ -1,0 +1,84 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+namespace canopy::fuse {
+namespace {
+
+class NodeTableTest : public testing::Test {
+ protected:
+  NodeId lookup_name(const EntryName& name, const Attributes& attributes, pid_t thread) {
+    nodes_.begin_lookup(thread, name);
+    return nodes_.add_reference({thread, nodes_.get_version(), true}, name, attributes);
+  }
+  // A lookup, followed by a getattr.
+  NodeId stat_name(const EntryName& name, const Attributes& attributes, pid_t thread = 1) {
+    const NodeId node = lookup_name(name, attributes, thread);
+    nodes_.begin_other_request(thread, node);
+    return node;
+  }
+
+  NodeTable nodes_;
+  Attributes file_{.inode_number = 10, .mode = S_IFREG, .link_count = 1};
+  const Attributes directory_{.inode_number = 11, .mode = S_IFDIR, .link_count = 1};
+  const NodeId parent_ = stat_name({kRootNode, "parent"}, {.inode_number = 12, .mode = S_IFDIR});
+};
+
+TEST_F(NodeTableTest, DestinationOfRenameDiffersFromSourceInRevalidationAndLookup) {
+  const NodeId source = lookup_name({kRootNode, "old"}, file_, 1);
+  ++file_.ctime_ns;
+  EXPECT_EQ(stat_name({kRootNode, "new"}, file_, 2), source);
+  const NodeId revalidated = lookup_name({kRootNode, "new"}, file_, 1);
+  EXPECT_NE(revalidated, source);
+  nodes_.remove_references(revalidated, 1);
+  EXPECT_NE(lookup_name({kRootNode, "new"}, file_, 1), source);
+}
+
+TEST_F(NodeTableTest, HardLinksShareANode) {
+  file_.link_count = 2;
+  const NodeId node = lookup_name({kRootNode, "one"}, file_, 1);
+  EXPECT_EQ(lookup_name({kRootNode, "two"}, file_, 1), node);
+}
+
+TEST_F(NodeTableTest, RedirectsAnonymousOpenToTheNodeThatIsOpen) {
+  const NodeId opened = stat_name({kRootNode, "old"}, file_, kAnonymousThread);
+  ASSERT_TRUE(nodes_.add_open(opened).is_ok());
+  const NodeId renamed = stat_name({kRootNode, "new"}, file_, kAnonymousThread);
+  ASSERT_NE(renamed, opened);
+  EXPECT_EQ(nodes_.add_open(renamed).error, ESTALE);
+  EXPECT_EQ(stat_name({kRootNode, "new"}, file_, kAnonymousThread), opened);
+}
+
+TEST_F(NodeTableTest, RetryAfterFailedMoveGetsANewNode) {
+  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+  EXPECT_NE(lookup_name({parent_, "job"}, directory_, 1), node);
+}
+
+TEST_F(NodeTableTest, DirectoryKeepsItsNodeAfterSuccessfulMove) {
+  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(stat_name({parent_, "job"}, directory_), node);
+  EXPECT_EQ(stat_name({parent_, "job"}, directory_), node);
+}
+
+TEST_F(NodeTableTest, ResultFromBeforeALocalRenameDoesNotMoveTheDirectoryBack) {
+  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const LookupContext context{2, nodes_.get_version(), true};
+  nodes_.record_rename({kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
+  nodes_.begin_lookup(context.thread, {kRootNode, "job"});
+  EXPECT_NE(nodes_.add_reference(context, {kRootNode, "job"}, directory_), node);
+  EXPECT_EQ(stat_name({parent_, "job"}, directory_), node);
+}
+
+TEST_F(NodeTableTest, RemovesNodeWithItsLastReference) {
+  const NodeId node = stat_name({kRootNode, "file"}, file_);
+  ASSERT_EQ(stat_name({kRootNode, "file"}, file_), node);
+  nodes_.remove_references(node, 1);
+  EXPECT_EQ(nodes_.get_inode_number(node), file_.inode_number);
+  nodes_.remove_references(node, 1);
+  EXPECT_EQ(nodes_.get_inode_number(node), 0);
+}
+
+}  // namespace
+}  // namespace canopy::fuse

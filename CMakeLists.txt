@@ -46,11 +46,27 @@ function(add_layer name)
   endif()
 endfunction()
 
+# Inlining across the layers of the request path saves a tenth of a server's CPU time
+# (journal/cpu-per-operation.md). Only a program with the property CANOPY_LTO is linked that way,
+# which takes a minute of CPU time; the others use the ordinary code in the same objects.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT CANOPY_SANITIZERS)
+  set(request_path_options
+      -flto -ffat-lto-objects -fno-plt --param=early-inlining-insns=30
+      --param=max-inline-insns-auto=120 --param=max-inline-insns-single=300
+      --param=inline-unit-growth=200
+      -Wno-array-bounds) # The inlining causes a false positive inside absl::btree_set.
+  add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:CANOPY_LTO>>,-flto=auto,-fno-lto>)
+endif()
+
 # A layer depends only on layers that precede it.
 foreach(layer base runtime model storage replication channel transaction namespace migration
               balancer shard io controller server client fuse bench cli)
   add_subdirectory(src/${layer})
 endforeach()
+foreach(layer model storage channel transaction namespace shard server)
+  target_compile_options(canopy_${layer} PRIVATE ${request_path_options})
+endforeach()
+set_property(TARGET canopy PROPERTY CANOPY_LTO ON)
 
 enable_testing()
 add_subdirectory(tests)

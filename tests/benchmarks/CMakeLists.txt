@@ -10,3 +10,4 @@ foreach(source ${sources})
   target_link_libraries(${name} canopy_shard canopy_client canopy_allocator
                         benchmark::benchmark_main)
 endforeach()
+set_property(TARGET shard_benchmark PROPERTY CANOPY_LTO ON)

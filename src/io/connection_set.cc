@@ -21,6 +21,10 @@ constexpr Nanoseconds kMinBackgroundCostNs = 60 * kMicrosecond;
 // Less output for a server is sent at once, so that a commit does not queue behind replies.
 constexpr size_t kMinServerBackgroundSize = 16 << 10;
 
+// After requests have taken this long, replication input gets a turn of its own.
+constexpr Nanoseconds kLongBatchNs = 300 * kMicrosecond;
+
+constexpr size_t kReplicationClassIndex = static_cast<size_t>(TrafficClass::kReplication);
 constexpr size_t kClientClassIndex = static_cast<size_t>(TrafficClass::kClient);
 
 }  // namespace
@@ -59,7 +63,18 @@ void ConnectionSet::read_connections(std::span<const epoll_event> events, Handle
     schedule_read(connection);
     if (connection.stream.get_queued_bytes() > 0) schedule_write(connection);
   }
-  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+  const bool has_replication_input = has_pending_input(kReplicationClassIndex);
+  read_classes(0, kReplicationClassIndex + 1, handler);
+  // Ending the turn here starts syncs, and sends acknowledgements and committed replies, before the
+  // next batch of requests runs. See journal/burst-latency.md.
+  if (std::exchange(request_duration_ns_, 0) > kLongBatchNs && has_replication_input) return;
+  const Nanoseconds start_ns = loop_.get_clock().get_monotonic_ns();
+  read_classes(kReplicationClassIndex + 1, kTrafficClassCount, handler);
+  request_duration_ns_ = loop_.get_clock().get_monotonic_ns() - start_ns;
+}
+
+void ConnectionSet::read_classes(size_t begin_index, size_t end_index, Handler& handler) {
+  for (size_t index = begin_index; index < end_index; ++index) {
     if (has_pending_input(index)) read_class(index, handler);
   }
 }

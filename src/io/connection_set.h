@@ -75,6 +75,7 @@ class ConnectionSet {
  private:
   bool has_pending_input(size_t class_index) const;
   void schedule_read(TlsConnection& connection);
+  void read_classes(size_t begin_index, size_t end_index, Handler& handler);
   void read_class(size_t class_index, Handler& handler);
   void read_connection(TlsConnection& connection, size_t max_size, Handler& handler);
   bool should_use_senders();
@@ -90,6 +91,7 @@ class ConnectionSet {
   std::array<std::deque<TlsConnection*>, kTrafficClassCount> write_queues_;
   std::vector<char> receive_buffer_;
   bool are_clients_paused_ = false;
+  Nanoseconds request_duration_ns_ = 0;  // Of the last turn's classes after kReplication.
 
   SenderPool senders_;
   std::vector<FrameStream*> background_streams_;  // Of the current call of write_connections.

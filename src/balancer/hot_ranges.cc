@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMinRangeSampleCount = 4;
 // A segment with this many times the selection's records per sample is background traffic.
 constexpr double kMaxRelativeCost = 4;
+// The selection counts as at least this, because hot inodes have almost no records.
+constexpr double kMinRecordsPerSample = 8;
 
 // Consecutive samples of one candidate.
 struct Segment {
@@ -80,11 +82,13 @@ class HotRangeSelector {
     uint64_t record_count = 0;
     for (const Segment& segment : segments_) {
       if (sample_count + segment.samples.size() / 2 >= limits_.sample_count) continue;
-      if (sample_count > 0 && sample_count >= min_sample_count &&
-          segment.record_count > limits_.cheap_record_count + kMaxRelativeCost * record_count *
-                                                                  segment.samples.size() /
-                                                                  sample_count) {
-        continue;
+      if (sample_count > 0 && sample_count >= min_sample_count) {
+        const double cost =
+            std::max(kMinRecordsPerSample, static_cast<double>(record_count) / sample_count);
+        if (segment.record_count >
+            limits_.cheap_record_count + kMaxRelativeCost * cost * segment.samples.size()) {
+          continue;
+        }
       }
       kept.push_back(segment);
       sample_count += segment.samples.size();

@@ -71,13 +71,13 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
                                   Response& response) {
   if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
   std::unique_ptr<Confinement> confinement;
-  if (!execution.get_root_handle().empty()) {
+  if (!execution.get_client_request().root.empty()) {
     // Mounts share the session table, the orphans and the data directory of the whole cluster.
     if (request.operation == Operation::kMountCall ||
         (request.flags & (kEachName | kWithContents)) != 0) {
       return {EPERM};
     }
-    std::optional<InodeAddress> root = decode_handle(execution.get_root_handle());
+    std::optional<InodeAddress> root = decode_handle(execution.get_client_request().root);
     if (!root) return {EBADF};
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }

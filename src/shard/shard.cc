@@ -169,19 +169,20 @@ class Shard::Components : public BalancerHost {
   Status execute_operation(const Request& request, Execution& execution, Response& response) {
     if (restore_.is_fenced()) return {EBUSY};
     const Status status = namespace_.execute_request(request, execution, response);
-    if (status.error != kBlocked) record_linked_inodes(execution.get_accesses());
+    if (status.error != kBlocked) record_linked_inodes(execution);
     return status;
   }
 
   // After a split, an inode that is reached through a link elsewhere gets an access of its own.
   // Counting it beforehand lets the first split separate hot inodes from each other.
-  void record_linked_inodes(std::span<const Access> accesses) {
+  void record_linked_inodes(Execution& execution) {
+    const std::span<const Access> accesses = execution.get_accesses();
     if (accesses.empty() || accesses.front().is_locked) return;
     for (const Access& access : accesses.subspan(1)) {
       if (access.was_present && !access.is_locked &&
           get_record_table(access.key) == Table::kInode &&
           !access.key.starts_with(round_down_to_boundary(accesses.front().key))) {
-        balancer_.record_access(access.key);
+        record_access(access.key, execution.get_client_request());
       }
     }
   }

@@ -90,7 +90,7 @@ class Execution {
   // Promises that this run will write nothing, so that its remote reads need no locks.
   void declare_read_only() { is_read_only_ = true; }
 
-  const Handle& get_root_handle() const { return transaction_.client_request.root; }
+  const ClientRequest& get_client_request() const { return transaction_.client_request; }
   // The timestamp of the operation's writes.
   Nanoseconds get_time_ns();
   uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }

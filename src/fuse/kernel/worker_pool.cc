@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <thread>
@@ -23,10 +24,15 @@ constexpr Nanoseconds kBusyPollTimeout = 300 * kMicrosecond;
 // libfuse's signal handler only sets a flag.
 constexpr std::chrono::milliseconds kExitPollInterval{250};
 
+// How many threads may poll at once: one per eight cores, up to four.
+size_t get_poller_count() { return std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U); }
+
 class WorkerPool {
  public:
   explicit WorkerPool(fuse_session* session)
-      : session_(session), waiter_(fuse_session_fd(session)) {}
+      : session_(session), waiter_(fuse_session_fd(session)) {
+    for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
+  }
 
   void serve_until_exit() {
     std::unique_lock lock(mutex_);
@@ -92,12 +98,22 @@ class WorkerPool {
   }
 
   bool poll_for_request(fuse_buf& buffer) {
-    const std::unique_lock lock(poller_mutex_, std::try_to_lock);
-    if (!lock.owns_lock()) return false;
-    waiter_.disable_wakeups();
-    const bool has_request = poller_.poll_until([&] { return read_request(buffer); });
-    waiter_.enable_wakeups();
+    BusyPoller* poller = acquire_poller();
+    if (poller == nullptr) return false;
+    const bool has_request = poller->poll_until([&] { return read_request(buffer); });
+    const std::lock_guard lock(poller_mutex_);
+    idle_pollers_.push_back(poller);
+    if (idle_pollers_.size() == pollers_.size()) waiter_.enable_wakeups();
     return has_request;
+  }
+
+  BusyPoller* acquire_poller() {
+    const std::lock_guard lock(poller_mutex_);
+    if (idle_pollers_.empty()) return nullptr;
+    waiter_.disable_wakeups();
+    BusyPoller* poller = idle_pollers_.back();
+    idle_pollers_.pop_back();
+    return poller;
   }
 
   bool read_request(fuse_buf& buffer) {
@@ -114,8 +130,9 @@ class WorkerPool {
   InputWaiter waiter_;
   std::atomic<int> error_ = 0;
 
+  std::vector<BusyPoller> pollers_{get_poller_count(), BusyPoller(clock_, kBusyPollTimeout)};
   std::mutex poller_mutex_;
-  BusyPoller poller_{clock_, kBusyPollTimeout};
+  std::vector<BusyPoller*> idle_pollers_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable thread_ended_;

@@ -89,6 +89,21 @@ TEST_F(MountTest, EnforcesPermissionsAndSquashesRoot) {
             "yes\nno\nno\nno\nno\nno\nyes\n1001:500\n65534:65534\n");
 }
 
+TEST_F(MountProgramTest, ClearsSetIdBitsWithoutInspectingTheCaller) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as other users";
+  fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
+  remove_mount(first);
+  add_mount("first", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  expect_same_as_local(R"(
+    run_as_user() { setpriv --reuid 1001 --regid 1001 --clear-groups "$@"; }
+    for name in appended overwritten truncated replaced chowned root; do echo data > $name; done
+    chmod 6777 *
+    run_as_user sh -ec 'echo more >> appended; echo x 1<> overwritten; : > replaced'
+    run_as_user truncate -s 1 truncated
+    chown 1001 chowned; echo more >> root)",
+                       "stat -c '%n %a %s' *");
+}
+
 TEST_F(MountTest, UnprivilegedMountServesOnlyItsUser) {
   if (geteuid() != 0) GTEST_SKIP() << "the other tests already mount without root";
   ASSERT_EQ(chown(first.c_str(), 65534, 65534), 0);

@@ -83,8 +83,6 @@ Request make_setattr(const struct stat& values, int fields) {
   }
   if ((flags & kSetAtimeNow) != 0) flags &= ~kSetAtime;
   if ((flags & kSetMtimeNow) != 0) flags &= ~kSetMtime;
-  // The kernel adds a mode to clear the set-ID bits, which the server does by itself.
-  if ((flags & (kSetUid | kSetGid)) != 0) flags &= ~kSetMode;
   return {.operation = Operation::kSetattr,
           .flags = flags,
           .mode = values.st_mode,
@@ -94,23 +92,13 @@ Request make_setattr(const struct stat& values, int fields) {
           .mtime_ns = convert_time(values.st_mtim)};
 }
 
-// Before a write, the kernel clears the set-ID bits by a chmod, which only the owner may do. For
-// another user, the publication of that write clears them.
-bool is_chmod_for_write(KernelRequest& request, const Request& setattr) {
-  if (setattr.flags != kSetMode) return false;
-  const std::optional<SystemCall> call = SystemCall::read_current(request.get_thread());
-  return call && call->is_write();
-}
-
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
-    const Request setattr = make_setattr(*values, fields);
-    const Status status = request.refresh_inode(inode_number, setattr).get_status();
-    if (!status.is_ok() && !(status.error == EPERM && is_chmod_for_write(request, setattr)))
-      return status;
+    RETURN_IF_ERROR(
+        request.refresh_inode(inode_number, make_setattr(*values, fields)).get_status());
   } else if (info != nullptr) {
     const FileDescription& description = get_description(info);
     RETURN_IF_ERROR(description.file->resize_contents(request, description.user, values->st_size));

@@ -97,12 +97,6 @@ bool SystemCall::is_retriable() const {
   return is_stat() || std::count(kNumbers.begin(), kNumbers.end(), number_) > 0;
 }
 
-bool SystemCall::is_write() const {
-  constexpr std::array kNumbers{SYS_write,    SYS_writev, SYS_pwrite64, SYS_pwritev,
-                                SYS_pwritev2, SYS_splice, SYS_sendfile, SYS_copy_file_range};
-  return std::count(kNumbers.begin(), kNumbers.end(), number_) > 0;
-}
-
 std::optional<int> SystemCall::read_open_flags() const {
   switch (number_) {
 #ifdef SYS_open

@@ -27,7 +27,6 @@ class SystemCall {
   bool has_two_paths() const { return list_path_indexes().size() == 2; }
   // Whether the kernel is known to repeat the call once after an ESTALE. False for a rename.
   bool is_retriable() const;
-  bool is_write() const;
   // The flags of an open. Connecting or sending to a socket counts as O_WRONLY.
   std::optional<int> read_open_flags() const;
 

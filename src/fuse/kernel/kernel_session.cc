@@ -1,6 +1,8 @@
 #include "fuse/kernel/kernel_session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
 
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/worker_pool.h"
@@ -11,10 +13,28 @@ namespace {
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
 
+// Set from the INIT handler until its reply, which libfuse sends on the same thread.
+thread_local bool is_initializing = false;
+
 void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
+  is_initializing = true;
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   connection->max_background = kMaxBackgroundCount;
+}
+
+// Adds two features to the reply to INIT, which libfuse 3.14 cannot negotiate. Without them, the
+// kernel sends one lookup per directory at a time, and clears set-ID bits with a getattr and a
+// chmod as the caller. The servers clear those bits themselves.
+ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+  if (std::exchange(is_initializing, false) && part_count == 2)
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |=
+        FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
+  return writev(device, parts, part_count);
+}
+
+ssize_t read_request(int device, void* buffer, size_t size, void* /*user_data*/) {
+  return read(device, buffer, size);
 }
 
 fuse_session* create_session(KernelConnection& connection, const MountOptions& options) {
@@ -53,6 +73,9 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
     throw std::runtime_error("cannot mount on " + options.mount_point.native());
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
+  const fuse_custom_io device_io{.writev = write_reply, .read = read_request};
+  if (fuse_session_custom_io(session, &device_io, fuse_session_fd(session)) != 0)
+    throw std::bad_alloc();
   on_mounted();
   run_worker_pool(session);
 }

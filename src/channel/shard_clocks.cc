@@ -26,8 +26,12 @@ ShardClocks::ShardClocks(ShardContext& context)
 }
 
 Nanoseconds ShardClocks::issue_hybrid_time() {
-  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns + 1, context_.clock.get_wall_ns());
-  return values_.hybrid_time_ns;
+  observe_wall_time();
+  return issue_next_hybrid_time();
+}
+
+void ShardClocks::observe_wall_time() {
+  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, context_.clock.get_wall_ns() - 1);
 }
 
 uint64_t ShardClocks::allocate_inode_number() {

@@ -13,6 +13,10 @@ class ShardClocks {
 
   // A wall-like time above every time that this shard has issued or observed.
   Nanoseconds issue_hybrid_time();
+  // Makes the next hybrid time at least the current wall time.
+  void observe_wall_time();
+  // issue_hybrid_time without reading the clock, for a step that follows observe_wall_time closely.
+  Nanoseconds issue_next_hybrid_time() { return ++values_.hybrid_time_ns; }
   Nanoseconds get_hybrid_time() const { return values_.hybrid_time_ns; }
   // Cluster uptime: advances with the monotonic clock and follows the fastest peer.
   uint64_t get_logical_time_ms() const { return values_.logical_time_ms; }

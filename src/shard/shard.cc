@@ -195,7 +195,8 @@ class Shard::Components : public BalancerHost {
   void start_task(std::unique_ptr<Task> task) {
     Transaction& transaction = task->transaction;
     transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
-    transaction.id = {transport_.clocks.issue_hybrid_time(), transport_.context.shard,
+    if (batch_.is_empty()) transport_.clocks.observe_wall_time();
+    transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.context.shard,
                       transport_.context.epoch};
     record_access(transaction.client_request.anchor, transaction.client_request);
     sampler_.record_request(transaction);

@@ -13,6 +13,7 @@ class TaskBatch {
 
   // `key` is the slot or record that the task was addressed to.
   void add_task(std::unique_ptr<Task> task, std::string_view key);
+  bool is_empty() const { return tasks_.empty(); }
   bool is_full() const { return tasks_.size() >= kTaskCount; }
   // Must be called before the turn ends.
   void run_tasks();

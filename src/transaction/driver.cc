@@ -310,6 +310,7 @@ Waiter TransactionDriver::make_waiter(const Task& task) {
             auto node = waiting_tasks_.extract(wait_id);
             if (!node) return;
             participant_.limiter.remove_waiting_task(*node.mapped());
+            transport_.clocks.observe_wall_time();
             run_task(std::move(node.mapped()));
           },
           next_wait_id_};

@@ -26,6 +26,7 @@ class TransactionDriver {
   std::unique_ptr<Task> allocate_task();
   void release_task(std::unique_ptr<Task> task);
   // Runs a new, arriving or resumed task until it finishes, waits or leaves the shard.
+  // ShardClocks::observe_wall_time must have been called since the task arrived.
   void run_task(std::unique_ptr<Task> task);
   // Drops the tasks that are not durable and have waited for so long that their clients have sent
   // another attempt or given up. They would accumulate while another shard is unavailable.

@@ -148,7 +148,7 @@ void Execution::write_entry(std::string_view key, std::string value) {
 }
 
 Nanoseconds Execution::get_time_ns() {
-  if (time_ns_ == 0) time_ns_ = transport_.clocks.issue_hybrid_time();
+  if (time_ns_ == 0) time_ns_ = transport_.clocks.issue_next_hybrid_time();
   return time_ns_;
 }
 

@@ -16,15 +16,21 @@ size_t get_record_size(size_t suffix_size, size_t value_size) {
          suffix_size + value_size;
 }
 
-// A branch-free binary search. Requires count > 0.
+// A search in two rounds of independent comparisons. Unlike in a binary search, the loads overlap
+// and no branch depends on `count`, if that is between kRadix and its square.
 inline size_t count_slots_below(const uint64_t* slots, size_t count, uint64_t bound) {
-  size_t index = 0;
-  while (const size_t half = count / 2) {
-    const size_t middle = index + half;
-    index = slots[middle] < bound ? middle : index;
-    count -= half;
+  constexpr size_t kRadix = 8;
+  if (count < kRadix || count > kRadix * kRadix) {
+    return std::lower_bound(slots, slots + count, bound) - slots;
   }
-  return index + static_cast<size_t>(slots[index] < bound);
+  size_t group = 0;
+#pragma GCC unroll 8
+  for (size_t step = 1; step < kRadix; ++step) group += slots[step * count / kRadix] < bound;
+  const size_t first = std::min(group * count / kRadix, count - kRadix);
+  size_t index = first;
+#pragma GCC unroll 8
+  for (size_t step = 0; step < kRadix; ++step) index += slots[first + step] < bound;
+  return index;
 }
 
 }  // namespace

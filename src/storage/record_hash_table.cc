@@ -11,6 +11,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kBucketsPerRecord = 3;
+constexpr size_t kTypicalRecordSize = 192;
 // Every export begins with a scan of records that are not cached. See journal/full-size.md.
 constexpr size_t kScanPrefetchDistance = 16;
 
@@ -25,18 +26,24 @@ inline uint32_t hash_key(std::string_view key) {
 }  // namespace
 
 std::optional<std::string_view> RecordHashTable::find_value(std::string_view key) const {
-  const uint32_t index = find_link(key);
+  const uint32_t index = find_index(key);
   if (index == kNoIndex) return std::nullopt;
   return get_record(index).get_value();
 }
 
-void RecordHashTable::prefetch_bucket(std::string_view key) const {
-  prefetch_bytes<1>(&find_bucket(hash_key(key)));
+RecordHashTable::Prefetcher::Prefetcher(const RecordHashTable& table, std::string_view key)
+    : table_(table), hash_(hash_key(key)) {
+  prefetch_bytes<1>(&table.find_bucket(hash_));
 }
 
-void RecordHashTable::prefetch_record(std::string_view key) const {
-  const uint32_t index = find_bucket(hash_key(key));
-  if (index != kNoIndex) prefetch_bytes<sizeof(Record)>(&get_record(index));
+bool RecordHashTable::Prefetcher::run_step() {
+  if (is_done_) return false;
+  const uint32_t index = record_ == nullptr ? table_.find_bucket(hash_) : record_->next_index;
+  is_done_ = index == kNoIndex || (record_ != nullptr && record_->hash == hash_);
+  if (is_done_) return false;
+  record_ = &table_.get_record(index);
+  prefetch_bytes<kTypicalRecordSize>(record_);
+  return true;
 }
 
 std::optional<uint64_t> RecordHashTable::scan_records(uint64_t end_index,
@@ -52,19 +59,19 @@ std::optional<uint64_t> RecordHashTable::scan_records(uint64_t end_index,
 }
 
 void RecordHashTable::put_record(std::string_view key, std::string_view value) {
-  uint32_t& link = find_link(key);
-  if (link == kNoIndex) {
+  uint32_t index = find_index(key);
+  if (index == kNoIndex) {
     if (record_count_ == chunks_.size() * kChunkRecordCount) {
       chunks_.push_back(std::make_unique<std::array<Record, kChunkRecordCount>>());
     }
-    link = record_count_++;
-    Record& added = get_record(link);
+    index = find_link(key) = record_count_++;
+    Record& added = get_record(index);
     added.next_index = kNoIndex;
     added.hash = hash_key(key);
     added.key_size = key.size();
     added.bytes.assign(key.begin(), key.end());
   }
-  Record& record = get_record(link);
+  Record& record = get_record(index);
   record.bytes.resize(key.size() + value.size());
   value.copy(record.bytes.data() + key.size(), value.size());
   while (bucket_count_ < record_count_ * kBucketsPerRecord) split_bucket();
@@ -92,11 +99,17 @@ uint32_t& RecordHashTable::find_link(std::string_view key) const {
   uint32_t* link = &find_bucket(hash);
   while (*link != kNoIndex) {
     Record& record = get_record(*link);
-    prefetch_bytes<sizeof(Record)>(&record);
     if (record.hash == hash && record.get_key() == key) break;
     link = &record.next_index;
   }
   return *link;
+}
+
+uint32_t RecordHashTable::find_index(std::string_view key) const {
+  if (last_index_ >= record_count_ || get_record(last_index_).get_key() != key) {
+    last_index_ = find_link(key);
+  }
+  return last_index_;
 }
 
 void RecordHashTable::add_bucket() {

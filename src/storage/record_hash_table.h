@@ -16,14 +16,27 @@ namespace canopy {
 // the last record into the gap, so a record's index never rises and does not depend on the hash
 // function. Not thread-safe. Every mutation invalidates all views.
 class RecordHashTable {
+  struct Record;
+
  public:
+  // Like RecordTree::Prefetcher. The table must not change meanwhile.
+  class Prefetcher {
+   public:
+    Prefetcher(const RecordHashTable& table, std::string_view key);
+    // Returns false after the last step, and does nothing from then on.
+    bool run_step();
+
+   private:
+    const RecordHashTable& table_;
+    uint32_t hash_;
+    const Record* record_ = nullptr;  // The one that the previous step has prefetched.
+    bool is_done_ = false;
+  };
+
   RecordHashTable() { add_bucket(); }
 
   uint64_t get_record_count() const { return record_count_; }
   std::optional<std::string_view> find_value(std::string_view key) const;
-  // The two steps that load the memory for an operation on `key`.
-  void prefetch_bucket(std::string_view key) const;
-  void prefetch_record(std::string_view key) const;
   // Visits the records below `end_index` in descending index order. Returns the index at which
   // `visit` returned false, or std::nullopt.
   std::optional<uint64_t> scan_records(uint64_t end_index, RecordVisitor visit) const;
@@ -62,6 +75,8 @@ class RecordHashTable {
   }
   // The link that holds the index of `key`, or the link that ends its bucket's chain.
   uint32_t& find_link(std::string_view key) const;
+  // Returns kNoIndex if `key` is absent.
+  uint32_t find_index(std::string_view key) const;
   void add_bucket();
   void split_bucket();
 
@@ -70,6 +85,8 @@ class RecordHashTable {
   size_t hash_mask_ = 0;  // Covers every bucket index.
   std::vector<std::unique_ptr<std::array<Record, kChunkRecordCount>>> chunks_;
   uint32_t record_count_ = 0;
+  mutable uint32_t last_index_ =
+      kNoIndex;  // A hint for find_index: a write usually follows a read.
 };
 
 }  // namespace canopy

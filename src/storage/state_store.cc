@@ -78,18 +78,19 @@ std::optional<std::string_view> StateStore::find_value(Table table, std::string_
 
 void StateStore::prefetch_records(std::span<const TableKey> keys) const {
   absl::InlinedVector<RecordTree::Prefetcher, kPrefetchWindowSize> prefetchers;
+  absl::InlinedVector<RecordHashTable::Prefetcher, kPrefetchWindowSize> retry_prefetchers;
   for (const auto& [table, key] : keys) {
     if (table == Table::kRetry) {
-      tables_->retries.prefetch_bucket(key);
+      retry_prefetchers.emplace_back(tables_->retries, key);
     } else if (get_record_count(table) >= kMinPrefetchedTableSize) {
       prefetchers.emplace_back(tables_->get_tree(table), key);
     }
   }
   for (bool has_steps = true; std::exchange(has_steps, false);) {
     for (RecordTree::Prefetcher& prefetcher : prefetchers) has_steps |= prefetcher.run_step();
-  }
-  for (const auto& [table, key] : keys) {
-    if (table == Table::kRetry) tables_->retries.prefetch_record(key);
+    for (RecordHashTable::Prefetcher& prefetcher : retry_prefetchers) {
+      has_steps |= prefetcher.run_step();
+    }
   }
 }
 

@@ -30,10 +30,11 @@ void visit_with_prefetch(const StateStore& state, std::span<Item> items, const a
 }  // namespace
 
 std::string make_lane_key(const RequestId& request) {
-  const std::array<uint32_t, 3> words = {__builtin_bswap32(request.client >> 32),
-                                         __builtin_bswap32(request.client),
-                                         __builtin_bswap32(request.lane)};
-  return {reinterpret_cast<const char*>(words.data()), sizeof(words)};
+  const struct {
+    uint64_t client;
+    uint32_t lane;
+  } words = {__builtin_bswap64(request.client), __builtin_bswap32(request.lane)};
+  return {reinterpret_cast<const char*>(&words), sizeof(words.client) + sizeof(words.lane)};
 }
 
 std::optional<RetryRecord> RetryTable::find_record(const RequestId& request) const {

@@ -103,6 +103,17 @@ std::string encode_record(const SessionRecord& record) { return encode(kSessionT
 
 bool is_reference(std::string_view value) { return value.starts_with(kReferenceTag); }
 
+bool is_traversable(std::string_view value) {
+  if (value.empty()) return false;
+  Decoder decoder(value);
+  const auto tag = decoder.read<uint8_t>();
+  if (tag > kAllInodeFields && tag != kReferenceTag) return false;
+  decoder.read_varint();                                       // The inode number.
+  if (tag == kReferenceTag) decoder.read<std::string_view>();  // The inode's key.
+  const auto mode = decoder.read<uint32_t>();
+  return S_ISDIR(mode) || S_ISLNK(mode);
+}
+
 Record decode_record(std::string_view value) {
   Decoder decoder(value);
   const auto tag = decoder.read<uint8_t>();

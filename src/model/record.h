@@ -93,6 +93,9 @@ std::string encode_record(const SessionRecord& record);
 Record decode_record(std::string_view value);
 // Whether `value` is a Reference. Much cheaper than decoding it.
 bool is_reference(std::string_view value);
+// Whether a path can lead through `value`: a directory, a symlink or a reference to one. False for
+// the empty value. Much cheaper than decoding it. Throws DecodeError.
+bool is_traversable(std::string_view value);
 
 Handle encode_handle(const InodeAddress& address);
 // Returns std::nullopt for bytes that are not a handle.

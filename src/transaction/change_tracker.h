@@ -13,7 +13,8 @@
 
 namespace canopy {
 
-// A set of reads of present records.
+// A set of reads of traversable records. Changes to other records are not tracked, because the
+// writes of files would invalidate most stamps through shared buckets.
 struct ReadStamp {
   uint64_t version = 0;
   uint64_t digest = 0;  // The sum of the hashes of the values.
@@ -26,7 +27,7 @@ class ChangeTracker {
   static uint16_t compute_bucket(std::string_view key) { return hash_name(key) % kBucketCount; }
 
   uint64_t get_version() const { return version_; }
-  // The record was written or locked, or its grant was dropped.
+  // A traversable record was written or locked, or a grant was dropped.
   void record_change(std::string_view key) { changed_at_[compute_bucket(key)] = ++version_; }
   void record_export() { exported_at_ = ++version_; }
 

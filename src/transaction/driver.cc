@@ -236,6 +236,7 @@ TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& 
   for (const Access& access : execution.get_accesses()) {
     if (access.is_locked) continue;
     participant_.records.lock_record(access.key, transaction.id);
+    if (access.was_traversable) participant_.changes.record_change(access.key);
     transaction.locks.push_back({access.key,
                                  std::string(participant_.records.find_value(access.key)),
                                  participant_.grant_issuer.has_sharers(access.key)});
@@ -271,7 +272,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   if (transaction.has_travelled) mark_trace_point("transaction.decided");
   for (const Access& access : accesses) {
     if (access.is_locked || !access.write) continue;
-    if (access.was_present) participant_.changes.record_change(access.key);
+    if (access.was_traversable) participant_.changes.record_change(access.key);
     participant_.records.write_record(access.key, *access.write);
   }
   for (const HeldLock& lock : transaction.locks) {

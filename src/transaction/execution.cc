@@ -1,6 +1,7 @@
 #include "transaction/execution.h"
 
 #include "base/check.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -32,14 +33,14 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
   ASSIGN_OR_RETURN(value, lock ? record_read(key, lock->value) : read_local_record(key));
   if (std::none_of(accesses_.begin(), accesses_.end(),
                    [&](const Access& access) { return access.key == key; })) {
-    accesses_.push_back({std::string(key), lock != nullptr, !value.empty()});
+    accesses_.push_back({std::string(key), lock != nullptr, !value.empty(), is_traversable(value)});
   }
   return value;
 }
 
 Result<std::string_view> Execution::read_shared_record(std::string_view key) {
   if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr) {
-    has_shared_locked_record_ = true;
+    are_reads_reusable_ = false;  // A carried value is valid for its transaction only.
     return read_record(key);
   }
   RETURN_IF_ERROR(check_no_earlier_probe());
@@ -127,7 +128,7 @@ bool Execution::is_slot_vacant(std::string_view key) const {
 
 bool Execution::end_stamp() {
   std::exchange(stamp_, nullptr)->version = participant_.changes.get_version();
-  return !has_shared_locked_record_;  // A carried value is valid for its transaction only.
+  return are_reads_reusable_;
 }
 
 bool Execution::reuse_reads(const ReadStamp& stamp) {
@@ -170,6 +171,7 @@ std::string_view Execution::record_read(std::string_view key, std::string_view v
   const uint64_t hash = hash_name(value);
   read_digest_ += hash;
   if (stamp_ != nullptr) {
+    are_reads_reusable_ &= is_traversable(value);
     stamp_->digest += hash;
     stamp_->buckets.push_back(ChangeTracker::compute_bucket(key));
   }

@@ -37,6 +37,7 @@ struct Access {
   std::string key;
   bool is_locked = false;  // By this transaction. Otherwise the record is local.
   bool was_present = false;
+  bool was_traversable = false;
   std::optional<RecordWrite> write;
 };
 
@@ -124,7 +125,7 @@ class Execution {
   Transaction& transaction_;
   bool is_read_only_;
   bool has_used_probe_ = false;
-  bool has_shared_locked_record_ = false;  // A shared read was of a record to be locked.
+  bool are_reads_reusable_ = true;
   uint32_t read_count_ = 0;
   uint64_t read_digest_ = 0;
   ReadStamp* stamp_ = nullptr;

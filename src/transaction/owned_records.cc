@@ -19,7 +19,6 @@ void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) 
 void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder) {
   mark_trace_point("transaction.locked");
   context_.store.put_record(Table::kLock, key, encode(holder));
-  changes_.record_change(key);
 }
 
 void OwnedRecords::handle_unlock(std::string_view key, const Unlock& unlock) {

@@ -1,7 +1,6 @@
 // Reads, writes and locks the namespace records that this shard owns.
 #pragma once
 
-#include "transaction/change_tracker.h"
 #include "transaction/scheduler.h"
 
 namespace canopy {
@@ -22,8 +21,8 @@ CANOPY_FIELDS(Unlock, holder, write)
 
 class OwnedRecords {
  public:
-  OwnedRecords(ShardContext& context, Scheduler& scheduler, ChangeTracker& changes)
-      : context_(context), scheduler_(scheduler), changes_(changes) {}
+  OwnedRecords(ShardContext& context, Scheduler& scheduler)
+      : context_(context), scheduler_(scheduler) {}
 
   std::string_view find_value(std::string_view key) const {
     return context_.get_state().find_value(get_record_table(key), key).value_or("");
@@ -41,7 +40,6 @@ class OwnedRecords {
  private:
   ShardContext& context_;
   Scheduler& scheduler_;
-  ChangeTracker& changes_;
 };
 
 }  // namespace canopy

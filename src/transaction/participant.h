@@ -15,7 +15,7 @@ struct Participant {
   ShardTransport& transport;
   Scheduler scheduler;
   ChangeTracker changes;
-  OwnedRecords records{transport.context, scheduler, changes};
+  OwnedRecords records{transport.context, scheduler};
   GrantIssuer grant_issuer{transport, scheduler, records};
   GrantCache grant_cache{transport, scheduler, changes};
   WritePauses write_pauses{transport.context, scheduler};

@@ -107,6 +107,23 @@ void NodeTable::record_rename(const EntryName& source, const EntryName& destinat
   if (replaced != 0 && is_exchange) set_name(replaced, source);
 }
 
+std::optional<CachedAncestor> NodeTable::find_cached_ancestor(pid_t thread, std::string_view source,
+                                                              std::string_view destination) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = threads_.find(thread);
+  if (entry == threads_.end()) return std::nullopt;
+  const Lookup& previous = entry->second.previous;
+  const Lookup& latest = entry->second.latest;
+  if (previous.name.name != source || latest.name.name != destination) return std::nullopt;
+  if (const auto ancestor = find_ancestor(previous.node, latest.name.parent)) return ancestor;
+  return find_ancestor(latest.node, previous.name.parent);
+}
+
+void NodeTable::supersede_node(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  if (nodes_.contains(node)) set_name(node, {});
+}
+
 Status NodeTable::add_open(NodeId node) {
   const std::lock_guard lock(mutex_);
   const Node& opened = nodes_.at(node);
@@ -174,6 +191,17 @@ bool NodeTable::can_move_directory(NodeId node, NodeId new_parent, uint64_t vers
   return ancestor == kRootNode;
 }
 
+std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId descendant) const {
+  NodeId node = descendant;
+  for (int distance = 1; ancestor != 0 && distance < kMaxMoveDepth; ++distance) {
+    const auto entry = nodes_.find(node);
+    if (entry == nodes_.end()) break;
+    node = entry->second.last_parent;
+    if (node == ancestor) return CachedAncestor{ancestor, descendant, distance};
+  }
+  return std::nullopt;
+}
+
 void NodeTable::confirm_move(ThreadLookups& lookups, NodeId node) {
   if (!lookups.unconfirmed_move || lookups.unconfirmed_move->node != node || !nodes_.contains(node))
     return;
@@ -189,7 +217,9 @@ void NodeTable::set_name(NodeId node, const EntryName& name) {
     renamed.name = name;
     renamed.name_version = ++version_;
   }
-  if (name.parent != 0) names_[name] = node;
+  if (name.parent == 0) return;
+  names_[name] = node;
+  renamed.last_parent = name.parent;
 }
 
 NodeId NodeTable::erase_name(const EntryName& name) {

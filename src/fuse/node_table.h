@@ -6,6 +6,7 @@
 // - If both names of a rename yield one node, the kernel reports success without a request.
 // - A directory node has one dentry. Moving it to another parent fails with ESTALE unless a lock is
 //   free, which it never is during a rename.
+// - A rename fails without a request if one name's dentry is an ancestor of the other's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -43,6 +44,13 @@ struct LookupContext {
   bool is_retriable = false;  // Whether the kernel repeats the system call after an ESTALE.
 };
 
+// A directory whose dentry is `distance` levels above that of `descendant`.
+struct CachedAncestor {
+  NodeId node = 0;
+  NodeId descendant = 0;
+  int distance = 0;
+};
+
 // Thread-safe.
 class NodeTable {
  public:
@@ -63,6 +71,12 @@ class NodeTable {
   void remove_references(NodeId node, uint64_t count);
   // Call after a rename on this mount, which moves the kernel's dentries.
   void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
+  // If the last two lookups of `thread` were of these names, finds the one whose node is above the
+  // parent of the other.
+  std::optional<CachedAncestor> find_cached_ancestor(pid_t thread, std::string_view source,
+                                                     std::string_view destination) const;
+  // Makes the next lookup of this directory yield a new node.
+  void supersede_node(NodeId node);
 
   // All opens of a regular file share one page cache. So this fails with ESTALE if the file is open
   // through another node; the kernel then repeats its lookup, which yields that node.
@@ -74,6 +88,7 @@ class NodeTable {
     uint64_t inode_number = 0;
     EntryName name;  // For a directory, the location of its dentry.
     uint64_t reference_count = 0;
+    NodeId last_parent = 0;  // Outlives `name`, like the parent of an invalidated dentry.
     uint64_t name_version = 0;
     uint64_t lookup_version = 0;  // When the kernel last received this node.
   };
@@ -110,6 +125,7 @@ class NodeTable {
                                uint64_t version) const;
   NodeId find_named_node(const InodeNodes& inode, const EntryName& name) const;
   bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
+  std::optional<CachedAncestor> find_ancestor(NodeId ancestor, NodeId descendant) const;
   void confirm_move(ThreadLookups& lookups, NodeId node);
   void set_name(NodeId node, const EntryName& name);
   NodeId erase_name(const EntryName& name);

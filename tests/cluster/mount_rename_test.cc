@@ -202,6 +202,24 @@ TEST_P(MountRenameTest, OpensHardLinksWhileOthersAreAdded) {
   for (auto& task : tasks) task.get();
 }
 
+TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  for (const char* name : {"0/1/2/job/outputs", "done"}) fs::create_directories(first / name);
+  const FileDescriptor job = open_file(first / "0/1/2/job", O_RDONLY);
+  const auto move_into_job = [&](const char* source, const char* name) {
+    return get_errno(renameat(AT_FDCWD, (first / source).c_str(), job.get(), name));
+  };
+  EXPECT_EQ(move_into_job("0/1", "1"), EINVAL);
+  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", job.get())), first / "0/1/2/job");
+
+  fs::rename(second / "0/1/2/job", second / "done/job");
+  EXPECT_EQ(get_errno(renameat(job.get(), "outputs", AT_FDCWD, (first / "0/1/2").c_str())), 0);
+  EXPECT_EQ(move_into_job("0/1", "1"), 0);
+  EXPECT_EQ(move_into_job("0/", "moved"), 0);
+  EXPECT_TRUE(fs::is_directory(second / "done/job/1/2"));
+  EXPECT_TRUE(fs::is_directory(second / "done/job/moved"));
+}
+
 TEST_F(MountTest, WorkingDirectoryFollowsRemoteMoveAfterLookupOfNewPath) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
   for (const char* name : {"queued/job/outputs", "done"}) fs::create_directories(first / name);

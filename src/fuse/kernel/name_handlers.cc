@@ -26,12 +26,48 @@ Status check_special_file_access(KernelRequest& request, const Attributes& attri
   return request.check_access(attributes, get_open_access(flags));
 }
 
+std::string_view get_last_name(std::string_view path) {
+  path = path.substr(0, path.find_last_not_of('/') + 1);
+  return path.substr(path.rfind('/') + 1);
+}
+
+// The dentry of an open directory stays below its former ancestors when another mount moves it, so
+// the kernel would refuse a rename between them with EINVAL or ENOTEMPTY. In that case, this fails
+// with ESTALE, and the kernel's retry gets another node for the ancestor.
+Status check_rename_ancestry(KernelRequest& request) {
+  if (!request.walk.is_for_two_paths()) return {};
+  const std::vector<std::string>& paths = request.walk.get_system_call()->get_paths();
+  const std::optional<CachedAncestor> cached = request.nodes.find_cached_ancestor(
+      request.get_thread(), get_last_name(paths[0]), get_last_name(paths[1]));
+  if (!cached) return {};
+  std::string path;
+  for (int level = 0; level < cached->distance; ++level) path += "../";
+  Result<Response> actual =
+      request.execute_at(request.nodes.get_inode_number(cached->descendant),
+                         {Operation::kStat, {{}, path}, {}, kSkipDirectoryTimes});
+  if (!actual.get_status().is_ok() ||
+      actual.get_value().attributes.inode_number == request.nodes.get_inode_number(cached->node))
+    return {};
+  request.nodes.supersede_node(cached->node);
+  return {ESTALE};
+}
+
+Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory,
+                                      const EntryName& name) {
+  ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name.name));
+  RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
+  return request.make_entry(name, std::move(inode));
+}
+
 Status handle_lookup(KernelRequest& request, uint64_t directory, const char* name) {
   const EntryName entry_name{request.node, name};
   request.nodes.begin_lookup(request.get_thread(), entry_name);
-  ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name));
-  RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
-  ASSIGN_OR_RETURN(entry, request.make_entry(entry_name, std::move(inode)));
+  Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
+  if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
+    if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
+    return status;
+  }
+  ASSIGN_OR_RETURN(entry, std::move(result));
   request.continue_walk();
   return send_reply(request, fuse_reply_entry, &entry);
 }

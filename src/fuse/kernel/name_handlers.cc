@@ -67,7 +67,7 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
     return status;
   }
-  ASSIGN_OR_RETURN(entry, std::move(result));
+  ASSIGN_OR_RETURN(entry, result);
   request.continue_walk();
   return send_reply(request, fuse_reply_entry, &entry);
 }

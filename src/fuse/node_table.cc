@@ -133,10 +133,7 @@ Status NodeTable::add_open(NodeId node) {
     ++inode.open_count;
     return {};
   }
-  // The kernel has locked the parent to instantiate `node`, so every earlier rename to its name
-  // has ended. Only a later lookup can be the source of one that is still running.
-  if (nodes_.at(inode.opened_node).lookup_version < opened.name_version && opened.name.parent != 0)
-    set_name(inode.opened_node, opened.name);
+  if (can_take_name(inode.opened_node, node)) set_name(inode.opened_node, opened.name);
   return {ESTALE};
 }
 
@@ -153,7 +150,11 @@ NodeId NodeTable::select_file_node(const InodeNodes& inode, const EntryName& nam
   // Hard links share a node between renames, or concurrent opens would take it from each other.
   const bool is_shared = inode.opened_node != 0 && inode.attributes.link_count > 1 &&
                          nodes_.at(inode.opened_node).name_version > inode.rename_version;
-  return is_shared ? inode.opened_node : find_named_node(inode, name);
+  if (is_shared) return inode.opened_node;
+  const NodeId named = find_named_node(inode, name);
+  const bool is_open_elsewhere = named != 0 && inode.open_count > 0 && named != inode.opened_node;
+  // Otherwise each open through `named` would fail.
+  return is_open_elsewhere && !can_take_name(inode.opened_node, named) ? 0 : named;
 }
 
 NodeId NodeTable::select_directory_node(const InodeNodes& inode, const EntryName& name,
@@ -173,6 +174,13 @@ NodeId NodeTable::find_named_node(const InodeNodes& inode, const EntryName& name
   return named != names_.end() && std::count(inode.nodes.begin(), inode.nodes.end(), named->second)
              ? named->second
              : 0;
+}
+
+// The kernel has locked the parent to instantiate `named`, so every earlier rename to its name has
+// ended. Only a later lookup of `node` can be the source of one that is still running.
+bool NodeTable::can_take_name(NodeId node, NodeId named) const {
+  const Node& holder = nodes_.at(named);
+  return nodes_.at(node).lookup_version < holder.name_version && holder.name.parent != 0;
 }
 
 // Refuses a move below `node` itself, which fails with ELOOP, and below a superseded node.
@@ -203,8 +211,9 @@ std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId d
 }
 
 void NodeTable::confirm_move(ThreadLookups& lookups, NodeId node) {
-  if (!lookups.unconfirmed_move || lookups.unconfirmed_move->node != node || !nodes_.contains(node))
-    return;
+  if (!lookups.unconfirmed_move) return;
+  // A later request than the next one may reach the node through a descriptor.
+  if (std::exchange(lookups.unconfirmed_move->node, 0) != node || !nodes_.contains(node)) return;
   set_name(node, lookups.unconfirmed_move->name);
   lookups.unconfirmed_move.reset();
 }

@@ -115,7 +115,7 @@ class NodeTable {
     Lookup previous;
     Lookup latest;
     // The directory whose dentry the kernel was asked to move. Until the thread continues there,
-    // it may be in the call's only retry.
+    // it may be in the call's only retry. The node is 0 once the thread has continued elsewhere.
     std::optional<Lookup> unconfirmed_move;
   };
 
@@ -124,6 +124,7 @@ class NodeTable {
   NodeId select_directory_node(const InodeNodes& inode, const EntryName& name,
                                uint64_t version) const;
   NodeId find_named_node(const InodeNodes& inode, const EntryName& name) const;
+  bool can_take_name(NodeId node, NodeId named) const;
   bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
   std::optional<CachedAncestor> find_ancestor(NodeId ancestor, NodeId descendant) const;
   void confirm_move(ThreadLookups& lookups, NodeId node);

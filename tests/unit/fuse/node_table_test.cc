@@ -50,6 +50,25 @@ TEST_F(NodeTableTest, RedirectsAnonymousOpenToTheNodeThatIsOpen) {
   EXPECT_EQ(stat_name({kRootNode, "new"}, file_, kAnonymousThread), opened);
 }
 
+TEST_F(NodeTableTest, RedirectsAnonymousOpenOfALinkThatWasLookedUpBeforeTheOpenOne) {
+  file_.link_count = 2;
+  stat_name({kRootNode, "two"}, file_, kAnonymousThread);
+  const NodeId opened = stat_name({kRootNode, "one"}, file_, kAnonymousThread);
+  ASSERT_TRUE(nodes_.add_open(opened).is_ok());
+  ++file_.ctime_ns;
+  EXPECT_EQ(nodes_.add_open(stat_name({kRootNode, "two"}, file_, kAnonymousThread)).error, ESTALE);
+  EXPECT_EQ(stat_name({kRootNode, "two"}, file_, kAnonymousThread), opened);
+}
+
+TEST_F(NodeTableTest, LaterCallOnADescriptorDoesNotConfirmAFailedMove) {
+  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+  const NodeId retried = lookup_name({parent_, "job"}, directory_, 1);
+  nodes_.begin_lookup(1, {retried, "absent"});
+  nodes_.begin_lookup(1, {node, "absent"});
+  EXPECT_EQ(stat_name({parent_, "job"}, directory_, 2), retried);
+}
+
 TEST_F(NodeTableTest, RetryAfterFailedMoveGetsANewNode) {
   const NodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);

@@ -56,6 +56,9 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   }
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
+    if (hot_spot_.urgency != Urgency::kImbalance) {
+      context_.host.prepare_export(planned.range, planned.importer);
+    }
     if (proposals.empty() || proposals.back().importer != planned.importer) {
       proposals.push_back(
           {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});

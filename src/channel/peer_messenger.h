@@ -23,6 +23,7 @@ enum class PeerMessageType : uint8_t {
   kBalancer,
   kImportRefusal,
   kRangeHintsAck,
+  kGrantPrefetch,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.

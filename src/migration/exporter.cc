@@ -143,15 +143,14 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   return slice.record_count;
 }
 
-// A directory's entry precedes its subtree. Without a grant of it, the requests for the rest of the
-// subtree would wait for the importer, behind all handoffs in flight.
-void Exporter::retain_ancestor_grants(const KeyRange& exported) {
+std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
+                                               const KeyRange& range) const {
   std::vector<KeyValue> ancestors;
-  for (const std::string_view placement : list_enclosing_placements(exported.end)) {
+  for (const std::string_view placement : list_enclosing_placements(boundary)) {
     if (placement.empty()) continue;
     std::string slot(placement);
     convert_to_entry_slot(slot);
-    if (!is_slot(slot) || !exported.contains(slot)) continue;
+    if (!is_slot(slot) || !range.contains(slot)) continue;
     for (const Table table : {Table::kEntry, Table::kInode}) {
       context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
                                       [&](std::string_view key, std::string_view value) {
@@ -160,7 +159,20 @@ void Exporter::retain_ancestor_grants(const KeyRange& exported) {
                                       });
     }
   }
-  for (const auto& [key, value] : ancestors) {
+  return ancestors;
+}
+
+void Exporter::send_grant_prefetches(const KeyRange& range, ShardId importer) {
+  for (const KeyValue& ancestor : list_ancestors(range.begin, {"", range.begin})) {
+    mark_trace_point("migration.prefetched_grant");
+    transport_.messenger.send_without_commit(importer, GrantPrefetch{ancestor.key});
+  }
+}
+
+// A directory's entry precedes its subtree. Without a grant of it, the requests for the rest of the
+// subtree would wait for the importer, behind all handoffs in flight.
+void Exporter::retain_ancestor_grants(const KeyRange& exported) {
+  for (const auto& [key, value] : list_ancestors(exported.end, exported)) {
     if (participant_.records.find_lock_holder(key)) continue;
     if (const auto ticket = participant_.grant_cache.add_local_grant(key, value)) {
       mark_trace_point("migration.retained_grant");

@@ -17,9 +17,12 @@ class Exporter {
   // Resumes the exports in Table::kExport.
   explicit Exporter(Participant& participant);
 
+  // Makes `importer` fetch grants of the ancestors of `range` that this shard owns. Otherwise its
+  // first requests would wait for another commit of this shard, after that of the handoff.
+  void send_grant_prefetches(const KeyRange& range, ShardId importer);
+  void cancel_exports_to(ShardId importer);
   // Exports what this shard owns in `range`, replacing its other exports of that range. With this
   // shard as `importer`, only cancels those.
-  void cancel_exports_to(ShardId importer);
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason,
                     uint64_t move_id = 0);
   // Stops exporting the keys in `range`. Returns the affected exports, and records them as `state`.
@@ -37,6 +40,8 @@ class Exporter {
   void advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count);
   // Returns the number of records sent.
   uint64_t send_handoff(Export& job, const RangeRow& owned_part);
+  // The records within `range` of the directories that enclose `boundary`.
+  std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
   void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
   void finish_export(Export& job);

@@ -146,6 +146,9 @@ class Shard::Components : public BalancerHost {
 
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
+  void prepare_export(const KeyRange& range, ShardId importer) override {
+    exporter_.send_grant_prefetches(range, importer);
+  }
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     // The importer could be a new shard, which the restore has not fenced.
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
@@ -247,6 +250,8 @@ class Shard::Components : public BalancerHost {
         return transport_.gossip.handle_ack(sender, decoder.read<RangeHintsAck>());
       case PeerMessageType::kGrantReply:
         return participant_.grant_cache.handle_reply(decoder.read<GrantReply>());
+      case PeerMessageType::kGrantPrefetch:
+        return participant_.grant_cache.prefetch_grant(decoder.read<GrantPrefetch>().key);
       case PeerMessageType::kRevocation:
         return participant_.grant_cache.handle_revocation(decoder.read<Revocation>().key);
       case PeerMessageType::kProbeReply:

@@ -50,10 +50,7 @@ Result<std::string_view> Execution::read_shared_record(std::string_view key) {
 }
 
 void Execution::prefetch_shared_record(std::string_view key) {
-  if (!transport_.ownership.owns_key(key) && !participant_.grant_cache.find_value(key) &&
-      transaction_.find_lock(key) == nullptr) {
-    participant_.grant_cache.fetch_grant(key, /*is_prefetch=*/true);
-  }
+  if (transaction_.find_lock(key) == nullptr) participant_.grant_cache.prefetch_grant(key);
 }
 
 Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,

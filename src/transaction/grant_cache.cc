@@ -20,6 +20,11 @@ RemoteWait& GrantCache::fetch_grant(std::string_view key, bool is_prefetch) {
   return fetch.wait;
 }
 
+void GrantCache::prefetch_grant(std::string_view key) {
+  if (!transport_.ownership.owns_key(key) && !find_value(key))
+    fetch_grant(key, /*is_prefetch=*/true);
+}
+
 std::optional<Ticket> GrantCache::add_local_grant(std::string_view key, std::string_view value) {
   if (grants_by_key_.contains(key) || fetches_.contains(key)) return std::nullopt;
   store_grant(key, value);

@@ -29,6 +29,8 @@ class GrantCache {
 
   // Requests a grant unless a request is outstanding. Requires that none is cached.
   RemoteWait& fetch_grant(std::string_view key, bool is_prefetch);
+  // Requests a grant unless this shard owns `key` or has a grant of it.
+  void prefetch_grant(std::string_view key);
   // Caches a record that this shard is about to export, unless it is cached or being fetched. The
   // caller must add the returned ticket to the record's sharer set in this turn.
   std::optional<Ticket> add_local_grant(std::string_view key, std::string_view value);

@@ -23,6 +23,13 @@ struct GrantReply {
 };
 CANOPY_FIELDS(GrantReply, ticket, key, value, blocker)
 
+// A hint to request a grant of `key`, which the receiver is likely to need soon.
+struct GrantPrefetch {
+  static constexpr PeerMessageType kType = PeerMessageType::kGrantPrefetch;
+  std::string_view key;
+};
+CANOPY_FIELDS(GrantPrefetch, key)
+
 struct Revocation {
   static constexpr PeerMessageType kType = PeerMessageType::kRevocation;
   std::string_view key;

@@ -156,6 +156,23 @@ TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
   EXPECT_GE(fetch_subtree_owners("/genome").size(), 4);
 }
 
+TEST_F(BalancerTest, ImportersOfSaturatedShardGetAncestorGrantsBeforeTheirHandoffs) {
+  start_cluster();
+  create_tree("/job");
+  std::set<NodeId> sharers;
+  size_t early_sharer_count = 0;
+  cluster->set_trace_point_listener([&](NodeId node, std::string_view name) {
+    if (name == "grant.cached") sharers.insert(node);
+    if (name == "migration.imported" && early_sharer_count == 0) {
+      early_sharer_count = sharers.size();
+      EXPECT_TRUE(sharers.contains(node));
+    }
+  });
+  run_tasks(make_directory_task, "/job", 200'000, 40);
+  cluster->set_trace_point_listener({});
+  EXPECT_GT(early_sharer_count, 0);
+}
+
 TEST_F(BalancerTest, PinSurvivesFailoverAndEndsWithUnpin) {
   start_cluster({.max_range_record_count = 500});
   create_tree("/job");

@@ -21,11 +21,11 @@ RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& cloc
                                ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy)
     : timeout_ns_(settings.timeout_ns),
       clock_(clock),
-      network_(network),
       subscriber_(subscriber),
       retry_policy_(retry_policy),
       random_(settings.random_seed),
-      router_(subscriber.get_map(), network, random_) {}
+      router_(subscriber.get_map(), network, random_),
+      pacer_(network) {}
 
 void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                                     Callback&& callback) {
@@ -103,7 +103,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
   send_buffer_.clear();
   append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
-  network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
+  pacer_.send_request(target->server, lane.send_number, send_buffer_, now_ns);
 }
 
 void RequestTracker::schedule_transmission(Lane& lane, Nanoseconds transmit_ns) {
@@ -186,6 +186,7 @@ void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_
   ServerProgress& progress = server_progress_[lane.target.server];
   progress.last_reply_ns = now_ns;
   if (attempt != lane.message.id.attempt) return;
+  pacer_.record_reply(lane.target.server, lane.send_number, now_ns);
   progress.max_answered_send_number =
       std::max(progress.max_answered_send_number, std::exchange(lane.send_number, 0));
 }
@@ -229,6 +230,7 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
 }
 
 void RequestTracker::handle_disconnect(ServerId server) {
+  pacer_.handle_disconnect(server);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& lane : lanes_) {
     if (lane->state != LaneState::kSent || lane->target.server != server) continue;
@@ -283,6 +285,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
 }
 
 void RequestTracker::run_timers(Nanoseconds now_ns) {
+  pacer_.run_timers(now_ns);
   for (const Refusal& refusal : std::exchange(refusals_, {})) {
     refusal.callback({.error = refusal.error});
   }

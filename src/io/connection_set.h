@@ -12,7 +12,6 @@
 
 #include "io/event_loop.h"
 #include "io/frame_stream.h"
-#include "io/request_coalescer.h"
 #include "io/sender_pool.h"
 
 namespace canopy {
@@ -28,7 +27,7 @@ class TlsConnection {
   // `peer.node` and `traffic_class` take their values from `peer_hello` once that is accepted.
   Peer peer;
   TrafficClass traffic_class = TrafficClass::kControl;
-  std::optional<RequestCoalescer> coalescer;
+  Nanoseconds min_round_trip_ns = 0;  // Set only in a client.
   std::optional<Hello> peer_hello;
   FrameStream stream;
 

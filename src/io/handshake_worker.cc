@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "io/address.h"
+#include "io/tcp_options.h"
 
 namespace canopy {
 namespace {
@@ -37,6 +38,7 @@ void configure_socket(tcp::socket& socket) {
   socket.non_blocking(true);
   check_system_call(fcntl(descriptor, F_SETFD, FD_CLOEXEC), "fcntl");
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  lower_retransmit_timeout(descriptor);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
   // The offset spreads the probes of connections that were opened together.
   set_option(IPPROTO_TCP, TCP_KEEPIDLE,
@@ -279,6 +281,7 @@ uint16_t HandshakeWorker::listen_on(const std::string& address, size_t max_hands
     throw std::system_error(error.code(), "cannot listen on " + address);
   }
   check_system_call(fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC), "fcntl");
+  lower_retransmit_timeout(state_->acceptor.native_handle());
   const uint16_t bound_port = state_->acceptor.local_endpoint().port();
   state_->max_handshake_count = max_handshake_count;
   state_->accept_callback = std::move(callback);

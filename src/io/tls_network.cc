@@ -70,9 +70,6 @@ void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::strin
     if (connection->stream.get_queued_bytes() > limit) {
       return close_with_notice(*connection, make_overflow_error(limit));
     }
-    if (connection->coalescer && connection->stream.get_output().is_empty()) {
-      connection->coalescer->prepare_send(get_now_ns());
-    }
     append_frame(connection->stream.get_output(), message);
     connections_.schedule_write(*connection);
     if (destination.kind == NodeKind::kClient &&
@@ -93,6 +90,11 @@ void TlsNetwork::open_connection(NodeId node, TrafficClass traffic_class) {
 
 bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
   return established_links_.contains(make_link(node, traffic_class)) || node == self_;
+}
+
+Nanoseconds TlsNetwork::get_min_round_trip_ns(NodeId server) const {
+  const TlsConnection* connection = find_connection({server, TrafficClass::kClient});
+  return connection == nullptr ? 0 : connection->min_round_trip_ns;
 }
 
 std::string TlsNetwork::get_client_address(NodeId client) const {

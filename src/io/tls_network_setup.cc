@@ -1,6 +1,7 @@
 // TlsNetwork: connection attempts, and the Hello exchange that makes a connection a link.
 #include <spdlog/spdlog.h>
 
+#include "io/tcp_options.h"
 #include "io/tls_network.h"
 
 namespace canopy {
@@ -141,9 +142,10 @@ void TlsNetwork::establish_link(TlsConnection& connection, const Hello& hello) {
   ++link_counts_by_key_[connection.peer.key_id];
   backoffs_.erase(link);
   const int descriptor = connection.stream.get_descriptor();
-  if (self_.kind == NodeKind::kClient &&
-      read_min_round_trip_ns(descriptor) >= RequestCoalescer::kMinRoundTripNs) {
-    connection.coalescer.emplace(descriptor);
+  if (self_.kind == NodeKind::kClient) {
+    connection.min_round_trip_ns = read_min_round_trip_ns(descriptor);
+  } else if (self_.kind == NodeKind::kServer && hello.source.kind == NodeKind::kServer) {
+    enlarge_receive_buffer(descriptor);
   }
   if (const auto entry = attempts_.extract(link)) {
     const Attempt& attempt = entry.mapped();

@@ -55,6 +55,8 @@ class Network {
   virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
+  // In a client, the shortest round trip while it connected to `server`; 0 if it is not connected.
+  virtual Nanoseconds get_min_round_trip_ns(NodeId /*server*/) const { return 0; }
   // The "host:port" from which `client` is connected, or empty.
   virtual std::string get_client_address(NodeId /*client*/) const { return {}; }
   // Closes the connection, if any. The client may connect again.

@@ -1,0 +1,19 @@
+// TCP settings that shorten the stalls of a burst. See journal/burst-handoff.md.
+#pragma once
+
+#include "base/ids.h"
+
+namespace canopy {
+
+// The kernel's minimum over the life of the connection.
+Nanoseconds read_min_round_trip_ns(int descriptor);
+
+// Lowers the minimum retransmission timeout from 200 ms to 50 ms; before Linux 6.15 it does
+// nothing. Call it early, because the timeout decays slowly. Accepted sockets inherit the value.
+void lower_retransmit_timeout(int descriptor);
+
+// Lets the receive window grow before the first large message, which otherwise takes a round trip
+// per 64 KiB. Unlike SO_RCVBUF, it leaves automatic tuning on.
+void enlarge_receive_buffer(int descriptor);
+
+}  // namespace canopy

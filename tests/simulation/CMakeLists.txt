@@ -25,6 +25,9 @@ set_source_files_properties(
 add_executable(canopy_stored_cluster stored_cluster_main.cc)
 target_link_libraries(canopy_stored_cluster canopy_simulation)
 
+add_executable(canopy_simulated_replay replay_main.cc)
+target_link_libraries(canopy_simulated_replay canopy_simulation)
+
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
 # Separate tests, so that CTest runs them in parallel.

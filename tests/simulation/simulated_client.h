@@ -3,6 +3,7 @@
 
 #include "bench/checker/checker.h"
 #include "client/blocking_client.h"
+#include "client/location_cache.h"
 #include "simulation/simulated_host.h"
 
 namespace canopy::simulation {
@@ -53,6 +54,7 @@ class SimulatedClient {
   Scheduler& scheduler_;
   History& history_;
   Role role_;
+  std::shared_ptr<RangeCatalog> catalog_ = std::make_shared<RangeCatalog>();
   std::map<uint32_t, std::shared_ptr<LocationCache>> caches_;
   SimulatedHost host_;
 };

@@ -214,6 +214,7 @@ TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
 
   fs::rename(second / "0/1/2/job", second / "done/job");
   EXPECT_EQ(get_errno(renameat(job.get(), "outputs", AT_FDCWD, (first / "0/1/2").c_str())), 0);
+  EXPECT_EQ(get_errno(linkat(AT_FDCWD, (first / "0/1").c_str(), job.get(), "1", 0)), EPERM);
   EXPECT_EQ(move_into_job("0/1", "1"), 0);
   EXPECT_EQ(move_into_job("0/", "moved"), 0);
   EXPECT_TRUE(fs::is_directory(second / "done/job/1/2"));

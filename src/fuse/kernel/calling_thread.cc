@@ -92,6 +92,13 @@ bool SystemCall::is_stat() const {
          (arguments_[3] & STATX_BASIC_STATS) != 0;
 }
 
+bool SystemCall::is_rename() const {
+#ifdef SYS_rename
+  if (number_ == SYS_rename) return true;
+#endif
+  return number_ == SYS_renameat || number_ == SYS_renameat2;
+}
+
 bool SystemCall::is_retriable() const {
   constexpr std::array kNumbers{SYS_openat, SYS_openat2, SYS_chdir, SYS_faccessat, SYS_faccessat2};
   return is_stat() || std::count(kNumbers.begin(), kNumbers.end(), number_) > 0;

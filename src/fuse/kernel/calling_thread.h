@@ -24,6 +24,7 @@ class SystemCall {
   const std::vector<std::string>& get_paths() const { return paths_; }
   // Whether the kernel follows the last lookup with a getattr.
   bool is_stat() const;
+  bool is_rename() const;
   bool has_two_paths() const { return list_path_indexes().size() == 2; }
   // Whether the kernel is known to repeat the call once after an ESTALE. False for a rename.
   bool is_retriable() const;

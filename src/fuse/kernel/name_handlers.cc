@@ -35,8 +35,9 @@ std::string_view get_last_name(std::string_view path) {
 // the kernel would refuse a rename between them with EINVAL or ENOTEMPTY. In that case, this fails
 // with ESTALE, and the kernel's retry gets another node for the ancestor.
 Status check_rename_ancestry(KernelRequest& request) {
-  if (!request.walk.is_for_two_paths()) return {};
-  const std::vector<std::string>& paths = request.walk.get_system_call()->get_paths();
+  const std::optional<SystemCall>& call = request.walk.get_system_call();
+  if (!call || !call->is_rename()) return {};
+  const std::vector<std::string>& paths = call->get_paths();
   const std::optional<CachedAncestor> cached = request.nodes.find_cached_ancestor(
       request.get_thread(), get_last_name(paths[0]), get_last_name(paths[1]));
   if (!cached) return {};

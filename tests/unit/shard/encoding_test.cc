@@ -58,5 +58,18 @@ TEST(EncodingTest, StoredResponseOmitsOnlyTheImpliedHandle) {
   }
 }
 
+TEST(EncodingTest, OnlyDirectoriesAndSymlinksAreTraversable) {
+  constexpr uint64_t kInodeNumber = uint64_t{1} << 40;
+  const std::string key = make_inode_key(make_entry_key("", "name"), kInodeNumber);
+  for (const uint32_t type : {S_IFDIR, S_IFLNK, S_IFREG, S_IFCHR, S_IFBLK, S_IFIFO, S_IFSOCK}) {
+    const bool expected = type == S_IFDIR || type == S_IFLNK;
+    EXPECT_EQ(is_traversable(encode_record(Inode{{kInodeNumber, type | 0755}})), expected);
+    EXPECT_EQ(is_traversable(encode_record(Reference{{kInodeNumber, key}, type})), expected);
+  }
+  EXPECT_FALSE(is_traversable(encode_record(Forwarding{key, 1})));
+  EXPECT_FALSE(is_traversable(encode_record(SessionRecord{"payload"})));
+  EXPECT_FALSE(is_traversable(""));
+}
+
 }  // namespace
 }  // namespace canopy

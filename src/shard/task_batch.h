@@ -19,7 +19,7 @@ class TaskBatch {
   void run_tasks();
 
  private:
-  static constexpr size_t kTaskCount = 32;
+  static constexpr size_t kTaskCount = 16;
 
   // What one task will probably access.
   struct Footprint {

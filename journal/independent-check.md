@@ -113,6 +113,8 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
     so it now waits in its first lookup. A directory that is open keeps its dentry, which `docs/mount.md` states. A new node id per parent would solve that too, but changes every handler.
     Untested risk: a mount that is killed while an invalidation waits for that lock may need its FUSE connection aborted.
 
+[mount-renames.md](mount-renames.md) replaces the fixes of 9 and 10.
+
 ### Recovery times on separate machines
 
 - **Power loss on all nodes,** seven times: every shard served 1.5 to 1.7 s after the processes started, of which the first registration in etcd took 0.6 to 1.1 s.

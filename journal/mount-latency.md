@@ -68,3 +68,53 @@ Not built:
 - **Polling in the servers.** It would raise their CPU per operation at low load.
 - **Answering the lookup before a create with ENOENT, unasked.** It saves a request only for a path of one component, which `tar` and `git` do not use,
   and a wrong ENOENT makes the kernel detach an existing directory from those who work in it.
+
+## Several callers
+
+mdtest's read phase has four callers per mount. An `open` and `close` there are six FUSE requests that wake the caller, and one request to the cluster. A profile of the mount shows
+mostly wakeups. These experiments ran the easy read phase twice each, alternately, in thousands of files per second. The host's speed drifted, so each series has its own baseline.
+
+| Design | Series 1 | Series 2 | Decision |
+| --- | --- | --- | --- |
+| Baseline: one polling thread | 17.7, 17.2 | 16.5, 5.5 | |
+| Two polling threads | | 22.0, 10.1 | |
+| Four polling threads | 22.7, 23.4 | 23.6, 11.4 | Chosen, as one per eight cores. |
+| Threads also poll for their response from the cluster | 16.2, 16.6 | 14.2, 4.9 | No gain. |
+| No flush after a read-only open | | 16.2, 16.0 | No gain, and a `close` would keep `fcntl` locks. |
+| The kernel caches directories for 60 s | | 24.5, 23.3 | Gives wrong answers; measured as a bound. |
+
+The goal needs about 30, which even the inconsistent cache misses. FUSE over io_uring would answer on the caller's core, but needs libfuse 3.18.
+
+Opens per second at depth 4 on one mount, in three alternating runs:
+
+| Polling threads | One caller | Four callers | CPU of the mount with four | Four callers beside 32 busy loops |
+| --- | --- | --- | --- | --- |
+| 1 | 2,590, 2,442, 2,114 | 5,197, 5,198, 4,882 | 2.4 cores | 2,023, 1,936, 1,996 |
+| 4 | 2,604, 2,338, 2,355 | 8,007, 6,932, 6,631 | 3.4 cores | 1,995, 1,558, 1,816 |
+
+**Two kernel features were off,** because libfuse 3.14 does not pass them on. The mount now sets them in the INIT reply. The times are from three alternating runs, and "after" includes the polling threads.
+
+| Feature | Measurement | Before | After |
+| --- | --- | --- | --- |
+| `FUSE_PARALLEL_DIROPS` | 8 processes look up 2,000 missing names in their working directory, s | 0.77, 0.63, 0.61 | 0.13, 0.13, 0.14 |
+| `FUSE_HANDLE_KILLPRIV` | Requests per file of `tar -x` | 7.5 | 6.5 |
+| | `tar -x` of 300 files, s | 1.89, 1.37, 1.47 | 1.51, 1.47, 1.24 |
+
+Wrong guess: that serialized lookups limit mdtest's hard mode. Its last component is prefetched, and the rate was 14,300 without the feature and 14,800 with it.
+What remains of `tar -x` is a lookup and five commits per file: the create, the size, the times, the owner and the mode.
+
+**`ls -l`** of 3,000 files stays at one request per entry. It took 1.06, 0.90 and 0.84 s before these changes and 1.28, 0.99 and 0.90 s after. With READDIRPLUS it took 1.07, 0.93 and 0.82 s, because
+`ls` still calls `stat`. Letting the kernel keep those attributes for 60 s, which gives wrong answers, reached only 0.91, 0.87 and 0.63 s, probably because each `stat` still looks up the directory.
+
+## Acceptance at 84d124b
+
+| Check | Result |
+| --- | --- |
+| Pipeline, alternating | 12.7, 13.0 and 11.9 s against 9.1, 8.8 and 9.1 s on ext4 (1.41, 1.47 and 1.30 times), with the expected checksum |
+| Pipeline during moves, with the owner killed | The same checksum twice: 375 moves in 12.8 s, and 409 moves in 24.2 s on a busy machine |
+| git clone and gc, tar, `rsync -aHX`, `cp -a`, SQLite in WAL mode, cwltool | Output, and contents and attributes read through a second mount, equal to ext4's |
+| `rm -rf` of 100,000 files in one directory | Complete, in about 150 s on a busy machine |
+| pjdfstest, without moves and during 2,199 | 8,823 of 8,827 checks; the other four are link counts of directories. Without `fs=EXT4` in its configuration it skips 29. |
+| mdtest | See `docs/mount.md`. Both systems varied by a factor of up to three between runs. The easy read phase misses the goal, and the hard one met it in 2 of 5 pairs of runs. |
+
+`fsck` was clean after the runs with moves and after the programs.

@@ -31,12 +31,15 @@ PID namespace of its own, for which every caller is thread 0 ("anonymous"). The 
 3. A result that was prefetched before a local rename must not move a node back, so names carry a version.
 4. For anonymous callers a node keeps one name. Hard links share the node that was opened, until a lookup finds that only the ctime has changed.
 5. All opens of a file use one node, so mappings stay coherent. An open through another node fails with ESTALE, and the kernel's retry gets the open one.
+6. A rename fails without a request if one name's dentry is above the other's, which is outdated after another mount has moved an open directory. The mount
+   compares that distance with the cluster's, and if it differs gives the ancestor a new node and answers ESTALE. This needs `/proc`, to recognize the rename.
 
 ## What remains, for anonymous callers only
 
 Sharing a page cache requires one node, an exact rename requires two, and without a thread id an `open` and a rename look alike.
 
 - Rule 5 uses the only retry. With four threads renaming an open file back and forth, 15 of 2,000 opens failed with ESTALE. The test permits that error in this configuration only.
+  Concurrent opens of three links failed in about 10% of all calls while a fourth was renamed or an xattr was set in a loop.
 - Rule 4 misses a rename of a hard-linked file that coincides with another change of its attributes. Its first version shared the node always, and the test's balance was -34.
   Treating every ctime change as a rename would be exact, but was rejected on paper: opens would fail whenever links are being added, as workflow engines do.
 - Also rejected: `direct_io` on the second node (shared mappings fail with ENODEV), and refusing anonymous callers.

@@ -8,7 +8,8 @@ of two. Instruction counts (callgrind, 1,500 directories, 12,800 operations) and
 One shard made about 180,000 pipelined creates/s, or 5.5 µs each on the primary's thread. The target is 400,000. The profile was flat.
 A create took 17,200 instructions in the state machine, more than half of them in the store, and 5,500 on each backup.
 
-**The target is not reached.** A create now takes 13,200 and 4,500 instructions, and a cluster uses about 15% less CPU for it.
+**The target is reached only on a quiet host:** see [the last series](#inlining-and-the-path-cache). After the first series, a create took
+13,200 and 4,500 instructions, and a cluster used about 15% less CPU for it.
 
 ## Roofline
 
@@ -97,7 +98,7 @@ With eight servers and 12,288 outstanding requests (one run each): 121,000 file 
 | `-O3 -fno-plt -flto` everywhere | 12,917; 4,170 |
 
 With the last setting a create took 2821 ns (2108-4523) against 3276 (2311-4840), and a cross-shard rename 9174 (6160-18357) against
-8189 (6402-23193). That is inconclusive, and link-time optimization repeats code generation for every program, so the build stays at `-O2`.
+8189 (6402-23193). That is inconclusive, and link-time optimization repeats code generation for every program, so the build stayed at `-O2`.
 
 On an otherwise idle machine, in alternating runs (thousand creates/s):
 
@@ -110,7 +111,7 @@ On an otherwise idle machine, in alternating runs (thousand creates/s):
 
 The first series suggested 12%, but its two binaries were some commits apart, and the second did not confirm it. The link of the
 third setting took a minute on a busy machine. A profile gains 15% on the benchmark that it was trained on, but needs two builds and a training
-run, and was not measured in a cluster. The build stays at `-O2`.
+run, and was not measured in a cluster. Link-time optimization was adopted [later](#inlining-and-the-path-cache), with other inlining limits.
 
 ## The pipelined rate with sender threads
 
@@ -140,6 +141,73 @@ The clients are about 12% busy, and the shard's thread is saturated:
 
 The state machine alone takes 2.05 µs in `shard_benchmark`, a limit of 490,000/s. Its 14,000 instructions have no function above 8%. Reaching
 the target reliably needs a profile-guided build, or a create that bypasses the general transaction driver.
+
+## Inlining and the path cache
+
+Alternating runs could not resolve 3% on this host, and the machine has no performance counters. So both versions of `shard_benchmark` ran
+**at the same time on one core**, timed by their threads' CPU clocks. Both then meet the same neighbours, and equal binaries agree within 1%.
+Each figure is the ratio of new to old time: the median (range) of seven or nine such pairs. Single-shard operations use 10,000 directories.
+
+| change, by itself | create | cross-shard rename | kept |
+| --- | --- | --- | --- |
+| `-flto -fno-plt` | 1.01 (0.99-1.03) | 1.03 (1.02-1.04) | no |
+| Higher inlining limits and `-fno-plt`, without `-flto` | 0.96 (0.92-1.00) | 0.94 (0.92-0.96) | |
+| Both, for the seven layers of the request path | 0.88 (0.86-0.98) | 0.90 (0.89-0.91) | yes |
+| Both everywhere, with `-O3` | 0.85 to 0.92 in three series | 0.89 to 0.91 | no: the same as `-O2` |
+| `-flto` with a profile of the benchmark | 0.91 (0.89-0.94) | 0.90 (0.88-0.92) | no |
+| One reading of the wall clock per batch | 0.97 (0.94-0.99) | 0.98 (0.98-1.00) | yes |
+| A block search in two rounds of eight comparisons | 0.97 | 0.98 | yes |
+| One lookup per retry record; prefetch of its chain | 1.00 | 1.00 | yes: 4.3% to 1.2% of a cluster's profile for the lookup |
+| Only traversable records invalidate cached paths | 1.02 (1.01-1.04) | 0.98 (0.97-1.00) | yes: see below |
+| Batches of 16 tasks instead of 32 | 0.99 (0.98-1.07) | | yes: 0.97 for a rename in one directory |
+| Batches of 64, with 1,024 route hints | 1.06 (1.04-1.09) | | no |
+| Inline copies of 8 to 64 bytes instead of `memcpy` | 1.01 (0.98-1.02) | 0.99 (0.99-1.00) | no |
+| Inline comparisons instead of `memcmp` | 1.01 (0.97-1.04) | 1.01 (1.00-1.03) | no |
+| Long varints written without a loop | 0.99 (0.97-1.02) | | no |
+| No allocation for access keys and message bodies; later prefetch of path strings | 1.01 | 1.01 | no |
+| No prefetch step below the root; later prefetch of path strings | 1.00 (0.96-1.04) | | no: 1.07 for a rename in one directory |
+| Large leaves grow by 1,024 bytes instead of 512 | 0.98 (0.97-1.00) | | no: an estimated 5 more bytes per file |
+
+A figure without a range is the quotient of two medians. The earlier conclusion that link-time optimization gains nothing was right only for
+GCC's default limits, under which it inlines almost nothing. The guess that 55 calls of `memcpy`, 17 of `memcmp` and four allocations per create
+were worth removing was wrong: their samples are cache misses, which only move elsewhere.
+The link takes 70 s of CPU time for each of two programs, and compiling the seven layers about 15% longer.
+
+**The path cache** was nearly useless to any mutation but a create. Each write or lock of an existing record invalidated one of 16,384 buckets,
+and a path depends on one bucket per component, so resolution was a fifth of a rename. Now only directories, symlinks and references to
+them are tracked. A resolution that has read any other record is not cached, so this cannot miss a change. By itself: rename 0.84 (0.81-0.85),
+link 0.84 (0.81-0.87), unlink 0.70 (0.69-0.73), setxattr 0.73 (0.69-0.77).
+
+All kept changes together:
+
+| operation | primary | backup |
+| --- | --- | --- |
+| create | 0.89 (0.78-0.93) | 0.96 |
+| create in one directory | 0.84 (0.82-0.86) | 0.91 |
+| stat | 0.95 (0.89-1.03) | |
+| rename in one directory | 0.72 (0.60-0.78) | 0.89 |
+| first link of a file | 0.73 (0.70-0.79) | 0.94 |
+| unlink | 0.62 (0.59-0.68) | 0.91 |
+| mkdir | 0.86 (0.81-0.93) | 0.90 |
+| rmdir | 0.91 (0.89-1.00) | 0.95 |
+| setxattr | 0.63 (0.62-0.69) | 0.92 |
+| cross-shard file rename | 0.87 (0.82-0.89) | 0.91 |
+
+Clusters on the otherwise idle machine, in alternating runs (thousand operations/s):
+
+| `scripts/bench.sh` | before | after |
+| --- | --- | --- |
+| `pipelined`, before the batches of 16 | 298, 357, 290 | 380, 391, 306 |
+| `pipelined` | 434, 344, 271, 347, 290 | 451, 342, 342, 460, 409 |
+| `rename-file` | 291, 274, 263 | 274, 261, 289 |
+
+One pair of runs of `write-rename@350000` and of `hard-links@350000` showed no clear gain: median writes of 489 → 397 ms and 215 → 153 ms, but
+longest writes of 2,155 → 3,712 ms and 885 → 950 ms, and no relief.
+
+The last series of `pipelined` has a median of 409,000 creates/s, but **five of the eight runs miss 400,000**. `rename-file` shows no gain; the state machines are
+only a quarter of its 39 µs of server CPU. Of the loop in `pipelined`, prefetching takes 14% (mostly waiting for memory), the store's writes 13%, the end
+of the turn 9% and system calls 7%. Not built: executing one shard's requests on two threads, and a
+write-back cache of directory times, which take an estimated tenth of a create.
 
 ## Wrong guesses, and what is left
 

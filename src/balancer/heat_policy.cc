@@ -20,6 +20,8 @@ constexpr double kMaxSlotFraction = 0.6;
 constexpr double kForwardingFraction = 0.6;
 // A process that is less busy divides no small directory.
 constexpr double kSmallDirectoryBusyFraction = 0.75;
+// A hot spot at this multiple of the threshold is a burst, even if the process is not saturated.
+constexpr double kBurstThresholdRatio = 3;
 constexpr size_t kMinWideImporterCount = 4;
 constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
@@ -54,11 +56,11 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   if (empty_plan_count_ == kMaxEmptyPlanCount) {
     schedule_survey(now_ns + (2 + kMaxEmptyPlanCount / 2) * context_.settings.burst_window_ns);
   }
+  const bool is_burst = hot_spot_.urgency != Urgency::kImbalance ||
+                        hot_spot_.demand_rate > kBurstThresholdRatio * hot_spot_.threshold_rate;
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
-    if (hot_spot_.urgency != Urgency::kImbalance) {
-      context_.host.prepare_export(planned.range, planned.importer);
-    }
+    if (is_burst) context_.host.prepare_export(planned.range, planned.importer);
     if (proposals.empty() || proposals.back().importer != planned.importer) {
       proposals.push_back(
           {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "runtime/trace_point.h"
+
 namespace canopy {
 namespace {
 
 constexpr Nanoseconds kMinBroadcastIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kBroadcastIntervalPerShardNs = 150 * kMicrosecond;
-constexpr int kUnpacedHotBroadcastCount = 16;
+constexpr int kUnpacedBroadcastCount = 16;
+constexpr Nanoseconds kBurstDurationNs = kSecond;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
 constexpr size_t kMaxPendingBroadcastCount = 256;
@@ -20,18 +23,24 @@ constexpr uint64_t kBroadcastDurationMs = 10;
 }  // namespace
 
 void RangeGossip::announce_range(const KeyRange& range, bool is_hot) {
+  const bool is_burst = context_.clock.get_monotonic_ns() < burst_end_ns_;
+  const ChangeKind hot_kind = is_burst ? ChangeKind::kBurst : ChangeKind::kHot;
   ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
-    queue_change({row.copy_row(), context_.shard_count}, is_hot);
+    queue_change({row.copy_row(), context_.shard_count}, is_hot ? hot_kind : ChangeKind::kCold);
     return true;
   });
 }
 
-void RangeGossip::queue_change(Change change, bool is_hot) {
-  if (is_hot) {
+void RangeGossip::record_burst() {
+  burst_end_ns_ = context_.clock.get_monotonic_ns() + kBurstDurationNs;
+}
+
+void RangeGossip::queue_change(Change change, ChangeKind kind) {
+  if (kind != ChangeKind::kCold) {
     hot_rows_.push_back({change.row, clocks_.get_logical_time_ms()});
     if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
   }
-  (is_hot ? hot_changes_ : cold_changes_).push_back(std::move(change));
+  changes_[kind].push_back(std::move(change));
 }
 
 void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const {
@@ -50,7 +59,7 @@ void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
     std::vector<RangeRow> parts = ownership_.learn_hint(hint);
     if (hints.is_broadcast) parts = {hint.copy_row()};
     for (RangeRow& part : parts) {
-      queue_change({std::move(part), hints.subtree_size, /*is_committed=*/true}, hints.are_hot);
+      queue_change({std::move(part), hints.subtree_size, /*is_committed=*/true}, hints.kind);
     }
   }
   if (hints.sequence != 0) {
@@ -87,19 +96,20 @@ Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
 }
 
 // The rate of changes grows with the cluster, and every shard receives each. The interval grows
-// alike, so that batches grow instead of the number of messages. Hot changes have a token bucket.
+// alike, so that batches grow instead of the number of messages. Bursts have a token bucket.
 Nanoseconds RangeGossip::broadcast_due_changes(Nanoseconds now_ns) {
   const Nanoseconds interval_ns =
       std::max(kMinBroadcastIntervalNs, context_.shard_count * kBroadcastIntervalPerShardNs);
-  if (!hot_changes_.empty() && hot_refill_ns_ < now_ns + kUnpacedHotBroadcastCount * interval_ns) {
-    hot_refill_ns_ = std::max(hot_refill_ns_, now_ns) + interval_ns;
-    broadcast_changes(hot_changes_, true);
+  if (changes_.contains(ChangeKind::kBurst) &&
+      burst_refill_ns_ < now_ns + kUnpacedBroadcastCount * interval_ns) {
+    burst_refill_ns_ = std::max(burst_refill_ns_, now_ns) + interval_ns;
+    broadcast_changes(ChangeKind::kBurst);
   }
-  if (hot_changes_.empty() && cold_changes_.empty()) return kNoDeadline;
+  if (changes_.empty()) return kNoDeadline;
   if (now_ns < next_broadcast_ns_) return next_broadcast_ns_;
   next_broadcast_ns_ = now_ns + interval_ns;
-  broadcast_changes(hot_changes_, true);
-  broadcast_changes(cold_changes_, false);
+  if (changes_.contains(ChangeKind::kBurst)) mark_trace_point("gossip.delayed_burst");
+  while (!changes_.empty()) broadcast_changes(changes_.begin()->first);
   return kNoDeadline;
 }
 
@@ -145,7 +155,8 @@ RangeHints RangeGossip::make_hints(const PendingHints& pending, uint64_t sequenc
   return hints;
 }
 
-void RangeGossip::broadcast_changes(std::vector<Change>& changes, bool are_hot) {
+void RangeGossip::broadcast_changes(ChangeKind kind) {
+  const std::vector<Change> changes = std::move(changes_.extract(kind).mapped());
   for (auto& [shard, neighbor] : neighbors_) {
     std::vector<RangeRow> rows;
     uint32_t subtree_size = 0;
@@ -161,7 +172,7 @@ void RangeGossip::broadcast_changes(std::vector<Change>& changes, bool are_hot) 
     PendingHints& pending = neighbor.pending[++last_sequence_];
     pending = {{}, std::move(rows), start_retransmit_timer(context_)};
     RangeHints hints = make_hints(pending, last_sequence_, subtree_size);
-    hints.are_hot = are_hot;
+    hints.kind = kind;
     if (are_committed) {
       messenger_.send_without_commit(shard, hints);
     } else {
@@ -169,7 +180,6 @@ void RangeGossip::broadcast_changes(std::vector<Change>& changes, bool are_hot) 
     }
     if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
   }
-  changes.clear();
 }
 
 // Only the oldest message is sent, so an unavailable neighbor costs one message per interval, and

@@ -12,17 +12,23 @@
 
 namespace canopy {
 
+enum class ChangeKind : uint8_t {
+  kCold,
+  kHot,    // The rows have just moved by heat.
+  kBurst,  // The same, and their exporter may be unable to forward all their requests.
+};
+
 struct RangeHints {
   static constexpr PeerMessageType kType = PeerMessageType::kRangeHints;
   std::vector<RangeRowView> rows;
-  bool are_hot = false;   // The rows have just moved by heat.
+  ChangeKind kind = ChangeKind::kCold;
   Epoch epoch = 0;        // Of the sender.
   uint64_t sequence = 0;  // Unique within `epoch`. 0 requests no acknowledgement.
   // The receiver relays rows to the shards at offsets [1, subtree_size) from itself.
   uint32_t subtree_size = 0;
   bool is_broadcast = false;  // If false, it relays only the rows that are new to it.
 };
-CANOPY_FIELDS(RangeHints, rows, are_hot, epoch, sequence, subtree_size, is_broadcast)
+CANOPY_FIELDS(RangeHints, rows, kind, epoch, sequence, subtree_size, is_broadcast)
 
 // Output commit delays this message until the receiver has stored the rows durably.
 struct RangeHintsAck {
@@ -43,9 +49,11 @@ class RangeGossip {
               PeerMessenger& messenger)
       : context_(context), clocks_(clocks), ownership_(ownership), messenger_(messenger) {}
 
-  // A hot change is broadcast without delay, and every shard teaches it to the clients that it
-  // answers, so that most clients learn it without queueing at the overloaded exporter.
+  // Every shard teaches a hot change to the clients that it answers, so that most clients learn it
+  // without queueing at the overloaded exporter.
   void announce_range(const KeyRange& range, bool is_hot);
+  // The hot changes that this shard announces in the next second are broadcast without delay.
+  void record_burst();
   // Appends the hot changes that a client which last asked at `after_ms` may have missed.
   void append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const;
   void handle_hints(ShardId sender, const RangeHints& hints);
@@ -79,14 +87,14 @@ class RangeGossip {
     size_t max_pending_count = 0;              // Beyond this, the whole map replaces `pending`.
   };
 
-  void queue_change(Change change, bool is_hot);
+  void queue_change(Change change, ChangeKind kind);
   void reset_neighbors();
   void queue_whole_map(Neighbor& neighbor);
   RangeHints make_hints(const PendingHints& pending, uint64_t sequence,
                         uint32_t subtree_size) const;
   // Returns the time at which the remaining changes are due.
   Nanoseconds broadcast_due_changes(Nanoseconds now_ns);
-  void broadcast_changes(std::vector<Change>& changes, bool are_hot);
+  void broadcast_changes(ChangeKind kind);
   // Returns the time of the next transmission.
   Nanoseconds send_overdue_hints(Nanoseconds now_ns);
   void send_repair_page();
@@ -101,11 +109,11 @@ class RangeGossip {
   std::map<ShardId, Neighbor> neighbors_;
   uint32_t known_shard_count_ = 0;  // From which `neighbors_` was computed.
   uint64_t last_sequence_ = 0;
-  std::vector<Change> cold_changes_;
-  std::vector<Change> hot_changes_;
-  std::deque<HotRow> hot_rows_;  // Oldest first.
+  std::map<ChangeKind, std::vector<Change>, std::greater<>> changes_;  // No value is empty.
+  std::deque<HotRow> hot_rows_;                                        // Oldest first.
   Nanoseconds next_broadcast_ns_ = 0;
-  Nanoseconds hot_refill_ns_ = 0;  // When the token bucket of hot broadcasts is full again.
+  Nanoseconds burst_end_ns_ = 0;
+  Nanoseconds burst_refill_ns_ = 0;  // When the token bucket of unpaced broadcasts is full again.
   Nanoseconds next_repair_ns_ = 0;
   std::string repair_cursor_;
   uint32_t repair_offset_ = 1;

@@ -148,6 +148,7 @@ class Shard::Components : public BalancerHost {
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
   void prepare_export(const KeyRange& range, ShardId importer) override {
     exporter_.send_grant_prefetches(range, importer);
+    transport_.gossip.record_burst();
   }
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     // The importer could be a new shard, which the restore has not fenced.

@@ -114,7 +114,7 @@ class SimulatedReplay {
   void print_second(int64_t second) {
     fmt::print("second {}: {}", second, format_latencies(std::exchange(recent_writes_, {})));
     for (const char* name : {"balancer.split_by_heat", "router.forwarded", "client.retransmit",
-                             "replication.append_entry"}) {
+                             "gossip.delayed_burst", "replication.append_entry"}) {
       const uint64_t count = cluster_.get_trace_point_count(name);
       fmt::print(", {} {}", name, count - std::exchange(printed_counts_[name], count));
     }

@@ -97,7 +97,7 @@ The handoff then takes 30 to 310 ms, depending on the machine. That is the remai
 - **The surge rule** (a605dbb, removed) also skipped the offer round. That saved only 11 to 20 ms, and it moved
   ranges after a rise of all load.
 - Listings across shards, the earlier suspect, no longer stood out among the slowest operations.
-- Not tried: holding a client's requests until a reply arrives, rather than a TCP acknowledgement.
+- Later, [pacing by replies](client-pacing.md) replaced the coalescing, and [a trace](burst-handoff.md) corrected the explanation above.
 
 ## Failover at full load
 
@@ -140,7 +140,37 @@ diagnosed, so batching may not be the whole explanation.
 Bursts still take 0.5 to 3.6 s at 1,000 servers, against 0.09 to 0.2 s at 64 and 256. A machine there passes
 up to 37,000 packets/s at the median, and the busiest reach the tunnel's limit near 60,000. Suspects, not verified: 156 client
 processes batch less than 10 or 40; and routine splits at 1,000 accesses/s use up the hot tokens, so a
-real burst's hints wait 150 ms per hop. Reserving the tokens for splits of saturated shards is the next experiment.
+real burst's hints wait 150 ms per hop.
+
+## Bursts at 1,000 servers, simulated
+
+`canopy_simulated_replay`, with 25 µs per message, so that a server handles 40,000 requests/s, like a machine above. Each server adds 400 operations/s and
+100 clients, and a burst has 100,000 creates/s. One seed each. The simulator has no shared machines, and so cannot show their false failovers.
+
+The second suspect is real. With 1,000 servers there were 30 to 170 routine splits per second against 6.7 tokens, and shards delayed a hot batch about 6,500 times per second.
+
+| Design, 1,000 servers | Median write of the burst, ms | p99.9 | Longest |
+| --- | --- | --- | --- |
+| Any split by heat takes tokens | 74 | 1,056 | 1,298 |
+| Only bursts do, and routine splits are announced like cold moves | 10 | 765 | 1,067 |
+| Only bursts do, and replies still carry routine splits (kept) | 11 | 757 | 1,054 |
+
+Routine splits now spread more slowly, which cost 15% more forwards; as cold moves, 18 to 28%. A split is a burst if its shard is saturated or at three times the threshold.
+
+Wrong guess: that this was the main cause. What remains grows with the number of clients, not of servers:
+
+| Servers | Clients | Longest write of each burst, ms |
+| --- | --- | --- |
+| 64 | 6,400 | 149, 224 |
+| 256 | 6,400 | 186, 183 |
+| 256 | 25,600 | 399, 471 |
+| 256 | 25,600, with one location cache per process (40) | 211, 223 |
+| 1,000 | 100,000 | 1,054 |
+
+A client learns of a split only from a reply. At 5.4 operations/s each, it takes 185 ms on average to get one, so at 140,000 requests/s about 26,000
+still go to the exporter after the split, which needs 650 ms to forward them. That is the bottleneck. The shared cache is no fix, because the benchmark's clients stand for separate machines. It
+suggests what pushing a burst's rows to idle clients could gain. Push was [rejected](burst-latency.md#how-clients-learn-of-a-move) on one machine, where a forward
+costs a tenth as much; it was not built again.
 
 ## Pipelined creates
 

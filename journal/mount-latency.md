@@ -118,3 +118,6 @@ What remains of `tar -x` is a lookup and five commits per file: the create, the 
 | mdtest | See `docs/mount.md`. Both systems varied by a factor of up to three between runs. The easy read phase misses the goal, and the hard one met it in 2 of 5 pairs of runs. |
 
 `fsck` was clean after the runs with moves and after the programs.
+
+At a3e2bea, after further fixes to the node ids, pjdfstest (also during 2,466 moves), the programs and the pipeline with a killed owner (359 moves) gave the same results.
+The pipeline took 11.6, 12.8 and 11.2 s against 7.5, 9.6 and 9.2 s: 1.55, 1.33 and 1.21 times. So one of the six pairs exceeded the limit of 1.5.

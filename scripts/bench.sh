@@ -54,7 +54,10 @@ run_burst() {
 
 # Arguments: the kind of workload and its creates per second.
 run_overload() {
-  process_count=10 run_burst "$1" --burst-rate "$2" --bursts 2 --warmup-seconds 2 --burst-seconds 1 --burst-interval 2
+  local interval=2
+  if [[ $1 == overlapping ]]; then interval=0.5; fi
+  process_count=10 run_burst "$1" --burst-rate "$2" --bursts 2 --warmup-seconds 2 --burst-seconds 1.5 \
+    --burst-interval "$interval"
 }
 
 run_peak() {
@@ -127,8 +130,10 @@ run_benchmark() {
 
 if (($# == 0)); then
   set -- task-directories populated-tree flat-empty flat-populated write-rename hard-links \
-    ancestor-rename overlapping pulsing purge creates@350000 creates@800000 \
-    {task-directories,flat-empty,flat-populated,populated-tree}@350000 \
+    ancestor-rename overlapping pulsing purge \
+    {creates,task-directories,flat-empty,flat-populated,populated-tree,pulsing,purge}@350000 \
+    {ancestor-rename,overlapping}@250000 write-rename@150000 hard-links@180000 \
+    creates@800000 {write-rename,hard-links}@350000 \
     move-small move-large kill silence single \
     pipelined one-directory rename-file rename-directory memory steady full-load
 fi

@@ -2,13 +2,12 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <cstdio>
 
 #include "cli/command.h"
 #include "io/configuration.h"
-#include "io/file_descriptor.h"
+#include "io/tls_network.h"
 
 namespace canopy {
 namespace {
@@ -17,13 +16,6 @@ void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("canopy"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %l %v");
   spdlog::cfg::load_env_levels();
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
 void run_command(int argument_count, char** arguments) {

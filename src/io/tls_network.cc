@@ -34,6 +34,13 @@ size_t get_descriptor_limit() {
   return limit.rlim_cur;
 }
 
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
 TlsNetwork::TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self,
                        const NetworkLimits& limits)
     : loop_(loop),

@@ -21,6 +21,8 @@ NodeId make_client_node();
 
 // Returns the soft RLIMIT_NOFILE.
 size_t get_descriptor_limit();
+// Sets the soft RLIMIT_NOFILE to the hard one.
+void raise_descriptor_limit();
 
 struct NetworkLimits {
   // Clients are refused once connections use 3/4 of this, or 13/16 if their key has few

@@ -17,6 +17,7 @@ constexpr NodeId kServer = make_server_node(0);
 class ClientLimitsTest : public AccessFixture {
  protected:
   void SetUp() override {
+    raise_descriptor_limit();  // 200 nodes exceed the usual soft limit of 1,024.
     AccessFixture::SetUp();
     ASSERT_EQ(root_->set_mode("/", 0777).error, 0);
     key_ = issue_key("greedy");

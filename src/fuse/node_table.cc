@@ -1,5 +1,6 @@
 #include "fuse/node_table.h"
 
+#include <absl/algorithm/container.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -60,7 +61,10 @@ NodeId NodeTable::add_reference(const LookupContext& context, const EntryName& n
     // A rename changes the ctime, so an equal one proves that both names existed at one instant.
     const bool is_hard_link =
         attributes.link_count > 1 && attributes.ctime_ns == lookups->previous.ctime_ns;
-    if (node == lookups->previous.node && !is_hard_link) node = 0;
+    // The kernel would treat a directory that is renamed onto another of its nodes as removed.
+    const bool is_alias =
+        is_directory && absl::c_linear_search(inode.nodes, lookups->previous.node);
+    if (is_alias || (node == lookups->previous.node && !is_hard_link)) node = 0;
   } else if (lookups != nullptr && is_directory && context.is_retriable &&
              !lookups->unconfirmed_move) {
     // A moved dentry corrects getcwd and "..". If the move fails, the retry gets a new node.

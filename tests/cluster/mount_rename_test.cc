@@ -158,6 +158,18 @@ TEST_P(MountRenameTest, FindsFormerParentBelowOpenDirectory) {
   EXPECT_EQ(get_errno(faccessat(inner.get(), "outer", F_OK, 0)), 0);
 }
 
+TEST_P(MountRenameTest, OpenDirectorySurvivesRenameOntoItself) {
+  if (GetParam() == "Nothing") GTEST_SKIP() << "see \"Containers\" in docs/mount.md";
+  for (const char* name : {"queued/job/outputs", "done"}) fs::create_directories(first / name);
+  const FileDescriptor job = open_file(first / "queued/job", O_RDONLY);
+  fs::rename(second / "queued/job", second / "done/job");
+  fs::create_directory(first / "done/job/logs");  // Gives `job` a second node.
+  const FileDescriptor outputs = open_file(first / "done/job/outputs", O_RDONLY);
+  EXPECT_EQ(
+      get_errno(renameat(job.get(), "outputs", AT_FDCWD, (first / "done/job/outputs").c_str())), 0);
+  EXPECT_EQ(get_errno(mkdirat(outputs.get(), "sample", 0755)), 0);
+}
+
 TEST_P(MountRenameTest, WorkingDirectoryFollowsLocalMove) {
   for (const char* name : {"queued/job", "done"}) fs::create_directories(first / name);
   EXPECT_EQ(run_script(first / "queued/job",
@@ -215,6 +227,7 @@ TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
   fs::rename(second / "0/1/2/job", second / "done/job");
   EXPECT_EQ(get_errno(renameat(job.get(), "outputs", AT_FDCWD, (first / "0/1/2").c_str())), 0);
   EXPECT_EQ(get_errno(linkat(AT_FDCWD, (first / "0/1").c_str(), job.get(), "1", 0)), EPERM);
+  EXPECT_EQ(move_into_job("0/0", "absent/absent"), ENOENT);
   EXPECT_EQ(move_into_job("0/1", "1"), 0);
   EXPECT_EQ(move_into_job("0/", "moved"), 0);
   EXPECT_TRUE(fs::is_directory(second / "done/job/1/2"));

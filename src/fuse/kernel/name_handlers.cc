@@ -1,4 +1,8 @@
 // Lookups, and changes to the names in a directory.
+#include <absl/algorithm/container.h>
+
+#include <filesystem>
+
 #include "fuse/kernel/handlers.h"
 
 namespace canopy::fuse {
@@ -38,9 +42,11 @@ Status check_rename_ancestry(KernelRequest& request) {
   const std::optional<SystemCall>& call = request.walk.get_system_call();
   if (!call || !call->is_rename()) return {};
   const std::vector<std::string>& paths = call->get_paths();
+  const std::string_view destination = get_last_name(paths[1]);
   const std::optional<CachedAncestor> cached = request.nodes.find_cached_ancestor(
-      request.get_thread(), get_last_name(paths[0]), get_last_name(paths[1]));
-  if (!cached) return {};
+      request.get_thread(), get_last_name(paths[0]), destination);
+  // After an ESTALE for an earlier component of that name, the kernel would repeat only one path.
+  if (!cached || absl::c_count(std::filesystem::path(paths[1]), destination) > 1) return {};
   std::string path;
   for (int level = 0; level < cached->distance; ++level) path += "../";
   Result<Response> actual =

@@ -48,6 +48,11 @@ the longest open-loop write went from 217 to 183 ms in the second set; that of t
 - **Pause** (removed). The exporter read no client from its offers until the handoff had committed. The backlog then arrived all at once.
 - **Pacing** is in [client-pacing.md](client-pacing.md).
 
+## Cost on one machine
+
+None that three alternating runs can show. `creates@600000` had an onset p99.9 of 66, 98 and 65 ms with all changes, against 87, 66 and 86 ms. An earlier comparison, whose
+new build also had other changes, gave 60, 112 and 84 against 57, 78 and 79 ms, and 460, 345 and 507 against 394, 346 and 392 thousand pipelined creates/s.
+
 ## Not run
 
 The final design was to run on 64 servers at full load, with power losses. Two attempts to start the 143 or more machines failed for lack of capacity.

@@ -166,6 +166,7 @@ Wrong guess: that this was the main cause. What remains grows with the number of
 | 256 | 25,600 | 399, 471 |
 | 256 | 25,600, with one location cache per process (40) | 211, 223 |
 | 1,000 | 100,000 | 1,054 |
+| 1,000 | 100,000, with one location cache per process (156) | 326 |
 
 A client learns of a split only from a reply. At 5.4 operations/s each, it takes 185 ms on average to get one, so at 140,000 requests/s about 26,000
 still go to the exporter after the split, which needs 650 ms to forward them. That is the bottleneck. The shared cache is no fix, because the benchmark's clients stand for separate machines. It

@@ -29,13 +29,15 @@ uint64_t NodeTable::get_inode_number(NodeId node) const {
   return entry == nodes_.end() ? 0 : entry->second.inode_number;
 }
 
-void NodeTable::begin_lookup(pid_t thread, const EntryName& name) {
+void NodeTable::begin_lookup(pid_t thread, const EntryName& name, bool continues_rename) {
   if (thread == kAnonymousThread) return;
   const std::lock_guard lock(mutex_);
   if (threads_.size() >= thread_cleanup_size_) remove_ended_threads();
   ThreadLookups& lookups = threads_[thread];
   confirm_move(lookups, name.parent);
-  if (lookups.latest.name != name) lookups.previous = std::exchange(lookups.latest, {name});
+  if (lookups.latest.name == name) return;
+  lookups.previous = std::exchange(lookups.latest, {name});
+  lookups.are_in_one_rename = continues_rename;
 }
 
 void NodeTable::begin_other_request(pid_t thread, NodeId node) {
@@ -111,16 +113,21 @@ void NodeTable::record_rename(const EntryName& source, const EntryName& destinat
   if (replaced != 0 && is_exchange) set_name(replaced, source);
 }
 
-std::optional<CachedAncestor> NodeTable::find_cached_ancestor(pid_t thread, std::string_view source,
-                                                              std::string_view destination) const {
+std::optional<CachedAncestor> NodeTable::find_latest_ancestor(pid_t thread) const {
   const std::lock_guard lock(mutex_);
   const auto entry = threads_.find(thread);
-  if (entry == threads_.end()) return std::nullopt;
-  const Lookup& previous = entry->second.previous;
-  const Lookup& latest = entry->second.latest;
-  if (previous.name.name != source || latest.name.name != destination) return std::nullopt;
-  if (const auto ancestor = find_ancestor(previous.node, latest.name.parent)) return ancestor;
-  return find_ancestor(latest.node, previous.name.parent);
+  if (entry == threads_.end() || !entry->second.are_in_one_rename) return std::nullopt;
+  return find_ancestor(entry->second.latest.node, entry->second.previous.name.parent);
+}
+
+std::optional<CachedAncestor> NodeTable::find_previous_ancestor(pid_t thread,
+                                                                std::string_view name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = threads_.find(thread);
+  if (entry == threads_.end() || !entry->second.are_in_one_rename ||
+      entry->second.previous.name.name != name)
+    return std::nullopt;
+  return find_ancestor(entry->second.previous.node, entry->second.latest.name.parent);
 }
 
 void NodeTable::supersede_node(NodeId node) {

@@ -62,7 +62,7 @@ class NodeTable {
   uint64_t get_inode_number(NodeId node) const;
 
   // Call for each request that `thread` waits for, before the other functions.
-  void begin_lookup(pid_t thread, const EntryName& name);
+  void begin_lookup(pid_t thread, const EntryName& name, bool continues_rename = false);
   void begin_other_request(pid_t thread, NodeId node);
 
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
@@ -71,10 +71,11 @@ class NodeTable {
   void remove_references(NodeId node, uint64_t count);
   // Call after a rename on this mount, which moves the kernel's dentries.
   void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
-  // If the last two lookups of `thread` were of these names, finds the one whose node is above the
-  // parent of the other.
-  std::optional<CachedAncestor> find_cached_ancestor(pid_t thread, std::string_view source,
-                                                     std::string_view destination) const;
+  // Whether the node of the latest lookup of `thread` is above the parent of its previous one in
+  // the same rename.
+  std::optional<CachedAncestor> find_latest_ancestor(pid_t thread) const;
+  // The converse, if the previous lookup was of `name`.
+  std::optional<CachedAncestor> find_previous_ancestor(pid_t thread, std::string_view name) const;
   // Makes the next lookup of this directory yield a new node.
   void supersede_node(NodeId node);
 
@@ -114,6 +115,7 @@ class NodeTable {
   struct ThreadLookups {
     Lookup previous;
     Lookup latest;
+    bool are_in_one_rename = false;  // False if unknown.
     // The directory whose dentry the kernel was asked to move. Until the thread continues there,
     // it may be in the call's only retry. The node is 0 once the thread has continued elsewhere.
     std::optional<Lookup> unconfirmed_move;

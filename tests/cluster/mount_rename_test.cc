@@ -234,6 +234,18 @@ TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
   EXPECT_TRUE(fs::is_directory(second / "done/job/moved"));
 }
 
+TEST_F(MountTest, RenamesBelowMovedOpenDirectoryWithRepeatedNames) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  for (const char* name : {"x/job/x", "done"}) fs::create_directories(first / name);
+  const FileDescriptor job = open_file(first / "x/job", O_RDONLY);
+  fs::rename(second / "x/job", second / "done/job");
+  // The mkdir ends with its lookup, which must not count as that of a rename's source.
+  ASSERT_EQ(get_errno(mkdir((first / "x").c_str(), 0755)), EEXIST);
+  EXPECT_EQ(get_errno(renameat(job.get(), "x", job.get(), "x")), 0);
+  EXPECT_EQ(get_errno(renameat(AT_FDCWD, (first / "x").c_str(), job.get(), "x/x")), 0);
+  EXPECT_TRUE(fs::is_directory(second / "done/job/x/x"));
+}
+
 TEST_F(MountTest, WorkingDirectoryFollowsRemoteMoveAfterLookupOfNewPath) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
   for (const char* name : {"queued/job/outputs", "done"}) fs::create_directories(first / name);

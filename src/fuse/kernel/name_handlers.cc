@@ -35,18 +35,26 @@ std::string_view get_last_name(std::string_view path) {
   return path.substr(path.rfind('/') + 1);
 }
 
+// Finds a cached ancestor between the lookup of `name` and the previous one of the same rename.
+std::optional<CachedAncestor> find_rename_ancestor(KernelRequest& request, std::string_view name) {
+  if (!request.walk.is_for_rename()) return std::nullopt;
+  const std::vector<std::string>& paths = request.walk.get_system_call()->get_paths();
+  const std::string_view source = get_last_name(paths[0]);
+  const std::string_view destination = get_last_name(paths[1]);
+  if (name != source && name != destination) return std::nullopt;
+  if (const auto latest = request.nodes.find_latest_ancestor(request.get_thread())) return latest;
+  // Only after the last lookup does the kernel's retry look up the source again.
+  if (name != destination || absl::c_count(std::filesystem::path(paths[1]), name) > 1)
+    return std::nullopt;
+  return request.nodes.find_previous_ancestor(request.get_thread(), source);
+}
+
 // The dentry of an open directory stays below its former ancestors when another mount moves it, so
 // the kernel would refuse a rename between them with EINVAL or ENOTEMPTY. In that case, this fails
 // with ESTALE, and the kernel's retry gets another node for the ancestor.
-Status check_rename_ancestry(KernelRequest& request) {
-  const std::optional<SystemCall>& call = request.walk.get_system_call();
-  if (!call || !call->is_rename()) return {};
-  const std::vector<std::string>& paths = call->get_paths();
-  const std::string_view destination = get_last_name(paths[1]);
-  const std::optional<CachedAncestor> cached = request.nodes.find_cached_ancestor(
-      request.get_thread(), get_last_name(paths[0]), destination);
-  // After an ESTALE for an earlier component of that name, the kernel would repeat only one path.
-  if (!cached || absl::c_count(std::filesystem::path(paths[1]), destination) > 1) return {};
+Status check_rename_ancestry(KernelRequest& request, std::string_view name) {
+  const std::optional<CachedAncestor> cached = find_rename_ancestor(request, name);
+  if (!cached) return {};
   std::string path;
   for (int level = 0; level < cached->distance; ++level) path += "../";
   Result<Response> actual =
@@ -68,9 +76,9 @@ Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory
 
 Status handle_lookup(KernelRequest& request, uint64_t directory, const char* name) {
   const EntryName entry_name{request.node, name};
-  request.nodes.begin_lookup(request.get_thread(), entry_name);
+  request.nodes.begin_lookup(request.get_thread(), entry_name, request.walk.is_for_rename());
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
-  if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
+  if (const Status status = check_rename_ancestry(request, name); !status.is_ok()) {
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
     return status;
   }

@@ -35,6 +35,7 @@ class PathWalk {
   }
   bool has_results() const { return !results_.empty(); }
   bool is_for_two_paths() const { return system_call_ && system_call_->has_two_paths(); }
+  bool is_for_rename() const { return system_call_ && system_call_->is_rename(); }
   bool is_for_stat() const { return system_call_ && system_call_->is_stat(); }
   // The complete attributes of the last name that was prefetched for a stat; otherwise all zero.
   const Attributes& get_stat_attributes() const { return stat_attributes_; }

@@ -139,3 +139,61 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
 - `MountTest.EachSuccessOfRacingRenamesMovesTheFile` failed under ThreadSanitizer at 53930ad (`total_balance` -1 instead of 0), before the last fix of
   finding 9. At 32d8592 it passed 128 of 128 runs. It has no seed, and it is not proven that the fix removed that cause.
 - `RefusesLanesBeyondLimit` failed with a test binary older than the server's token bucket, and one `bench peak` failed after pinning. Neither recurred or was diagnosed.
+
+## Third check: the release candidate
+
+### Method
+
+A round runs six servers for 30 s with the three recorded library workloads of the second check, continuous moves, and a fault one second after each recovery:
+kill of one or two servers or of every process, pause, an empty or old disk, a kill without controllers, or a kill of etcd. `bench check`, the final tree and `fsck` follow.
+About 45 processes use four mounts, two of which cannot identify their callers. A fifth mount is killed every 2 to 3 s. Their checker shares no code with the project.
+
+| Promise of a mount | Check |
+| --- | --- |
+| A returned operation is seen on every mount; descriptors follow their inode | Random calls through random mounts, half of them relative to open directories, are repeated on tmpfs and compared |
+| One success per rename or exclusive create | The successes for a file, a hard link and a directory add up to its final name; one winner per name |
+| Locks exclude other mounts | `flock` and `fcntl` counters, also through mappings, in files that are being renamed |
+| One page cache per file | Two mappings, opened before and after another mount's rename or link |
+| Close-to-open | Readers of a file that is replaced by renames get a whole version, at least the last acknowledged one |
+| Working directories | Calls never fail in three directories that are moved into each other |
+| Durability | The killed mount's acknowledged files exist under one name, with their contents |
+
+Some rounds run 16 tmpfs comparisons for 45 s instead, with moves and mount kills but without server faults. The rounds on seven machines last 90 s. They have
+power loss on one, two and all six servers (with etcd and the controllers), four kinds of partition, pauses, an empty disk, a slow disk and packet loss.
+
+| Commit | Where | Rounds | Library calls | Mount calls | Faults | Moves | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 92a13eb to cfa9b8f | One machine | 26 | 8.0 million | 3.4 million | 202 | 4,384 | Findings 11 to 14 |
+| acad055 | Seven machines | 2 | 1.8 million | 193,000 | 20 | 399 | No loss or hang; 13 results of the kinds below |
+| 5756c88, which changes only the mount | One machine | 12 | 3.8 million | 1.7 million | 91 | 2,301 | No loss or hang; the results below |
+
+Every library history was linearizable without an unknown outcome, and every `fsck` was clean. The last row has 175 mount kills. The longest library call took 1.7 s in it,
+and 6.9 s on seven machines. Reading the changes since a700491 found no defect in the servers or the library.
+Not covered: the 300 ms target, added servers, session expiry under load, and an independent review of the fixes below.
+
+### Findings
+
+All are errors that a mount returned for a valid call, and need no fault. Each has a test. [mount-renames.md](mount-renames.md) has the rules.
+
+11. **EINVAL or ENOTEMPTY** for a rename between an open directory and a former ancestor (rule 6). The fix took three corrections.
+12. **Lasting ESTALE on a path,** because a later call on a descriptor confirmed a dentry move that had failed. Only the thread's next request confirms it now.
+13. **Lasting ESTALE for an anonymous `open`** of a hard link that had been looked up before the open one. That link now gets a new node.
+14. **ENOENT in an open directory** after it was renamed onto itself through two nodes of its parent (rule 7).
+
+### Results that still differ from tmpfs
+
+The counts are of the last row. `docs/mount.md` states each kind, and none changed the namespace wrongly.
+
+| Caller | Result | Count |
+| --- | --- | --- |
+| Any | The other of two errors that both apply to a rename | 757 |
+| Any | An old mode in `fstat` of a removed directory | 1 |
+| Identified | **Finding 11 once more; the cause was not found** | 1 |
+| Anonymous | Finding 11: a valid rename refused, or an invalid one with another error | 12 and 3 |
+| Anonymous | ESTALE from an `open` during renames | 6 |
+| Anonymous | Finding 14 | 1 directory |
+
+### A fresh clone
+
+On a minimal Debian 12 root, an ordinary user with sudo ran `make build` and `make demo` (84d124b) and `make test` in four parts. `RefusesConnectionsBeyondLimitButAdmitsOtherKeysAndPeers`
+failed, because its own process exceeded the soft limit of 1,024 descriptors; it now raises that limit. At 5756c88 none of 1,064 tests failed. 87 were skipped, as they need root or `/dev/fuse`.

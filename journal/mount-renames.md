@@ -33,6 +33,8 @@ PID namespace of its own, for which every caller is thread 0 ("anonymous"). The 
 5. All opens of a file use one node, so mappings stay coherent. An open through another node fails with ESTALE, and the kernel's retry gets the open one.
 6. A rename fails without a request if one name's dentry is above the other's, which is outdated after another mount has moved an open directory. The mount
    compares that distance with the cluster's, and if it differs gives the ancestor a new node and answers ESTALE. This needs `/proc`, to recognize the rename.
+   Its first versions let ESTALE reach the caller: in a `link`, at an earlier component with the destination's name, and after a lookup of the thread's previous call.
+7. The kernel marks a rename's replaced directory as removed, also if it is another node of the source. So consecutive lookups of one directory get a new node.
 
 ## What remains, for anonymous callers only
 

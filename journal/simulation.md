@@ -97,3 +97,11 @@ Both inconclusive histories are linearizable. Each seed passed with a temporary 
 - **2134215:** the search applied three creates with an unknown outcome, which a listing contradicted about 650 events later. It passes without them.
 
 Planning the blocked listing at each earlier step resolved neither, so the search is unchanged and both seeds still report `inconclusive`.
+
+## 130,000 seeds on the release candidate
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| a3e2bea | 4,000,001 to 4,020,000 | All passed |
+| 43ee980 | 5,000,001 to 5,060,000 | All passed |
+| 5756c88 | 6,000,001 to 6,050,000 | All passed |

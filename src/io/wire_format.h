@@ -16,7 +16,7 @@
 namespace canopy {
 
 // Raise it with each incompatible change to any message.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 using FrameHeader = uint32_t;
 static_assert(std::endian::native == std::endian::little);

@@ -142,7 +142,16 @@ and 131 ms. The rest is the shared disk: a sync takes about 4 ms with 64 writers
 | 1,000, 1,500 | 7.9, 7.3, 7.6 | 32 |
 | 3,000, 1,000 | 7.5, 6.8, 7.0 | 35 |
 
-Turns are now at most 1 ms apart. Not built: releasing reads before unrelated writes commit. It would not
+Later, in three alternating runs at the default sync interval:
+
+| turn interval, µs | longest write, ms | relief of the worse burst, ms | server CPU µs |
+| --- | --- | --- | --- |
+| 1,000 | 228, 178, 190 | 100, 300, 100 | 40 |
+| 1,500 (kept) | 161, 155, 142 | 100, 100, 150 | 35 |
+| 2,000 | 151, 210, 137 | 350, 400, none | 33 |
+
+The longest write is in the first 0.2 s, while 20,000 caches are cold. That profile is flat; hints are a third of the replayer's time.
+The median write stays at 8 to 9 ms, so a busy host still prevents relief. Not built: releasing reads before unrelated writes commit. It would not
 shorten a write, and would add sends on a machine that is short of CPU.
 
 ## Migration, no balancer, and static hashing
@@ -157,15 +166,54 @@ now takes that rate. For the same reason the balancer gains nothing on half of t
 needs a quarter of the CPU, since its batches are larger. Only migration handles a flat directory above one
 server's capacity.
 
-## What remains
+## Hard links
 
-`hard-links` needs two splits. The four inodes get no accesses of their own until the first split has made the
-links remote, and the second split follows about 45 ms later.
+`hard-links` needed two or three splits in a row, because the four inodes had no accesses of their own until a split had made the links remote.
+A log of the balancer's decisions showed five causes. Three alternating runs with bursts of 1 s; onset p99.9 in ms, of the worse burst:
 
-`write-rename` and `hard-links` at 350,000 creates/s keep a backlog for the whole burst; neither was profiled. The first
-makes about 1.2 million calls/s with the background, more than the million creates/s at which this machine already loses
-relief. The second sends about 110,000 calls/s to each of four inodes, and an owner was saturated near that rate.
+| change | 50,000/s | 350,000/s |
+| --- | --- | --- |
+| Hot slots count as one share, and no cold range substitutes for an immovable slot | 75, 73, 66 | 843, 514, 626 |
+| Also: a linked inode is an access, and 200 samples without a listing make a small directory divisible | 46, 48, 40 | 643, 331, 370 |
 
-With the size limit of 25,000, `creates` at 800,000/s had no relief in three runs (median write 9 to 14 ms). Earlier, with
-100,000 and a slightly different trace, it had 200 and 100 ms, and none on a busy host. The two were not alternated, so a
-regression is possible but not shown.
+The first row's two changes were not measured apart from the earlier code (78 and 635 ms in another series). The new accesses had two side effects, each seen
+in one trace and fixed without a measurement of its own. They diluted the share of distinct clients, so the delay for tree walks applied, and their lack of
+records made every directory look cold.
+
+Tried without a gain, at 350,000/s:
+
+- A saturated importer declines whatever its rate: longest write 545, 440, 591 ms, against 599, 469, 512.
+- A prefaulted reserve of the heap's size instead of a quarter: 611, 529, 491 ms, against 817, 461, 567. Page faults were 47% of the slowest turns on a machine
+  whose host takes free pages back, but not on the measuring machine.
+- Reading 32 KiB instead of 256 KiB per shard connection: 438, 450, 521 ms, against 545, 440, 591.
+
+## A turn for replication
+
+Under load a turn takes 2 to 3 ms. An acknowledgement that was read at its start took effect only at its end, at each of three hops of a commit. After
+requests have taken 300 µs, replication input now ends its turn before any request is read. Median write in ms, six bursts each:
+
+| | one turn | separate turn |
+| --- | --- | --- |
+| `creates`, 800,000/s | 9.8 to 17.8, median 11.7 | 9.0 to 10.2, median 9.7 |
+| `write-rename`, 250,000/s | 20.7 to 42.5, median 26 | 17.9 to 27.1, median 23 |
+| `hard-links`, 350,000/s | 37 to 79, median 55 | 42 to 69, median 57 |
+
+CPU per operation and the longest write did not change. Longer intervals (2,000 µs between syncs, 1,500 µs between turns) saved a quarter of the CPU time, but raised every median.
+
+## What remains above one server's capacity
+
+**The roofline is the machine.** With the balancer off and ten batching client processes, one server completes (one run each) 278,000 `creates`/s, 155,000 of `task-directories`,
+84,000 of `write-rename` and 199,000 of `hard-links`. Three times that is 0.7 to 1 million calls/s. At 21 µs of server and 10 µs of client CPU per call,
+32 vCPUs pass about 1.1 million. There all 16 loops are 85 to 100% busy with a flat profile, a call takes 15 ms, and a client that makes 60 calls/s queues behind itself.
+
+| longest write, ms; bursts of 1 s | |
+| --- | --- |
+| `write-rename` at 150,000, 200,000 and 250,000/s | 71 to 89; 102 to 348; 274 to 429 |
+| `hard-links` at 200,000, 250,000, 300,000 and 350,000/s | 153 to 169; 150 to 226; 296 to 529; 440 to 591 |
+
+**`hard-links` has no relief at 180,000/s,** although no write takes over 132 ms. Once it is spread, a link or unlink takes two commits of 4 to 5 ms. One commit would need
+provisional writes ([transactions](transactions.md)).
+
+**`ancestor-rename` has no relief at 250,000/s.** After each rename, the next request of all 20,000 clients goes to the owner of the predicted range, which takes about 50 ms
+to correct them. Wrong guess: that splitting this empty range was the cause. Not counting misrouted requests as accesses gave longest writes of 89, 90, 81 ms at 350,000/s, against 98, 95, 76,
+and no relief either. Not built: broadcasting a hot directory's new path on every shard's replies, as is done for hot ranges.

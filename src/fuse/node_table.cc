@@ -1,10 +1,12 @@
 #include "fuse/node_table.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
+#include <deque>
 
 namespace canopy::fuse {
 namespace {
@@ -87,6 +89,7 @@ NodeId NodeTable::add_reference(const LookupContext& context, const EntryName& n
   if (lookups != nullptr) lookups->latest = {name, node, attributes.ctime_ns};
   if (is_move) lookups->unconfirmed_move = lookups->latest;
   Node& selected = nodes_.at(node);
+  if (is_move) selected.unconfirmed_parent = name.parent;
   ++selected.reference_count;
   selected.lookup_version = version_;
   return node;
@@ -211,12 +214,18 @@ bool NodeTable::can_move_directory(NodeId node, NodeId new_parent, uint64_t vers
 }
 
 std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId descendant) const {
-  NodeId node = descendant;
-  for (int distance = 1; ancestor != 0 && distance < kMaxMoveDepth; ++distance) {
+  if (ancestor == 0) return std::nullopt;
+  // A breadth-first search, because a node has two possible parents after an unconfirmed move.
+  std::deque<std::pair<NodeId, int>> queue = {{descendant, 0}};
+  absl::flat_hash_set<NodeId> visited;
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto [node, distance] = queue.front();
     const auto entry = nodes_.find(node);
-    if (entry == nodes_.end()) break;
-    node = entry->second.last_parent;
-    if (node == ancestor) return CachedAncestor{ancestor, descendant, distance};
+    if (entry == nodes_.end() || !visited.insert(node).second) continue;
+    for (const NodeId parent : {entry->second.last_parent, entry->second.unconfirmed_parent}) {
+      if (parent == ancestor) return CachedAncestor{ancestor, descendant, distance + 1};
+      if (parent != 0 && distance + 1 < kMaxMoveDepth) queue.emplace_back(parent, distance + 1);
+    }
   }
   return std::nullopt;
 }
@@ -240,6 +249,7 @@ void NodeTable::set_name(NodeId node, const EntryName& name) {
   if (name.parent == 0) return;
   names_[name] = node;
   renamed.last_parent = name.parent;
+  renamed.unconfirmed_parent = 0;
 }
 
 NodeId NodeTable::erase_name(const EntryName& name) {

@@ -89,7 +89,8 @@ class NodeTable {
     uint64_t inode_number = 0;
     EntryName name;  // For a directory, the location of its dentry.
     uint64_t reference_count = 0;
-    NodeId last_parent = 0;  // Outlives `name`, like the parent of an invalidated dentry.
+    NodeId last_parent = 0;         // Outlives `name`, like the parent of an invalidated dentry.
+    NodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     uint64_t name_version = 0;
     uint64_t lookup_version = 0;  // When the kernel last received this node.
   };

@@ -69,6 +69,19 @@ TEST_F(NodeTableTest, LaterCallOnADescriptorDoesNotConfirmAFailedMove) {
   EXPECT_EQ(stat_name({parent_, "job"}, directory_, 2), retried);
 }
 
+TEST_F(NodeTableTest, FindsAncestorAboveAnUnconfirmedMove) {
+  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+  nodes_.begin_other_request(1, kRootNode);
+
+  lookup_name({kRootNode, "parent"}, {.inode_number = 12, .mode = S_IFDIR}, 2);
+  nodes_.begin_lookup(2, {node, "destination"}, /*continues_rename=*/true);
+  const auto ancestor = nodes_.find_previous_ancestor(2, "parent");
+  ASSERT_TRUE(ancestor);
+  EXPECT_EQ(ancestor->node, parent_);
+  EXPECT_EQ(ancestor->distance, 1);
+}
+
 TEST_F(NodeTableTest, RetryAfterFailedMoveGetsANewNode) {
   const NodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);

@@ -94,7 +94,7 @@ final location). Rounds on separate machines last 90 s, with eight servers, thre
 | affaffd | Nine machines | 2 | 2.9 million | 56,000 | 13 | **No wrong answer, loss or hang** (538 moves) |
 
 Every library history was linearizable without an unknown outcome, and every `fsck` was clean. The seeds are in [simulation.md](simulation.md).
-Not covered: the 300 ms target, crashes of mounts under load, logs large enough to force checkpoints, added servers, and an independent review of the fixes below.
+Not covered: the 300 ms target, crashes of mounts under load, logs large enough to force checkpoints, added servers, and an independent review of the fixes below, which the fourth check adds.
 
 Reading the changes since 7f04da8 found no defect in the servers. `kMispredicted` preserves exactly-once: it answers only a first attempt that has logged nothing, and
 a client that has already retransmitted ignores it. It is a redirect after a directory rename, which the library follows at once; a move never causes it.
@@ -169,7 +169,7 @@ power loss on one, two and all six servers (with etcd and the controllers), four
 
 Every library history was linearizable without an unknown outcome, and every `fsck` was clean. The last row has 175 mount kills. The longest library call took 1.7 s in it,
 and 6.9 s on seven machines. Reading the changes since a700491 found no defect in the servers or the library.
-Not covered: the 300 ms target, added servers, session expiry under load, and an independent review of the fixes below.
+Not covered: the 300 ms target, added servers, session expiry under load, and an independent review of the fixes below, which the fourth check adds.
 
 ### Findings
 
@@ -188,7 +188,7 @@ The counts are of the last row. `docs/mount.md` states each kind, and none chang
 | --- | --- | --- |
 | Any | The other of two errors that both apply to a rename | 757 |
 | Any | An old mode in `fstat` of a removed directory | 1 |
-| Identified | **Finding 11 once more; the cause was not found** | 1 |
+| Identified | Finding 11 once more; diagnosed later as finding 15 | 1 |
 | Anonymous | Finding 11: a valid rename refused, or an invalid one with another error | 12 and 3 |
 | Anonymous | ESTALE from an `open` during renames | 6 |
 | Anonymous | Finding 14 | 1 directory |
@@ -197,3 +197,23 @@ The counts are of the last row. `docs/mount.md` states each kind, and none chang
 
 On a minimal Debian 12 root, an ordinary user with sudo ran `make build` and `make demo` (84d124b) and `make test` in four parts. `RefusesConnectionsBeyondLimitButAdmitsOtherKeysAndPeers`
 failed, because its own process exceeded the soft limit of 1,024 descriptors; it now raises that limit. At 5756c88 none of 1,064 tests failed. 87 were skipped, as they need root or `/dev/fuse`.
+
+## Fourth check: the last mount fix
+
+15. **The EINVAL of seed 60** was call 4,552 of one tmpfs comparison, and a replay reproduced it. A lookup had asked the kernel to move a directory's dentry (rule 2), and the kernel did.
+    The thread did not continue in that directory, so `NodeTable` never confirmed the move and kept only the old parent. Rule 6 then missed an ancestor that the kernel saw.
+    Since cb89041 a node also keeps its unconfirmed parent, and the search follows both. The replayed call succeeds; `FindsAncestorAboveAnUnconfirmedMove` tests the table.
+
+### Review
+
+A reader who wrote none of them read 454d683, c86717f, a3e2bea, acad055, 5756c88 and cb89041, and compared nine directed cases with tmpfs, each in both directions, as an identified caller.
+Six agree: a plain move, a move followed by an `O_PATH` open, a repeated name, equal names, `..` and a symlink in the path. Three are gaps of rule 6 (454d683) and **are not fixed**.
+Each needs no race, and the kernel refuses the rename before it sends a request, so nothing changes.
+
+16. **EINVAL or ENOTEMPTY for a valid rename** if the caller may not search a new ancestor of the open directory. `check_rename_ancestry` stats `../..` with the caller's credentials,
+    and treats a failure like a confirmed ancestor. With mode 0755 instead of 0 on that ancestor, both renames succeed.
+17. **EINVAL instead of ENOENT** for a rename of a former ancestor into an open directory that was moved and then removed. The same condition treats that failure alike.
+18. **EINVAL for a valid rename** of a former ancestor 301 levels above the open directory, because `find_ancestor` stops at `kMaxMoveDepth`, 256.
+
+The random comparison cannot find them: it runs as root, builds shallow trees, and accepts any error in a removed directory where tmpfs also fails.
+An untested fix for 16 and 17 is to supersede the node also when the stat fails, which leaves the decision to the cluster.

@@ -169,7 +169,7 @@ server's capacity.
 ## Hard links
 
 `hard-links` needed two or three splits in a row, because the four inodes had no accesses of their own until a split had made the links remote.
-A log of the balancer's decisions showed five causes. Three alternating runs with bursts of 1 s; onset p99.9 in ms, of the worse burst:
+A log of the balancer's decisions showed the causes. Three alternating runs with bursts of 1 s; onset p99.9 in ms, of the worse burst:
 
 | change | 50,000/s | 350,000/s |
 | --- | --- | --- |
@@ -208,7 +208,7 @@ CPU per operation and the longest write did not change. Longer intervals (2,000 
 
 | longest write, ms; bursts of 1 s | |
 | --- | --- |
-| `write-rename` at 150,000, 200,000 and 250,000/s | 71 to 89; 102 to 348; 274 to 429 |
+| `write-rename` at 150,000, 200,000 and 250,000/s | 71 to 89; 102 to 348; 261 to 704 |
 | `hard-links` at 200,000, 250,000, 300,000 and 350,000/s | 153 to 169; 150 to 226; 296 to 529; 440 to 591 |
 
 **`hard-links` has no relief at 180,000/s,** although no write takes over 132 ms. Once it is spread, a link or unlink takes two commits of 4 to 5 ms. One commit would need

@@ -217,3 +217,19 @@ Each needs no race, and the kernel refuses the rename before it sends a request,
 
 The random comparison cannot find them: it runs as root, builds shallow trees, and accepts any error in a removed directory where tmpfs also fails.
 An untested fix for 16 and 17 is to supersede the node also when the stat fails, which leaves the decision to the cluster.
+
+### Rounds at cb89041
+
+Seeds 60 and 70 to 85 ran on one machine, which sanitizer tests shared: eight rounds with faults and nine of 16 tmpfs comparisons. They had 3.7 million library calls, 1.9 million mount calls,
+89 faults, 2,976 moves and 269 mount kills. Every library history was linearizable without an unknown outcome, every `fsck` was clean, and nothing was lost or hung.
+No valid call of an identified caller failed in them. Seed 79 failed, with finding 14.
+
+| Caller | Result that differs from tmpfs | Count |
+| --- | --- | --- |
+| Any | The other of two errors that both apply to a rename | 1,806 |
+| Any | Old attributes in `fstat` of a removed directory | 3 |
+| Anonymous | Finding 11: a valid rename refused, or an invalid one with another error | 21 and 12 |
+| Anonymous | ESTALE from an `open` during renames | 1 |
+| Anonymous | Finding 14 | 1 directory |
+
+Not covered: latencies, several machines, power loss and partitions.

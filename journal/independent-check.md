@@ -207,7 +207,7 @@ failed, because its own process exceeded the soft limit of 1,024 descriptors; it
 ### Review
 
 A reader who wrote none of them read 454d683, c86717f, a3e2bea, acad055, 5756c88 and cb89041, and compared nine directed cases with tmpfs, each in both directions, as an identified caller.
-Six agree: a plain move, a move followed by an `O_PATH` open, a repeated name, equal names, `..` and a symlink in the path. Three are gaps of rule 6 (454d683) and **are not fixed**.
+Six agree: a plain move, a move followed by an `O_PATH` open, a repeated name, equal names, `..` and a symlink in the path. Three are gaps of rule 6 (454d683).
 Each needs no race, and the kernel refuses the rename before it sends a request, so nothing changes.
 
 16. **EINVAL or ENOTEMPTY for a valid rename** if the caller may not search a new ancestor of the open directory. `check_rename_ancestry` stats `../..` with the caller's credentials,
@@ -216,7 +216,8 @@ Each needs no race, and the kernel refuses the rename before it sends a request,
 18. **EINVAL for a valid rename** of a former ancestor 301 levels above the open directory, because `find_ancestor` stops at `kMaxMoveDepth`, 256.
 
 The random comparison cannot find them: it runs as root, builds shallow trees, and accepts any error in a removed directory where tmpfs also fails.
-An untested fix for 16 and 17 is to supersede the node also when the stat fails, which leaves the decision to the cluster.
+The reader proposed to supersede the node also when the stat fails, which leaves the decision to the cluster. With that, and without the depth limit, all 18 directed
+renames agree with tmpfs. This fix came after the rounds below, and has had no independent check.
 
 ### Rounds at cb89041
 

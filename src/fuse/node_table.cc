@@ -224,7 +224,7 @@ std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId d
     if (entry == nodes_.end() || !visited.insert(node).second) continue;
     for (const NodeId parent : {entry->second.last_parent, entry->second.unconfirmed_parent}) {
       if (parent == ancestor) return CachedAncestor{ancestor, descendant, distance + 1};
-      if (parent != 0 && distance + 1 < kMaxMoveDepth) queue.emplace_back(parent, distance + 1);
+      if (parent != 0) queue.emplace_back(parent, distance + 1);
     }
   }
   return std::nullopt;

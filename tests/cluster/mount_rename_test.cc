@@ -234,6 +234,14 @@ TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
   EXPECT_TRUE(fs::is_directory(second / "done/job/moved"));
 }
 
+TEST_F(MountTest, RenameOfFormerAncestorIntoRemovedDirectoryFindsNoEntry) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  fs::create_directories(first / "old/job");
+  const FileDescriptor job = open_file(first / "old/job", O_RDONLY);
+  fs::remove(second / "old/job");
+  EXPECT_EQ(get_errno(renameat(AT_FDCWD, (first / "old").c_str(), job.get(), "old")), ENOENT);
+}
+
 TEST_F(MountTest, RenamesBelowMovedOpenDirectoryWithRepeatedNames) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
   for (const char* name : {"x/job/x", "done"}) fs::create_directories(first / name);

@@ -60,7 +60,8 @@ Status check_rename_ancestry(KernelRequest& request, std::string_view name) {
   Result<Response> actual =
       request.execute_at(request.nodes.get_inode_number(cached->descendant),
                          {Operation::kStat, {{}, path}, {}, kSkipDirectoryTimes});
-  if (!actual.get_status().is_ok() ||
+  // If the walk fails, only the cluster can decide the rename.
+  if (actual.get_status().is_ok() &&
       actual.get_value().attributes.inode_number == request.nodes.get_inode_number(cached->node))
     return {};
   request.nodes.supersede_node(cached->node);

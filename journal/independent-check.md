@@ -217,7 +217,7 @@ Each needs no race, and the kernel refuses the rename before it sends a request,
 
 The random comparison cannot find them: it runs as root, builds shallow trees, and accepts any error in a removed directory where tmpfs also fails.
 The reader proposed to supersede the node also when the stat fails, which leaves the decision to the cluster. With that, and without the depth limit, all 18 directed
-renames agree with tmpfs. This fix came after the rounds below, and has had no independent check.
+renames agree with tmpfs. This fix came after the rounds below. Its author ran two more (592,000 library and 213,000 mount calls), with only the differences listed there; it has had no independent check.
 
 ### Rounds at cb89041
 

@@ -35,7 +35,7 @@ PID namespace of its own, for which every caller is thread 0 ("anonymous"). The 
    compares that distance with the cluster's, and if it differs gives the ancestor a new node and answers ESTALE. This needs `/proc`, to recognize the rename.
    Its first versions let ESTALE reach the caller: in a `link`, at an earlier component with the destination's name, and after a lookup of the thread's previous call.
    After a move of rule 2 that the thread did not confirm, the dentry may be below either parent, so the search follows both. A wrong guess costs the rename's one retry.
-   The rule does not apply if the comparison fails (EACCES, or a removed directory) or the distance exceeds 256; see [findings 16 to 18](independent-check.md#fourth-check-the-last-mount-fix).
+   If the comparison fails (EACCES, or a removed directory), the cluster decides too; see [findings 16 to 18](independent-check.md#fourth-check-the-last-mount-fix).
 7. The kernel marks a rename's replaced directory as removed, also if it is another node of the source. So consecutive lookups of one directory get a new node.
 
 ## What remains, for anonymous callers only

@@ -54,3 +54,6 @@ The 39 cases passed six times in a row, and twice under ThreadSanitizer; the 15 
 
 The review found one more dependence on `/proc`: another user's write to a set-ID file failed with EPERM, because the mount could not recognize the kernel's `chmod`.
 With `FUSE_HANDLE_KILLPRIV` the kernel sends none.
+
+`OnlyOneOfTwoIdenticalRenamesSucceeds` failed once on a loaded machine: exactly one rename succeeded, but it was the one that a stopped mount should have blocked.
+The inferred cause is that SIGSTOP takes effect asynchronously. The fixture now waits until every thread has stopped; the assertions are unchanged.

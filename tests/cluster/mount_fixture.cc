@@ -1,5 +1,7 @@
 #include "cluster/mount_fixture.h"
 
+#include <sys/wait.h>
+
 #include <cstring>
 
 namespace canopy {
@@ -53,7 +55,12 @@ std::filesystem::path MountTest::add_mount(const std::string& name, const Argume
 }
 
 void MountTest::signal_mount(const std::filesystem::path& mount_point, int signal) const {
-  check_system_call(kill(mounts_.at(mount_point).get_pid(), signal), "kill");
+  const pid_t pid = mounts_.at(mount_point).get_pid();
+  check_system_call(kill(pid, signal), "kill");
+  if (signal != SIGSTOP) return;
+  // Threads keep serving requests until the one that receives the signal has been scheduled.
+  siginfo_t status{};
+  check_system_call(waitid(P_PID, pid, &status, WSTOPPED | WEXITED | WNOWAIT), "waitid");
 }
 
 CommandResult MountTest::wait_for_mount_exit(const std::filesystem::path& mount_point) {

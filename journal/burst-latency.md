@@ -217,3 +217,19 @@ provisional writes ([transactions](transactions.md)).
 **`ancestor-rename` has no relief at 250,000/s.** After each rename, the next request of all 20,000 clients goes to the owner of the predicted range, which takes about 50 ms
 to correct them. Wrong guess: that splitting this empty range was the cause. Not counting misrouted requests as accesses gave longest writes of 89, 90, 81 ms at 350,000/s, against 98, 95, 76,
 and no relief either. Not built: broadcasting a hot directory's new path on every shard's replies, as is done for hot ranges.
+
+## Other sizes and seeds at 350,000 creates/s
+
+Three runs with new seeds and bursts of 1 s, to find cases that the balancer had not been tuned to:
+
+| workload | longest write, ms | relief, ms |
+| --- | --- | --- |
+| `flat-populated` with 20,000 and 100,000 files | 96, 102, 68; 83, 90, 89 | 0 to 100 |
+| `populated-tree` with 20,000 and 100,000 files | 104, 115, 107; 78, 119, 104 | 0 to 100; none in one run on a busy host |
+| `ancestor-rename` | 116, 92, 110; 328 in one run on another machine | none |
+| `task-directories` from only 2,000 clients | **390, 390, 363** | none |
+
+The last was not profiled. Each client then makes over 250 calls/s, one at a time, so a call of 4 ms would already make it queue behind itself.
+
+The first version of the division by hot slots gave one importer two inodes, which `SpreadsBurstAndThenStopsMigrating` caught. An importer now
+declines a further slot that would take it farther from its quota.

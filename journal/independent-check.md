@@ -94,7 +94,7 @@ final location). Rounds on separate machines last 90 s, with eight servers, thre
 | affaffd | Nine machines | 2 | 2.9 million | 56,000 | 13 | **No wrong answer, loss or hang** (538 moves) |
 
 Every library history was linearizable without an unknown outcome, and every `fsck` was clean. The seeds are in [simulation.md](simulation.md).
-Not covered: the 300 ms target, crashes of mounts under load, logs large enough to force checkpoints, added servers, and an independent review of the fixes below, which the fourth check adds.
+Not covered: the 300 ms target, crashes of mounts under load, logs large enough to force checkpoints, added servers, and an independent review of the fixes below.
 
 Reading the changes since 7f04da8 found no defect in the servers. `kMispredicted` preserves exactly-once: it answers only a first attempt that has logged nothing, and
 a client that has already retransmitted ignores it. It is a redirect after a directory rename, which the library follows at once; a move never causes it.

@@ -108,6 +108,15 @@ TEST_F(AdministrationTest, FsckFindsLeftoverLockAndDivergedBackupDuringRenames) 
   EXPECT_THAT(list_problem_names(), ElementsAre("replica_mismatch", "leftover_lock"));
 }
 
+TEST_F(AdministrationTest, PinFollowsMoveToShardThatWasAddedLater) {
+  pin_subtree(client, "/b", std::nullopt);
+  cluster.add_server();
+  cluster.run_for(2 * kSecond);
+  move_subtree(client, "/b", 3);
+  EXPECT_THAT(client.call_all_shards(GetShardStatus{}).at(3).pins,
+              ElementsAre(testing::Field(&Pin::path, "/b")));
+}
+
 TEST_F(AdministrationTest, MoveSurvivesCrashOfExporterAndOfImporter) {
   for (const auto& [importer, crashed] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
     bool has_crashed = false;

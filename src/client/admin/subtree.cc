@@ -39,6 +39,16 @@ void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
   client.call_shards(calls);
 }
 
+// A shard lacks the pins that were set before it was added to the cluster.
+void copy_missing_pins(BlockingClient& client, const std::vector<ShardStatus>& statuses,
+                       ShardId importer) {
+  PinMap missing_pins = collect_pins(statuses);
+  for (const Pin& pin : statuses.at(importer).pins) missing_pins.erase(pin.range.begin);
+  std::vector<ShardCall> calls;
+  for (const auto& [begin, pin] : missing_pins) calls.push_back({importer, SetPin{pin, true}});
+  client.call_shards(calls);
+}
+
 // Removes from `pins`, and returns, those made under `path` or for the directory at `placement`.
 PinMap extract_pins(PinMap& pins, const std::string& path,
                     const std::optional<std::string>& placement) {
@@ -122,6 +132,7 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   check_shard_exists(client, importer);
   const std::string placement = find_directory_placement(client, path);
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
+  copy_missing_pins(client, statuses, importer);
   const uint64_t move_id = client.get_monotonic_ns();
   start_moving_own_range(client, statuses, placement, importer, move_id);
   KeyRangeSet subtree = find_subtree_ranges(client, placement);

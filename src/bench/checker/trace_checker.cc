@@ -8,6 +8,9 @@
 namespace canopy::checker {
 namespace {
 
+// TraceHistory adds the clock skew to a time and doubles the sum, which must not overflow.
+constexpr int64_t kMaxHistoryTimeUs = int64_t{1} << 61;
+
 void validate_rows(std::span<const TraceOperation> operations, std::span<const HistoryRow> rows) {
   std::vector<bool> has_row(operations.size());
   for (const HistoryRow& row : rows) {
@@ -15,6 +18,12 @@ void validate_rows(std::span<const TraceOperation> operations, std::span<const H
       throw TraceError(fmt::format("the history has operation {} more than once", row.index));
     }
     has_row[row.index] = true;
+    const bool is_unknown = row.result == kOutcomeUnknown;
+    if ((is_unknown ? row.start_us : row.end_us) > kMaxHistoryTimeUs) {
+      throw TraceError(fmt::format("{} of operation {} exceeds {}",
+                                   is_unknown ? "start_us" : "end_us", row.index,
+                                   kMaxHistoryTimeUs));
+    }
   }
   for (size_t index = 0; index < operations.size(); ++index) {
     if (has_row[index] || !is_write(operations[index].call)) continue;

@@ -25,7 +25,7 @@ struct TraceCheckReport {
 
 // A call that returned in the microsecond in which another started precedes it, because a reply and
 // a request together take longer than that. `rows` may omit reads. Throws TraceError if `rows`
-// lacks a write, repeats an operation or has a malformed value.
+// lacks a write, repeats an operation, or has a malformed value or a time above 2^61.
 TraceCheckReport check_trace(std::span<const TreeEntry> setup,
                              std::span<const TraceOperation> operations,
                              std::span<const HistoryRow> rows,

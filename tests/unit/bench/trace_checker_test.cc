@@ -190,6 +190,8 @@ TEST_F(TraceCheckerTest, RefusesIncompleteOrMalformedHistory) {
   add_row(0, 1);
   add_row(0, 1, 0, "d:x");
   expect_error("malformed value");
+  rows[1] = {1, 0, INT64_MAX, ENOENT, "-"};
+  expect_error("end_us of operation 1 exceeds");
   rows[1] = rows[0];
   expect_error("operation 0 more than once");
 }

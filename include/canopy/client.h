@@ -47,7 +47,7 @@ class Batch : public Operations<size_t> {
 class Client : public Operations<Response> {
  public:
   Response issue_request(Request request) override;
-  // Reads all pages into `entries`. `flags` is 0 or kWithAttributes.
+  // Reads all pages into `entries`. Accepts kWithAttributes and kSkipDirectoryTimes.
   Response list_directory(const PathArgument& path, uint32_t flags = 0);
   // Pipelines the requests, which execute independently and in any order, and waits for all.
   std::vector<Response> execute_batch(const Batch& batch);

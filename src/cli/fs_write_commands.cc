@@ -7,6 +7,7 @@
 #include "bench/tsv_file.h"
 #include "cli/fs_commands.h"
 #include "client/tree_walker.h"
+#include "model/key.h"
 
 namespace canopy {
 namespace {
@@ -77,8 +78,8 @@ void run_ln(ClientSession& session, const FsArguments& arguments) {
 
 // Like rm(1), refuses to empty a directory that rmdir(2) could not remove by this path.
 void check_removable_path(const std::string& path) {
-  const std::string trimmed = "/" + path.substr(0, path.find_last_not_of('/') + 1);
-  if (trimmed == "/" || trimmed.ends_with("/.") || trimmed.ends_with("/..")) {
+  const std::string_view name = get_final_name(trim_trailing_slashes(path));
+  if (name.empty() || name == "." || name == "..") {
     throw CommandError(ExitCode::kFailure,
                        escape_text(path) + R"(: refusing to remove "/", "." or "..")");
   }

@@ -122,7 +122,7 @@ class LogStore {
   // does.
   void enable_pacing();
   // Group commit: starts one write and sync for all new records, unless one is in progress. Called
-  // in every turn. Returns the monotonic time by which it must be called again (INT64_MAX: none).
+  // in every turn. Returns the monotonic time by which it must be called again, or kNoDeadline.
   Nanoseconds finish_turn();
 
   uint64_t get_unsynced_bytes() const;  // Of the records that are not durable yet.

@@ -27,13 +27,13 @@ void LogWriter::run_when_durable(std::function<void()> action) {
 
 Nanoseconds LogWriter::finish_turn() {
   const bool has_records = frame_.get_payload_size() > 0;
-  if (is_syncing_ || (!has_records && is_last_frame_empty_)) return INT64_MAX;
+  if (is_syncing_ || (!has_records && is_last_frame_empty_)) return kNoDeadline;
   const Nanoseconds due_ns = has_records
                                  ? std::min(last_sync_start_ns_ + sync_interval_ns_, pacing_end_ns_)
                                  : last_sync_start_ns_ + kEmptyFrameDelayNs;
   if (clock_.get_monotonic_ns() < due_ns) return due_ns;
   start_sync();
-  return INT64_MAX;
+  return kNoDeadline;
 }
 
 void LogWriter::start_sync() {

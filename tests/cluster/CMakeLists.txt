@@ -4,6 +4,6 @@ add_executable(cluster_test ${sources})
 add_dependencies(cluster_test canopy)
 target_compile_definitions(cluster_test PRIVATE CANOPY_PROGRAM="$<TARGET_FILE:canopy>")
 target_link_libraries(cluster_test canopy_cli GTest::gmock GTest::gtest_main)
-gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS cluster PROCESSORS 2)
+discover_tests(cluster_test LABELS cluster PROCESSORS 2)
 set_property(SOURCE http_endpoints_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_PROMETHEUS_DIRECTORY="${PROJECT_SOURCE_DIR}/deploy/prometheus")

@@ -4,7 +4,7 @@ target_link_libraries(canopy_fuzz PUBLIC canopy_simulation)
 
 add_executable(fuzz_test fuzz_test.cc)
 target_link_libraries(fuzz_test canopy_fuzz GTest::gtest_main)
-gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS fuzz)
+discover_tests(fuzz_test LABELS fuzz)
 
 if(CANOPY_SANITIZERS MATCHES fuzzer)
   add_executable(canopy_fuzzer fuzzer_main.cc)

@@ -12,7 +12,7 @@ target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtes
 target_compile_definitions(simulation_test
                            PRIVATE CANOPY_SIMULATOR_PATH="$<TARGET_FILE:canopy_simulator>")
 add_dependencies(simulation_test canopy_simulator)
-gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST)
+discover_tests(simulation_test)
 
 # The data sets of stored_cluster_test.cc, and the program that writes a new one.
 file(GLOB archives CONFIGURE_DEPENDS ../data/*.tar.xz)

@@ -9,6 +9,11 @@ add_library(canopy_cli OBJECT ${sources})
 target_link_libraries(canopy_cli PUBLIC canopy_allocator canopy_bench canopy_client
                       canopy_controller canopy_server canopy_fuse CLI11::CLI11)
 target_link_libraries(canopy_cli PUBLIC PkgConfig::prometheus civetweb)
+# Each translation unit compiles the header-only CLI11 and nlohmann-json again (journal/ci-time.md).
+# The release build keeps one unit per file, because clang-tidy reads its compilation database.
+if(CANOPY_SANITIZERS)
+  set_target_properties(canopy_cli PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 10)
+endif()
 
 foreach(extension html css js)
   set(asset monitoring/assets/dashboard.${extension})

@@ -1,8 +1,9 @@
 # Entry points for Debian 12. PRESET is one of CMakePresets.json: release, asan or tsan.
 PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
-# One job per core, and per 1.5 GiB of available memory.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1572864); \
+# One job per core, and per JOB_MEMORY_MIB of available memory.
+JOB_MEMORY_MIB ?= 1536
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1024 / $(JOB_MEMORY_MIB)); \
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # For example: make test CTEST_OPTIONS='-R Network'
 CTEST_OPTIONS ?=
@@ -23,21 +24,25 @@ endif
 PACKAGES += python3-pytest
 # For metrics and the dashboard.
 PACKAGES += libcivetweb-dev prometheus-cpp-dev
+TEST_PACKAGES := chromium chromium-sandbox prometheus
+LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find python tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
 	$(wildcard tests/deployment/*.sh scripts/*.sh spec/*.sh)
 
-.PHONY: build test demo bench package lint format configure clean
+.PHONY: build build-all test demo bench package lint format configure install-packages clean
 .NOTPARALLEL:
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) canopy
 
-test: configure
-	@scripts/install-packages.sh chromium chromium-sandbox prometheus
+build-all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
+
+test: build-all
+	@scripts/install-packages.sh $(TEST_PACKAGES)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
 
 demo: build
@@ -51,7 +56,7 @@ package: configure
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 lint: configure
-	@scripts/install-packages.sh clang-format clang-tidy flake8 mypy shellcheck
+	@scripts/install-packages.sh $(LINT_PACKAGES)
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	shellcheck $(SHELL_FILES)
 	flake8 $(PYTHON_FILES)
@@ -67,6 +72,9 @@ format:
 configure:
 	@scripts/install-packages.sh $(PACKAGES)
 	cmake --preset $(PRESET) --log-level=WARNING
+
+install-packages:
+	@scripts/install-packages.sh $(PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
 
 clean:
 	rm -rf build

@@ -162,7 +162,11 @@ void ConnectionSet::read_class(size_t class_index, Handler& handler) {
     TlsConnection& connection = *queue.front();
     queue.pop_front();
     connection.is_in_read_queue_ = false;
-    if (!connection.is_closed_) read_connection(connection, budget.receive_size, handler);
+    if (connection.is_closed_) continue;
+    // A client reads a server's replies in bulk, or those of a hot shard would queue behind others.
+    const bool is_from_client = connection.peer.node.kind == NodeKind::kClient;
+    read_connection(connection, (is_from_client ? kClientBudget : kServerBudget).receive_size,
+                    handler);
   } while (has_pending_input(class_index) && clock.get_monotonic_ns() < deadline_ns);
 }
 

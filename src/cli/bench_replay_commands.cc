@@ -3,6 +3,7 @@
 #include "bench/report/report_html.h"
 #include "cli/bench_commands.h"
 #include "cli/prefaulted_heap.h"
+#include "io/cpu_affinity.h"
 
 namespace canopy {
 namespace {

@@ -105,7 +105,7 @@ void run_server(const ServerConfiguration& configuration) {
   };
   Server server(settings, loop.get_clock(), network, disk);
   // Turns that are much more frequent than syncs complete no write sooner.
-  loop.set_coalescing_interval(std::min(settings.log.sync_interval_ns / 2, 1500 * kMicrosecond));
+  loop.set_coalescing_interval(std::min(settings.log.sync_interval_ns / 2, kMillisecond));
   const auto metrics = serve_metrics(configuration.metrics_address, loop, server);
   // Only after recovery: until then, peers get a refusal at once instead of a timeout.
   network.listen_on(configuration.listen_address);

@@ -11,6 +11,20 @@
 #include "io/file_descriptor.h"
 
 namespace canopy {
+namespace {
+
+cpu_set_t read_affinity() {
+  cpu_set_t cpus;
+  check_system_call(sched_getaffinity(0, sizeof(cpus), &cpus), "sched_getaffinity");
+  return cpus;
+}
+
+}  // namespace
+
+uint32_t get_core_count() {
+  const cpu_set_t cpus = read_affinity();
+  return CPU_COUNT(&cpus);
+}
 
 std::optional<int> find_disk_interrupt_cpu(std::istream& softirqs) {
   for (std::string word; softirqs >> word && word != "BLOCK:";) {
@@ -24,13 +38,17 @@ std::optional<int> find_disk_interrupt_cpu(std::istream& softirqs) {
 
 void avoid_disk_interrupt_cpu() {
   constexpr int kMinCpuCount = 8;
-  cpu_set_t cpus;
-  check_system_call(sched_getaffinity(0, sizeof(cpus), &cpus), "sched_getaffinity");
+  cpu_set_t cpus = read_affinity();
   std::ifstream softirqs("/proc/softirqs");
   const std::optional<int> cpu = find_disk_interrupt_cpu(softirqs);
   if (!cpu || CPU_COUNT(&cpus) < kMinCpuCount) return;
   CPU_CLR(*cpu, &cpus);
   check_system_call(sched_setaffinity(0, sizeof(cpus), &cpus), "sched_setaffinity");
+}
+
+void disable_preemption_if_oversubscribed(uint32_t server_count) {
+  const sched_param parameters{};
+  if (server_count > get_core_count()) sched_setscheduler(0, SCHED_BATCH, &parameters);  // A hint.
 }
 
 }  // namespace canopy

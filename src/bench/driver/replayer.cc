@@ -2,6 +2,7 @@
 
 #include "bench/driver/load_monitor.h"
 #include "bench/driver/replay_loop.h"
+#include "io/cpu_affinity.h"
 
 namespace canopy {
 namespace {

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -43,6 +42,8 @@ std::pair<WorkerStatus, std::string> call_worker_function(const WorkerFunction& 
                                                           Worker& worker) {
   try {
     avoid_disk_interrupt_cpu();
+    // Linux divides CPU time between sessions first, and each server of a local cluster has one.
+    check_system_call(setsid(), "setsid");
     return {kResult, function(worker)};
   } catch (const WrongResultError& error) {
     return {kWrongResult, error.what()};
@@ -142,12 +143,6 @@ bool read_outputs(std::list<WorkerProcess>& processes) {
 }
 
 }  // namespace
-
-uint32_t get_core_count() {
-  cpu_set_t cores;
-  check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
-}
 
 uint32_t get_default_process_count() { return std::max(1U, get_core_count() / 4); }
 

@@ -27,8 +27,6 @@ struct Partition {
   uint64_t get_end(uint64_t total) const { return total * (index + 1) / count; }
 };
 
-// The cores that this process may run on.
-uint32_t get_core_count();
 // Leaves most cores to the servers of a local cluster.
 uint32_t get_default_process_count();
 

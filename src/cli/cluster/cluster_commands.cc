@@ -12,6 +12,7 @@
 #include "cli/monitoring/dashboard_token.h"
 #include "cli/report_output.h"
 #include "io/configuration.h"
+#include "io/cpu_affinity.h"
 #include "io/files.h"
 
 namespace canopy {
@@ -90,6 +91,7 @@ void run_cluster_up(const ClusterOptions& options) {
   const PortReservation reservation = ClusterLayout::exists_in(options.get_directory())
                                           ? prepare_existing_cluster(options, layout)
                                           : prepare_new_cluster(options, layout);
+  disable_preemption_if_oversubscribed(layout.server_count);
   std::vector<Daemon> started_daemons;
   try {
     for (const Daemon& daemon : layout.get_all_daemons()) {
@@ -118,6 +120,7 @@ void run_cluster_start(const ClusterOptions& options) {
   const Daemon daemon = layout.get_servers()[options.server];
   if (daemon.is_running())
     return fmt::print(stderr, "server {} is already running\n", options.server);
+  disable_preemption_if_oversubscribed(layout.server_count);
   daemon.start();
   flock(lock.get(), LOCK_UN);  // Recovery from a large data directory can take a minute.
   do {

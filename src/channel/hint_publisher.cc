@@ -58,15 +58,16 @@ void HintPublisher::expire_subscriptions(Nanoseconds now_ns) {
 
 void HintPublisher::push_hints() {
   mark_trace_point("hints.pushed");
-  PushedHints hints;
+  std::vector<RangeRowView> rows;
+  std::vector<PathPlacement> placements;
   for (const LocationHint& hint : queued_hints_) {
     if (const auto* row = std::get_if<RangeRow>(&hint)) {
-      hints.rows.push_back(make_row_view(*row));
+      rows.push_back(make_row_view(*row));
     } else {
-      hints.placements.push_back(std::get<PathPlacement>(hint));
+      placements.push_back(std::get<PathPlacement>(hint));
     }
   }
-  const std::string body = encode(hints);
+  const std::string body = encode(PushedHints{pack_rows(rows), std::move(placements)});
   const auto send_message =
       needs_commit_ ? &ShardOutput::send_to_client : &ShardOutput::reply_without_commit;
   std::string message;

@@ -44,8 +44,8 @@ class LocationCache {
     next_hint_request_ns_ = now_ns + 10 * kMillisecond;
     return std::exchange(hint_time_ms_, logical_time_ms);
   }
-  void apply_range_hints(const std::vector<RangeRowView>& hints) {
-    if (!hints.empty()) ranges_.apply_hints(hints);
+  void apply_range_hints(const PackedRows& hints) {
+    if (!hints.bytes.empty()) ranges_.apply_hints(hints);
   }
   // `hint` came with a reply to `request`. It supersedes earlier hints for paths below its own.
   void apply_placement_hint(const Request& request, const PlacementHint& hint);

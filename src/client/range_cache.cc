@@ -21,16 +21,16 @@ Ownership RangeCache::find_owner(std::string_view key) const {
   return {};
 }
 
-void RangeCache::apply_hints(std::span<const RangeRowView> hints) {
+void RangeCache::apply_hints(const PackedRows& hints) {
   catalog_->reset_if_full();
   const uint64_t reset_count = catalog_->get_reset_count();
   if (std::exchange(reset_count_, reset_count) != reset_count) known_rows_.clear();
-  for (const RangeRowView& hint : hints) {
+  unpack_rows(hints, [&](const RangeRowView& hint) {
     const uint32_t row_id = catalog_->intern_row(hint);
     const size_t index = row_id / kWordBitCount;
     if (index >= known_rows_.size()) known_rows_.resize(index + 1);
     known_rows_[index] |= uint64_t{1} << row_id % kWordBitCount;
-  }
+  });
 }
 
 }  // namespace canopy

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/range_catalog.h"
+#include "model/packed_rows.h"
 
 namespace canopy {
 
@@ -15,7 +16,7 @@ class RangeCache {
 
   // The highest generation of `key` among the hints that were applied to this cache.
   Ownership find_owner(std::string_view key) const;
-  void apply_hints(std::span<const RangeRowView> hints);
+  void apply_hints(const PackedRows& hints);
 
  private:
   std::shared_ptr<RangeCatalog> catalog_;

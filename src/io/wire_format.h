@@ -16,7 +16,7 @@
 namespace canopy {
 
 // Raise it with each incompatible change to any message.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 
 using FrameHeader = uint32_t;
 static_assert(std::endian::native == std::endian::little);

@@ -8,8 +8,8 @@
 
 #include "base/ids.h"
 #include "canopy/types.h"
+#include "model/packed_rows.h"
 #include "model/path_prediction.h"
-#include "model/range_map.h"
 
 namespace canopy {
 
@@ -116,7 +116,7 @@ struct ReplyHeader {
   ShardId shard = 0;             // The shard that replied.
   uint64_t logical_time_ms = 0;  // Cluster uptime. 0 with kNotPrimary and kMispredicted.
   Nanoseconds hybrid_time_ns = 0;
-  std::vector<RangeRowView> range_hints;        // Rows around a stale anchor, and recent moves.
+  PackedRows range_hints;                       // Rows around a stale anchor, and recent moves.
   std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
 };
 CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hybrid_time_ns,
@@ -126,7 +126,7 @@ CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hy
 inline constexpr Nanoseconds kHintSubscriptionLeaseNs = 120 * kSecond;
 
 struct PushedHints {
-  std::vector<RangeRowView> rows;
+  PackedRows rows;
   std::vector<PathPlacement> placements;
 };
 CANOPY_FIELDS(PushedHints, rows, placements)

@@ -130,12 +130,13 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
                      .logical_time_ms = transport_.clocks.get_logical_time_ms(),
                      .hybrid_time_ns = transport_.clocks.get_hybrid_time(),
                      .placement_hint = placement_hint};
+  std::vector<RangeRowView> rows;
   if (transaction.needs_range_hints) {
-    header.range_hints = transport_.ownership.get_map().list_rows_around(
+    rows = transport_.ownership.get_map().list_rows_around(
         request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
-  if (request.accepts_hints())
-    transport_.gossip.append_hot_rows(request.hints_after_ms, header.range_hints);
+  if (request.accepts_hints()) transport_.gossip.append_hot_rows(request.hints_after_ms, rows);
+  if (!rows.empty()) header.range_hints = pack_rows(rows);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
   if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);

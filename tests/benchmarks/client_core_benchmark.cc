@@ -23,7 +23,7 @@ class ReplyingNetwork : public Network {
     if (decoder.read<MessageType>() != MessageType::kClientRequest) return;
     const bool is_cache_cold = decoder.read<Ownership>().generation == 0;
     ReplyHeader header{.id = decoder.read<AttemptId>(), .logical_time_ms = 1};
-    if (is_cache_cold) header.range_hints = {{"", kKeySpaceEnd, {1, 1}}};
+    if (is_cache_cold) header.range_hints = pack_rows({{"", kKeySpaceEnd, {1, 1}}});
     reply_.clear();
     append_encoded(reply_, MessageType::kClientReply, header);
     reply_ += response_;
@@ -83,7 +83,7 @@ void measure_range_hints(benchmark::State& state) {
     const std::string anchor = make_slot(placement, random() % kRowCount);
     LocationCache& cache = caches[random() % caches.size()];
     benchmark::DoNotOptimize(cache.find_owner(anchor));
-    cache.apply_range_hints(map.list_rows_around(anchor, 12));
+    cache.apply_range_hints(pack_rows(map.list_rows_around(anchor, 12)));
   }
 }
 BENCHMARK(measure_range_hints)->Iterations(600'000);

@@ -91,7 +91,7 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
   void warm_cache(Ownership owner) {
     publish_map();
     submit_request({Operation::kStat, {{}, "/"}});
-    send_reply(requests.back(), {.range_hints = {{"", kKeySpaceEnd, owner}}});
+    send_reply(requests.back(), {.range_hints = pack_rows({{"", kKeySpaceEnd, owner}})});
     connected_servers.insert(owner.shard);
     requests.clear();
     responses.clear();

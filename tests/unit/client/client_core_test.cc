@@ -23,9 +23,9 @@ TEST_F(ClientCoreTest, ColdCacheUsesOpenConnectionAndLearnsOwner) {
   EXPECT_EQ(requests[0].ownership, (Ownership{3, 0}));
 
   requests[0].server = 2;  // The owner replies directly.
-  send_reply(
-      requests[0],
-      {.forward_count = 1, .hybrid_time_ns = 99, .range_hints = {{"", kKeySpaceEnd, kOwner}}});
+  send_reply(requests[0], {.forward_count = 1,
+                           .hybrid_time_ns = 99,
+                           .range_hints = pack_rows({{"", kKeySpaceEnd, kOwner}})});
   submit_create("/b");
   EXPECT_THAT(responses, ElementsAre(has_error(0)));
   EXPECT_EQ(requests.back().server, 2U);

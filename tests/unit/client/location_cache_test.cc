@@ -84,8 +84,8 @@ TEST_F(LocationCacheTest, EvictsOldestPlacements) {
 }
 
 TEST_F(LocationCacheTest, KeepsHighestGeneration) {
-  cache.apply_range_hints({{"b", "d", {1, 5}}});
-  cache.apply_range_hints({{"a", "c", {2, 3}}});
+  cache.apply_range_hints(pack_rows({{"b", "d", {1, 5}}}));
+  cache.apply_range_hints(pack_rows({{"a", "c", {2, 3}}}));
   EXPECT_EQ(cache.find_owner("a"), (Ownership{2, 3}));
   EXPECT_EQ(cache.find_owner("b"), (Ownership{1, 5}));
   EXPECT_EQ(cache.find_owner("d").generation, 0U);

@@ -26,7 +26,7 @@ TEST(RangeCacheTest, EachCacheOfOneCatalogMatchesItsOwnRangeMap) {
       if (random() % 8 != 0) hints.push_back({keys[begin], keys[end], ownership});
       begin = end;
     }
-    cache.apply_hints(hints);
+    cache.apply_hints(pack_rows(hints));
     for (const RangeRowView& hint : hints) {
       for (const RangeRow& part : expected.find_newer_parts(hint)) expected.assign_row(part);
     }
@@ -40,10 +40,10 @@ TEST(RangeCacheTest, FullCatalogEmptiesEveryCache) {
   const auto catalog = std::make_shared<RangeCatalog>();
   RangeCache idle(catalog);
   RangeCache active(catalog);
-  idle.apply_hints(std::vector<RangeRowView>{{"a", "b", {7, 1}}});
+  idle.apply_hints(pack_rows({{"a", "b", {7, 1}}}));
   for (size_t index = 0; index <= RangeCatalog::kMaxRowCount; ++index) {
     const std::string begin = std::to_string(1'000'000 + index);
-    active.apply_hints(std::vector<RangeRowView>{{begin, begin + "0", {1, 1}}});
+    active.apply_hints(pack_rows({{begin, begin + "0", {1, 1}}}));
   }
   // The last row has the id that `idle` knew before the reset.
   const std::string last_key = std::to_string(1'000'000 + RangeCatalog::kMaxRowCount);
@@ -53,9 +53,36 @@ TEST(RangeCacheTest, FullCatalogEmptiesEveryCache) {
   EXPECT_EQ(idle.find_owner("a"), Ownership());
 }
 
+TEST(PackedRowsTest, RoundTripsAdjacentUnorderedAndLongestRows) {
+  const std::string longest(kMaxKeySize, 'k');
+  const std::string_view key = longest;
+  const std::vector<RangeRowView> rows = {{"", "abc", {1, 2}},
+                                          {"abc", "abd", {UINT32_MAX, UINT64_MAX}},
+                                          {"a", kKeySpaceEnd, {0, 1}},
+                                          {key.substr(0, 200), key, {3, 4}}};
+  std::vector<RangeRow> unpacked;
+  unpack_rows(pack_rows(rows),
+              [&](const RangeRowView& row) { unpacked.push_back(row.copy_row()); });
+  ASSERT_EQ(unpacked.size(), rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    EXPECT_EQ(unpacked[index], rows[index].copy_row());
+  }
+}
+
+TEST(PackedRowsTest, RejectsInvalidBoundaries) {
+  const Ownership owner{1, 1};
+  const std::string longest(kMaxKeySize, 'k');
+  const std::string empty;
+  for (const std::string& bytes : {encode(1, empty, 0, longest, owner),
+                                   encode(0, longest, 1, longest, owner), encode(0, longest)}) {
+    EXPECT_THROW(unpack_rows({bytes}, [](const RangeRowView&) {}), DecodeError);
+  }
+}
+
 TEST(RangeCacheTest, RejectsInvertedHint) {
   const std::vector<RangeRowView> hints = {{"b", "a", {1, 1}}};
-  EXPECT_THROW(RangeCache(std::make_shared<RangeCatalog>()).apply_hints(hints), DecodeError);
+  EXPECT_THROW(RangeCache(std::make_shared<RangeCatalog>()).apply_hints(pack_rows(hints)),
+               DecodeError);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <limits>
 #include <utility>
 
+#include "runtime/trace_point.h"
+
 namespace canopy {
 namespace {
 
@@ -41,6 +43,7 @@ void OfferRound::start_round(Nanoseconds now_ns) {
   if (context_.is_paused || !policy_.is_survey_due(now_ns)) return;
   std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
   if (proposals.empty()) return;
+  mark_trace_point("balancer.sent_offers");
   ++round_id_;
   const int timeout_factor = proposals.size() >= kMinWideRoundSize ? kFirstReplyTimeoutFactor : 1;
   deadline_ns_ = now_ns + timeout_factor * context_.settings.offer_timeout_ns;

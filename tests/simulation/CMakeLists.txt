@@ -26,7 +26,7 @@ add_executable(canopy_stored_cluster stored_cluster_main.cc)
 target_link_libraries(canopy_stored_cluster canopy_simulation)
 
 add_executable(canopy_simulated_replay replay_main.cc)
-target_link_libraries(canopy_simulated_replay canopy_simulation)
+target_link_libraries(canopy_simulated_replay canopy_simulation canopy_allocator)
 
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)

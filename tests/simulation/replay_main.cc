@@ -5,7 +5,12 @@
 
 #include "bench/report/latency_histogram.h"
 #include "bench/trace_format.h"
-#include "simulation/simulated_cluster.h"
+#include "simulation/backlog_timeline.h"
+
+// Read by jemalloc. Huge pages shorten a run, which is bound by TLB and cache misses.
+extern "C" {
+const char* malloc_conf = "thp:always,metadata_thp:always";
+}
 
 namespace canopy::simulation {
 namespace {
@@ -36,7 +41,18 @@ class SimulatedReplay {
     cluster_.run_for(kSecond);
   }
 
-  void run_operations() {
+  // The writes that finish from `time_ms` until the next fault are reported under `name`.
+  void schedule_fault(const std::string& name, int64_t time_ms,
+                      const std::function<void(SimulatedCluster&)>& inject_fault) {
+    cluster_.get_scheduler().schedule_after(time_ms * kMillisecond, [=, this] {
+      writes_by_fault_.emplace_back(name, LatencyHistogram());
+      inject_fault(cluster_);
+    });
+  }
+
+  void run_operations(bool prints_timeline) {
+    std::optional<BacklogTimeline> timeline;
+    if (prints_timeline) timeline.emplace(cluster_);
     start_ns_ = cluster_.get_now_ns();
     int64_t second = 0;
     for (const TraceOperation& operation : trace_.operations) {
@@ -50,6 +66,9 @@ class SimulatedReplay {
     wait_for_replies();
     for (size_t index = 0; index < trace_.tags.size(); ++index) {
       fmt::print("{}: {}\n", trace_.tags[index], format_latencies(writes_by_tag_[index]));
+    }
+    for (const auto& [name, writes] : writes_by_fault_) {
+      fmt::print("{}: {}\n", name, format_latencies(writes));
     }
   }
 
@@ -102,7 +121,9 @@ class SimulatedReplay {
     if (is_write(operation.call)) {
       const int64_t latency_us =
           (cluster_.get_now_ns() - start_ns_) / kMicrosecond - operation.time_us;
-      writes_by_tag_[operation.tag_index].add_value(latency_us);
+      (writes_by_fault_.empty() ? writes_by_tag_[operation.tag_index]
+                                : writes_by_fault_.back().second)
+          .add_value(latency_us);
       recent_writes_.add_value(latency_us);
     }
     --outstanding_count_;
@@ -130,6 +151,7 @@ class SimulatedReplay {
   // By logical client. The first operation is running.
   absl::flat_hash_map<uint32_t, std::vector<const TraceOperation*>> queues_;
   std::vector<LatencyHistogram> writes_by_tag_;
+  std::vector<std::pair<std::string, LatencyHistogram>> writes_by_fault_;
   LatencyHistogram recent_writes_;
   TracePointCounts printed_counts_;
 };
@@ -142,13 +164,29 @@ int run_command(int argument_count, char** arguments) {
       .network = {.minimum_delay_ns = kMillisecond, .maximum_delay_ns = 2 * kMillisecond}};
   uint32_t process_count = 1;
   std::string workload;
+  bool prints_timeline = false;
+  std::optional<int64_t> kill_ms, pause_ms;
   CLI::App app("Replay a workload in the simulator");
   app.add_option("WORKLOAD", workload)->required();
   app.add_option("--servers", options.server_count)->required();
   app.add_option("--processes", process_count, "Client processes")->check(CLI::PositiveNumber);
   app.add_option("--seed", options.seed);
+  app.add_flag("--timeline", prints_timeline, "Print the largest backlog every 10 ms");
+  app.add_option("--kill-at-ms", kill_ms, "Kill server N/2")->check(CLI::NonNegativeNumber);
+  app.add_option("--pause-at-ms", pause_ms, "Pause server N/4")->check(CLI::NonNegativeNumber);
   CLI11_PARSE(app, argument_count, arguments);
-  SimulatedReplay(options, process_count, workload).run_operations();
+  SimulatedReplay replay(options, process_count, workload);
+  if (kill_ms) {
+    replay.schedule_fault("kill", *kill_ms, [](SimulatedCluster& cluster) {
+      cluster.crash_server(cluster.get_server_count() / 2);
+    });
+  }
+  if (pause_ms) {
+    replay.schedule_fault("pause", *pause_ms, [](SimulatedCluster& cluster) {
+      cluster.get_host(make_server_node(cluster.get_server_count() / 4)).set_paused(true);
+    });
+  }
+  replay.run_operations(prints_timeline);
   return 0;
 }
 

@@ -70,6 +70,13 @@ void SimulatedNetwork::reset_connections(const std::function<bool(NodeId)>& is_s
   }
 }
 
+std::vector<size_t> SimulatedNetwork::list_input_counts() const {
+  std::vector<size_t> counts;
+  counts.reserve(inputs_.size());
+  for (const std::deque<Input>& queue : inputs_) counts.push_back(queue.size());
+  return counts;
+}
+
 void SimulatedNetwork::start_listening() {
   is_listening_ = true;
   if (!std::exchange(has_power_, true)) fabric_.retry_stalled_sockets();

@@ -38,6 +38,9 @@ class SimulatedNetwork final : public Network {
   // Resets each connection for whose peer `is_selected` returns true.
   void reset_connections(const std::function<bool(NodeId)>& is_selected);
 
+  // The number of unread inputs of each traffic class, and last of those from clients.
+  std::vector<size_t> list_input_counts() const;
+
   // For SimulatedHost.
   void start_listening();
   void close_all_sockets(CrashKind kind);

@@ -130,8 +130,11 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
                                       ? kMaxSegmentSizeFactor * context_.get_size_limit()
                                       : context_.state.get_record_count(Table::kEntry)};
   const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
-  const double busy_fraction =
-      context_.meter.find_window(2 * hot_spot_.window.get_duration_ns()).get_busy_fraction();
+  // A slow server's first hot window is already this long. A longer one would include the idle time
+  // before the onset, and so postpone the split to the next survey.
+  const Nanoseconds busy_window_ns =
+      std::max(hot_spot_.window.get_duration_ns(), 2 * context_.settings.burst_window_ns);
+  const double busy_fraction = context_.meter.find_window(busy_window_ns).get_busy_fraction();
   const AtomLimits atom_limits{
       .max_sample_count = static_cast<size_t>(
           samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),

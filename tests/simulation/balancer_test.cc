@@ -43,10 +43,11 @@ std::vector<Request> make_link_task(const std::string& root, uint64_t index) {
 
 class BalancerTest : public testing::Test {
  protected:
-  void start_cluster(const BalancerSettings& settings = {}) {
+  void start_cluster(const BalancerSettings& settings = {},
+                     Nanoseconds message_ns = 10 * kMicrosecond) {
     ClusterOptions options{.server_count = kServerCount, .records_history = false};
     options.server.balancer = settings;
-    options.server_cpu.message_ns = 10 * kMicrosecond;
+    options.server_cpu.message_ns = message_ns;
     cluster.emplace(options);
   }
 
@@ -107,6 +108,17 @@ class BalancerTest : public testing::Test {
   uint64_t started_task_count = 0;
   uint64_t finished_task_count = 0;
 };
+
+// This server needs 13 ms for the accesses of one burst window, and the next survey is 16 ms later.
+TEST_F(BalancerTest, SlowServerSplitsANewDirectoryInItsFirstSurvey) {
+  start_cluster({}, /*message_ns=*/25 * kMicrosecond);
+  cluster->require_success(make_mkdir("/job"));
+  run_tasks(make_flat_task, "/job", 200, 1000);  // Fills each client's location cache.
+  cluster->get_scheduler().schedule_after(25 * kMillisecond, [this] {
+    EXPECT_GT(cluster->get_trace_point_count("balancer.sent_offers"), 0);
+  });
+  run_tasks(make_flat_task, "/job", 100'000, 50);
+}
 
 class BurstKindTest : public BalancerTest, public testing::WithParamInterface<MakeTask> {};
 

@@ -58,7 +58,9 @@ void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
 void KeyRouter::send_message(KeyedMessage message) {
   const Ownership owner = ownership_.get_map().find_owner(message.key);
   message.generation = owner.generation;
-  if (message.is_request()) {
+  if (message.type == KeyedType::kClientRequest) {
+    messenger_.forward_request(owner.shard, message);
+  } else if (message.is_request()) {
     messenger_.send_without_commit(owner.shard, message);
   } else if (!message.is_durable()) {
     messenger_.send_message(owner.shard, message);

@@ -43,12 +43,17 @@ class PeerMessenger {
 
   template <typename Message>
   void send_message(ShardId destination, const Message& message) {
-    queue_message({destination, true}, message);
+    queue_message({destination, Delivery::kAfterCommit}, message);
   }
   // See ShardOutput::send_without_commit.
   template <typename Message>
   void send_without_commit(ShardId destination, const Message& message) {
-    queue_message({destination, false}, message);
+    queue_message({destination, Delivery::kWithoutCommit}, message);
+  }
+  // See ShardOutput::forward_requests.
+  template <typename Message>
+  void forward_request(ShardId destination, const Message& message) {
+    queue_message({destination, Delivery::kForward}, message);
   }
 
   void set_snapshot_number(uint64_t number) { snapshot_number_ = number; }
@@ -63,9 +68,11 @@ class PeerMessenger {
  private:
   static constexpr size_t kPayloadSizeThreshold = 1 << 20;
 
+  enum class Delivery : uint8_t { kWithoutCommit, kForward, kAfterCommit };
+
   struct QueueId {
     ShardId destination = 0;
-    bool needs_commit = true;
+    Delivery delivery = Delivery::kAfterCommit;
 
     auto operator<=>(const QueueId&) const = default;
   };
@@ -78,13 +85,17 @@ class PeerMessenger {
   }
 
   void send_payload(QueueId queue, std::string& messages) {
-    if (queue.needs_commit) {
+    if (queue.delivery == Delivery::kAfterCommit) {
       messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
                                            clocks_.get_logical_time_ms(), snapshot_number_}));
       context_.output.send_to_shard(queue.destination, messages);
     } else {
       messages.insert(0, encode(PeerHeader{context_.shard}));  // The clocks may be uncommitted.
-      context_.output.send_without_commit(queue.destination, messages);
+      if (queue.delivery == Delivery::kForward) {
+        context_.output.forward_requests(queue.destination, messages);
+      } else {
+        context_.output.send_without_commit(queue.destination, messages);
+      }
     }
     messages.clear();
   }

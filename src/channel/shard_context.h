@@ -26,6 +26,11 @@ class ShardOutput {
   virtual void send_without_commit(ShardId shard, std::string_view payload) {
     send_to_shard(shard, payload);
   }
+  // Like send_without_commit, for a payload of client requests. It is not ordered with other
+  // payloads, and does not delay them at an overloaded receiver.
+  virtual void forward_requests(ShardId shard, std::string_view payload) {
+    send_without_commit(shard, payload);
+  }
   // `message` is complete, MessageType included.
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
   // The same, but exempt from output commit. Only for a message that carries no result.

@@ -4,13 +4,14 @@
 
 namespace canopy {
 
-void MessageRouter::send_to_shard(ShardId shard, std::string_view message) {
+void MessageRouter::send_to_shard(ShardId shard, std::string_view message,
+                                  TrafficClass traffic_class) {
   if (shard >= map_.shards.size()) return;
   const ServerId primary = map_.shards[shard].primary;
   if (primary == server_) {
     append_encoded(local_messages_, message);
   } else {
-    network_.send(make_server_node(primary), TrafficClass::kShard, message);
+    network_.send(make_server_node(primary), traffic_class, message);
   }
 }
 

@@ -17,7 +17,8 @@ class MessageRouter {
       : server_(server), map_(map), network_(network) {}
 
   // `message` is a whole kShardMessages message.
-  void send_to_shard(ShardId shard, std::string_view message);
+  void send_to_shard(ShardId shard, std::string_view message,
+                     TrafficClass traffic_class = TrafficClass::kShard);
   void send_to_client(const ClientRoute& route, std::string_view message);
 
   bool has_local_messages() const { return !local_messages_.empty(); }

@@ -245,8 +245,9 @@ class Server::Components {
     for (size_t step = 0; step < std::min(peer_count, kConnectionsPerHeartbeat); ++step) {
       const ServerId peer =
           (settings_.server + 1 + next_peer_offset_++ % peer_count) % servers.size();
-      if (servers[peer].is_up)
-        network_.open_connection(make_server_node(peer), TrafficClass::kShard);
+      if (!servers[peer].is_up) continue;
+      network_.open_connection(make_server_node(peer), TrafficClass::kShard);
+      network_.open_connection(make_server_node(peer), TrafficClass::kForward);
     }
   }
 

@@ -231,7 +231,7 @@ bool FaultInjector::reset_connections(NodeId node) {
 bool FaultInjector::delay_connection(NodeId node) {
   const TrafficClass traffic_class = random_.draw_element(
       {TrafficClass::kControl, TrafficClass::kReplication, TrafficClass::kShard,
-       TrafficClass::kShard, TrafficClass::kBulk, TrafficClass::kClient});
+       TrafficClass::kShard, TrafficClass::kForward, TrafficClass::kBulk, TrafficClass::kClient});
   const bool is_outbound = random_.draw_percent(50);
   const uint64_t peer_mask = random_.draw_seed();
   const FilterId filter =

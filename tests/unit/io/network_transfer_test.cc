@@ -185,6 +185,16 @@ TEST_F(NetworkTest, ReadsServersFirstAndClientsInRoundRobinOrder) {
   EXPECT_LT(std::find(messages.begin(), messages.end(), "other") - messages.begin(), 20);
 }
 
+TEST_F(NetworkTest, ReadsShardMessageBeforeEarlierForwardedRequests) {
+  const auto forwarder = connect_node(Role::kServer, make_server_node(2), TrafficClass::kForward);
+  const auto peer = connect_node(Role::kServer, kPeer, TrafficClass::kShard);
+  forwarder->network.send(kServer, TrafficClass::kForward, "request");
+  peer->network.send(kServer, TrafficClass::kShard, "offer reply");
+  for (auto* node : {forwarder.get(), peer.get()}) node->run_turn();
+  ASSERT_TRUE(run_until(*peer, [&] { return server_->messages.size() == 2; }));
+  EXPECT_THAT(server_->messages, ElementsAre("offer reply", "request"));
+}
+
 TEST_F(NetworkTest, ReplicationInputDefersRequestsForOneTurn) {
   const auto client = connect_node(Role::kClient);
   const auto peer = connect_node(Role::kServer, kPeer, TrafficClass::kReplication);

@@ -27,20 +27,20 @@ uint64_t read_or_create_id(const std::filesystem::path& link) {
 
 }  // namespace
 
-DataDirectory::DataDirectory(const std::filesystem::path& path, uint64_t cluster_id) {
-  const std::filesystem::path root = path / fmt::format("canopy-{:016x}", cluster_id);
-  if (mkdir(root.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+DataDirectory::DataDirectory(const std::filesystem::path& path, uint64_t cluster_id)
+    : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
+  if (mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     check_system_call(-1, "data directory " + path.native());
-  root_ = open_file(root, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  root_ = open_file(path_, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
   struct stat attributes {};
-  check_system_call(fstat(root_.get(), &attributes), root.native());
+  check_system_call(fstat(root_.get(), &attributes), path_.native());
   if (attributes.st_uid != geteuid() || (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     throw std::system_error(
         EPERM, std::generic_category(),
-        fmt::format("{} must have mode 0700 and belong to uid {}", root.native(), geteuid()));
+        fmt::format("{} must have mode 0700 and belong to uid {}", path_.native(), geteuid()));
   }
-  id_ = read_or_create_id(root / "id");
-  check_system_call(fsync(root_.get()), root.native());
+  id_ = read_or_create_id(path_ / "id");
+  check_system_call(fsync(root_.get()), path_.native());
   check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());
 }
 

@@ -19,6 +19,8 @@ class DataDirectory {
   // Creates the cluster's private subdirectory in the existing `path`. Throws std::system_error.
   DataDirectory(const std::filesystem::path& path, uint64_t cluster_id);
 
+  // The cluster's subdirectory.
+  const std::filesystem::path& get_path() const { return path_; }
   // Random, and the same for all mounts that share the directory.
   uint64_t get_id() const { return id_; }
 
@@ -35,6 +37,7 @@ class DataDirectory {
  private:
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
 
+  std::filesystem::path path_;
   FileDescriptor root_;
   uint64_t id_ = 0;
 };

@@ -83,8 +83,10 @@ void open_session(Session& session, const DataDirectory& data, const MountOption
   const int error = session.renew_session(caller).error;
   if (error == EXDEV) {
     throw ConfigurationError(fmt::format(
-        "{} is not this cluster's data directory: its id is {}, expected {}",
-        options.data_directory.native(), data.get_id(), session.get_status().data_directory_id));
+        "{} is not this cluster's data directory: its id is {}, expected {}; after a restore, "
+        "replace {} with the original cluster's subdirectory",
+        options.data_directory.native(), data.get_id(), session.get_status().data_directory_id,
+        data.get_path().native()));
   }
   check_start_status({error}, "open a session");
 }

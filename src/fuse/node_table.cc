@@ -130,6 +130,12 @@ void NodeTable::remove_open(NodeId node) {
   if (entry != nodes_.end()) --inodes_.at(entry->second.inode_number).open_count;
 }
 
+NodeId NodeTable::find_file_node(uint64_t inode_number) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(inode_number);
+  return entry == inodes_.end() ? 0 : select_file_node(entry->second);
+}
+
 NodeId NodeTable::select_file_node(const InodeNodes& inode) {
   if (inode.nodes.empty()) return 0;
   return inode.opened_node != 0 ? inode.opened_node : inode.nodes.front();

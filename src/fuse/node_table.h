@@ -81,6 +81,8 @@ class NodeTable {
   // through another node; the kernel then repeats its lookup, which yields that node.
   Status add_open(NodeId node);
   void remove_open(NodeId node);
+  // The node that has the page cache of a regular file. Returns 0 for an inode without references.
+  NodeId find_file_node(uint64_t inode_number) const;
 
  private:
   struct Node {

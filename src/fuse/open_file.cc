@@ -6,6 +6,7 @@ OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint6
     : services_(services),
       inode_number_(inode.attributes.inode_number),
       linked_sequence_(inode.linked_sequence),
+      cached_size_(inode.attributes.size),
       handle_(inode.handle),
       registration_{.open_id = open_id} {}
 

@@ -9,6 +9,7 @@
 
 #include "fuse/data_directory.h"
 #include "fuse/inode_table.h"
+#include "fuse/page_cache.h"
 #include "fuse/session.h"
 
 namespace canopy::fuse {
@@ -22,7 +23,17 @@ struct MountServices {
 
 struct LockOutcome {
   std::optional<FileLock> conflict;
-  bool has_remote_changes = false;  // Another mount may have written since the previous lock.
+  std::optional<uint64_t> content_version;  // Of a lock that was granted.
+};
+
+struct KernelWrite {
+  std::string_view bytes;
+  uint64_t offset = 0;
+  bool is_append = false;  // Then `offset` is the cached size, which ignores other mounts' writes.
+
+  std::optional<uint64_t> get_object_offset() const {
+    return is_append ? std::nullopt : std::optional(offset);
+  }
 };
 
 // Shared by all opens of one inode. Thread-safe.
@@ -60,11 +71,27 @@ class OpenFile {
   // Fails with ENOENT if the file has no object.
   Result<uint64_t> read_object_size();
 
+  // The kernel's page cache (open_file_cache.cc).
+
+  // The attributes for a reply: those in the InodeTable, with the size of unpublished writes. If
+  // the file has grown, first updates `cache`.
+  Result<Attributes> report_attributes(PageCache& cache);
+  // write_bytes for a write(2) that the kernel has also stored in its pages.
+  Result<size_t> write_cached_bytes(Caller& caller, const Credentials& user,
+                                    const KernelWrite& write);
+  // write_bytes for a write(2) that has bypassed them.
+  Result<size_t> write_uncached_bytes(Caller& caller, const Credentials& user,
+                                      const KernelWrite& write, PageCache& cache);
+  // Follows a granted lock. Drops the pages if another mount may have written since the last call.
+  void revalidate_pages(PageCache& cache, uint64_t content_version);
+
   // Locks (open_file_locks.cc).
 
   // Does not wait for a conflicting lock. Sets `lock.registration` itself.
   Result<LockOutcome> set_lock(Caller& caller, FileLock lock, Description description);
   Result<LockOutcome> test_lock(Caller& caller, FileLock lock);
+  // Whether `owner` has requested an exclusive lock since it last had no lock.
+  bool may_have_exclusive_lock(const LockOwner& owner);
   // Waits while the file has locks that may have expired. Precedes each access to the object.
   Status check_locks(Caller& caller);
   // Removes all locks of the selected owners. An owner's description is that of its last set_lock.
@@ -82,14 +109,25 @@ class OpenFile {
  private:
   using CallLock = std::unique_lock<std::timed_mutex>;
 
+  struct OwnerState {
+    Description description = nullptr;
+    bool has_requested_exclusive = false;
+  };
+
   // Orders the file's requests, also after one whose wait was interrupted.
   Result<CallLock> lock_calls(Caller& caller);
   Status mark_lost();
   Status open_object(Caller& caller, bool creates);
   Status store_object(Result<FileDescriptor> object);
   Result<bool> was_never_written(Caller& caller, const Attributes& attributes);
+  Result<size_t> write_object(const Credentials& user, std::string_view bytes,
+                              std::optional<uint64_t> offset);
+  Status truncate_object(const Credentials& user, uint64_t size);
   void record_write(const Credentials& user);
   Status record_writeback(int call_result);
+  Result<Attributes> read_attributes();
+  // Requires `growth_mutex_`.
+  Status extend_cache(PageCache& cache, uint64_t size);
 
   // These require the CallLock.
   Result<Response> execute_call(Caller& caller, const MountCall& call);
@@ -108,11 +146,17 @@ class OpenFile {
   std::atomic<int> writeback_error_ = 0;
   std::atomic<int> object_descriptor_ = -1;
 
+  // Held from a growth outside the page cache, or its detection, until `cached_size_` includes it.
+  std::timed_mutex growth_mutex_;
+  std::mutex size_mutex_;  // Guards the next member. Never held during a PageCache call.
+  uint64_t cached_size_;   // The kernel's size, once it has processed all replies.
+
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
-  std::mutex data_mutex_;  // Guards the next three members.
+  std::mutex data_mutex_;  // Guards the next four members.
+  std::optional<uint64_t> cached_content_version_;
   FileDescriptor object_;
   Credentials last_writer_;
-  std::map<LockOwner, Description> lock_owners_;  // A change also requires the CallLock.
+  std::map<LockOwner, OwnerState> lock_owners_;  // A change also requires the CallLock.
 
   std::timed_mutex call_mutex_;  // Guards the members below.
   PendingResponse pending_call_;
@@ -121,7 +165,6 @@ class OpenFile {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
-  std::optional<uint64_t> cached_content_version_;
 };
 
 }  // namespace canopy::fuse

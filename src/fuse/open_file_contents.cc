@@ -27,6 +27,11 @@ Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint
 Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
                                      std::string_view bytes, std::optional<uint64_t> offset) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
+  return write_object(user, bytes, offset);
+}
+
+Result<size_t> OpenFile::write_object(const Credentials& user, std::string_view bytes,
+                                      std::optional<uint64_t> offset) {
   const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
   const ssize_t size =
       pwritev2(object_descriptor_, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
@@ -37,8 +42,7 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
 
 Status OpenFile::resize_contents(Caller& caller, const Credentials& user, uint64_t size) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
-  RETURN_IF_ERROR(get_call_status(ftruncate(object_descriptor_, size)));
-  record_write(user);
+  RETURN_IF_ERROR(truncate_object(user, size));
   return publish_size(caller, /*may_shrink=*/true).get_status();
 }
 
@@ -119,7 +123,8 @@ Result<bool> OpenFile::publish_size(Caller& caller, bool may_shrink) {
   while (true) {
     ASSIGN_OR_RETURN(response, execute_call(caller, PublishContents{size, may_shrink}));
     const auto version = decode<uint64_t>(response.value);
-    if (cached_content_version_ == version - 1) cached_content_version_ = version;
+    if (const std::lock_guard lock(data_mutex_); cached_content_version_ == version - 1)
+      cached_content_version_ = version;
     ASSIGN_OR_RETURN(current_size, read_object_size());
     const uint64_t published_size = response.attributes.size;
     if (current_size == published_size || (current_size > published_size && !may_shrink)) break;

@@ -9,7 +9,9 @@ Result<LockOutcome> OpenFile::set_lock(Caller& caller, FileLock lock, Descriptio
   RETURN_IF_ERROR(join_session(caller));
   // An interrupted request may still be granted, and must then be undone by the close.
   std::unique_lock data_lock(data_mutex_);
-  lock_owners_[lock.owner] = description;
+  OwnerState& owner = lock_owners_[lock.owner];
+  owner.description = description;
+  owner.has_requested_exclusive |= lock.type == LockType::kExclusive;
   data_lock.unlock();
   may_be_registered_ = true;
   ASSIGN_OR_RETURN(result, execute_lock_call(caller, lock, /*is_test=*/false));
@@ -22,8 +24,7 @@ Result<LockOutcome> OpenFile::set_lock(Caller& caller, FileLock lock, Descriptio
     if (lock_owners_.empty()) locking_session_ = 0;
   }
   if (result.conflict || lock.type == LockType::kUnlocked) return LockOutcome{result.conflict};
-  const auto previous_version = std::exchange(cached_content_version_, result.content_version);
-  return LockOutcome{.has_remote_changes = previous_version != result.content_version};
+  return LockOutcome{.content_version = result.content_version};
 }
 
 Result<LockOutcome> OpenFile::test_lock(Caller& caller, FileLock lock) {
@@ -36,13 +37,19 @@ Result<LockOutcome> OpenFile::test_lock(Caller& caller, FileLock lock) {
 Status OpenFile::unlock_owners(Caller& caller,
                                absl::FunctionRef<bool(const LockOwner&, Description)> is_selected) {
   std::unique_lock data_lock(data_mutex_);
-  const std::map<LockOwner, Description> owners = lock_owners_;
+  const std::map<LockOwner, OwnerState> owners = lock_owners_;
   data_lock.unlock();
-  for (const auto& [owner, description] : owners) {
-    if (is_selected(owner, description))
-      RETURN_IF_ERROR(set_lock(caller, {.owner = owner}, description).get_status());
+  for (const auto& [owner, state] : owners) {
+    if (is_selected(owner, state.description))
+      RETURN_IF_ERROR(set_lock(caller, {.owner = owner}, state.description).get_status());
   }
   return {};
+}
+
+bool OpenFile::may_have_exclusive_lock(const LockOwner& owner) {
+  const std::lock_guard lock(data_mutex_);
+  const auto entry = lock_owners_.find(owner);
+  return entry != lock_owners_.end() && entry->second.has_requested_exclusive;
 }
 
 Status OpenFile::check_locks(Caller& caller) {

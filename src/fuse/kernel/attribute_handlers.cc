@@ -92,19 +92,28 @@ Request make_setattr(const struct stat& values, int fields) {
           .mtime_ns = convert_time(values.st_mtim)};
 }
 
+Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t size,
+                         fuse_file_info* info) {
+  if (info != nullptr) {
+    const FileDescription& description = get_description(info);
+    RETURN_IF_ERROR(description.file->resize_contents(request, description.user, size));
+  } else {
+    RETURN_IF_ERROR(truncate_inode(request, inode_number, size));
+  }
+  // A truncation must not make PageCache calls, so its reply omits any later growth.
+  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
+  inode.attributes.size = size;
+  const struct stat attributes = convert_attributes(inode.attributes);
+  return send_reply(request, fuse_reply_attr, &attributes, 0.0);
+}
+
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
   // The other fields of a truncation are its side effects.
-  if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
-    RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
-    RETURN_IF_ERROR(
-        request.refresh_inode(inode_number, make_setattr(*values, fields)).get_status());
-  } else if (info != nullptr) {
-    const FileDescription& description = get_description(info);
-    RETURN_IF_ERROR(description.file->resize_contents(request, description.user, values->st_size));
-  } else {
-    RETURN_IF_ERROR(truncate_inode(request, inode_number, values->st_size));
-  }
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0)
+    return handle_truncation(request, inode_number, values->st_size, info);
+  RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
+  RETURN_IF_ERROR(request.refresh_inode(inode_number, make_setattr(*values, fields)).get_status());
   return send_attributes(request, inode_number);
 }
 

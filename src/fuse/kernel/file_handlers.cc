@@ -39,10 +39,14 @@ Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file
     return file.resize_contents(request, request.get_user(), 0);
   };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
+  const int mode = info->flags & O_ACCMODE;
+  // The page cache would split an append, and store it at an offset that ignores other mounts'.
+  const bool bypasses_cache =
+      (info->flags & O_APPEND) != 0 &&
+      (mode == O_WRONLY || (mode == O_RDWR && get_connection(request.native).can_map_direct_io));
+  info->direct_io = bypasses_cache;
   info->fh = request.get_descriptions().add_description(
-      FileDescription{std::move(file), request.get_user()});
-  // The page cache would split an append, and another mount's could land between the parts.
-  info->direct_io = (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+      FileDescription{std::move(file), request.get_user(), bypasses_cache});
   return {};
 }
 
@@ -89,18 +93,33 @@ Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t siz
   return send_reply(request, fuse_reply_buf, buffer.get(), read_size);
 }
 
+Result<size_t> execute_write(KernelRequest& request, const FileDescription& description,
+                             const KernelWrite& write, bool is_writeback) {
+  OpenFile& file = *description.file;
+  if (is_writeback) return file.write_bytes(request, description.user, write.bytes, write.offset);
+  return description.bypasses_cache
+             ? file.write_uncached_bytes(request, description.user, write, request)
+             : file.write_cached_bytes(request, description.user, write);
+}
+
 Status handle_write(KernelRequest& request, uint64_t inode_number, const char* bytes, size_t size,
                     off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_description(info);
-  // The kernel's offset for an append ignores what other mounts have written.
-  const bool is_append = (info->flags & O_APPEND) != 0 && !info->writepage;
-  ASSIGN_OR_RETURN(written_size, description.file->write_bytes(
-                                     request, description.user, {bytes, size},
-                                     is_append ? std::nullopt : std::optional<uint64_t>(offset)));
+  const KernelWrite write{{bytes, size},
+                          static_cast<uint64_t>(offset),
+                          (info->flags & O_APPEND) != 0 && !info->writepage};
+  ASSIGN_OR_RETURN(written_size, execute_write(request, description, write, info->writepage));
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   if ((inode.attributes.mode & (S_ISUID | S_ISGID)) != 0 && description.user.uid != 0)
     RETURN_IF_ERROR(description.file->publish_writes(request));  // Clears those bits.
-  return send_reply(request, fuse_reply_write, written_size);
+  if (!write.is_append || description.bypasses_cache)
+    return send_reply(request, fuse_reply_write, written_size);
+  // After another mount's append, the kernel has cached these bytes at a wrong offset. It may hold
+  // that page's lock until the reply, after which `description` may be released.
+  const std::shared_ptr<OpenFile> file = description.file;
+  const Status status = send_reply(request, fuse_reply_write, written_size);
+  std::ignore = file->report_attributes(request);
+  return status;
 }
 
 Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,

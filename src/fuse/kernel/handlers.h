@@ -15,6 +15,7 @@ void add_lock_handlers(fuse_lowlevel_ops& handlers);
 struct FileDescription {
   std::shared_ptr<OpenFile> file;
   Credentials user;
+  bool bypasses_cache = false;
 };
 
 // From the open to the release, fuse_file_info::fh points into the DescriptionTable.

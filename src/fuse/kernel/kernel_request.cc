@@ -59,6 +59,16 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
          (is_repeatable && read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWait);
 }
 
+void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset) {
+  fuse_lowlevel_notify_inval_inode(session_, nodes.find_file_node(inode_number), offset, 0);
+}
+
+void KernelRequest::raise_size(uint64_t inode_number, uint64_t size, char last_byte) {
+  fuse_bufvec bytes{.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
+  fuse_lowlevel_notify_store(session_, nodes.find_file_node(inode_number), size - 1, &bytes,
+                             FUSE_BUF_NO_SPLICE);
+}
+
 Status KernelRequest::check_caller() const {
   if (get_thread() != 0) return {};
   std::atomic<Nanoseconds>& next_log_ns = get_connection(native).next_refusal_log_ns;
@@ -116,20 +126,16 @@ Result<Attributes> KernelRequest::refresh_inode(uint64_t inode_number, Request r
   return response.attributes;
 }
 
-Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) const {
-  // In this order, a concurrent publication cannot hide the size from both sources.
-  uint64_t size = 0;
-  if (const auto file = file_system.files.find_file(inode_number);
-      file && file->has_unpublished_writes()) {
-    ASSIGN_OR_RETURN(object_size, file->read_object_size());
-    size = object_size;
+Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
+  if (const auto file = file_system.files.find_file(inode_number)) {
+    ASSIGN_OR_RETURN(attributes, file->report_attributes(*this));
+    return convert_attributes(attributes);
   }
   ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
-  inode.attributes.size = std::max(size, inode.attributes.size);
   return convert_attributes(inode.attributes);
 }
 
-Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) const {
+Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {
   inode.parent_inode_number = nodes.get_inode_number(name.parent);
   file_system.inodes.add_reference(inode);
   Result<struct stat> attributes = make_stat(inode.attributes.inode_number);

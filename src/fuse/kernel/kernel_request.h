@@ -13,6 +13,7 @@ namespace canopy::fuse {
 struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
+  bool can_map_direct_io = false;  // Whether a description with direct_io allows MAP_SHARED.
   NodeTable nodes;
   DescriptionTable descriptions;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
@@ -20,11 +21,14 @@ struct KernelConnection {
 
 KernelConnection& get_connection(fuse_req_t request);
 
-class KernelRequest : public Caller {
+class KernelRequest : public Caller, public PageCache {
  public:
   KernelRequest(fuse_req_t request, NodeId target);
 
   bool is_interrupted(bool is_repeatable) override;
+  // These two may also follow the reply.
+  void invalidate_pages(uint64_t inode_number, uint64_t offset) override;
+  void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
   // Whether the caller has received any signal, or the mount is ending.
   bool has_signal() const;
   // 0 for a caller outside the mount's PID namespace, and for the kernel's own requests.
@@ -43,13 +47,12 @@ class KernelRequest : public Caller {
   // Executes a kStat or kSetattr, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
-  // The attributes in the InodeTable, with the size of unpublished writes.
-  Result<struct stat> make_stat(uint64_t inode_number) const;
+  // The attributes in the InodeTable, or OpenFile::report_attributes, which may make PageCache
+  // calls.
+  Result<struct stat> make_stat(uint64_t inode_number);
   // Adds a reference to `inode`, which has `name`.
-  Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode) const;
+  Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode);
   void remove_references(NodeId referenced, uint64_t count) const;
-  // Writes back and drops the kernel's cached pages of `node`.
-  void invalidate_pages() const { fuse_lowlevel_notify_inval_inode(session_, node, 0, 0); }
   // Passes `walk` on to the thread's next request. Must precede the reply.
   void continue_walk() { file_system.walks.store_walk(get_thread(), std::move(walk)); }
 

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
+#include "fuse/kernel/connection_watchdog.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/worker_pool.h"
 
@@ -13,23 +14,33 @@ namespace {
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
 
+// FUSE_DIRECT_IO_ALLOW_MMAP in fuse_init_out::flags2, and the protocol of Linux 6.6, which added
+// it.
+constexpr uint32_t kDirectIoAllowMmap = 1 << 4;
+constexpr unsigned kDirectIoAllowMmapMinorVersion = 39;
+
 // Set from the INIT handler until its reply, which libfuse sends on the same thread.
 thread_local bool is_initializing = false;
 
-void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
+void negotiate_features(void* user_data, fuse_conn_info* connection) {
+  static_cast<KernelConnection*>(user_data)->can_map_direct_io =
+      connection->proto_minor >= kDirectIoAllowMmapMinorVersion;
   is_initializing = true;
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   connection->max_background = kMaxBackgroundCount;
 }
 
-// Adds two features to the reply to INIT, which libfuse 3.14 cannot negotiate. Without them, the
-// kernel sends one lookup per directory at a time, and clears set-ID bits with a getattr and a
-// chmod as the caller. The servers clear those bits themselves.
+// Adds three features to the reply to INIT, which libfuse 3.14 cannot negotiate. Without them, the
+// kernel sends one lookup per directory at a time, clears set-ID bits with a getattr and a chmod as
+// the caller (the servers clear them), and refuses shared mappings of a description with direct_io.
+// A kernel ignores the flags that it does not know.
 ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
-  if (std::exchange(is_initializing, false) && part_count == 2)
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |=
-        FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
+  if (std::exchange(is_initializing, false) && part_count == 2) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
+    reply.flags2 |= kDirectIoAllowMmap;
+  }
   return writev(device, parts, part_count);
 }
 
@@ -76,8 +87,9 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   const fuse_custom_io device_io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(session, &device_io, fuse_session_fd(session)) != 0)
     throw std::bad_alloc();
+  const ConnectionWatchdog watchdog(options.mount_point);
   on_mounted();
-  run_worker_pool(session);
+  run_worker_pool(session, watchdog);
 }
 
 }  // namespace canopy::fuse

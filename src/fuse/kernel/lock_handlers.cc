@@ -28,11 +28,14 @@ FileLock convert_lock(const struct flock& lock, const fuse_file_info* info) {
 Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
+  // The next holder must see the stores to shared mappings. A close writes them back by itself.
+  if (lock.type != LockType::kExclusive && file.may_have_exclusive_lock(lock.owner))
+    request.invalidate_pages(file.get_inode_number(), 0);
   int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
   for (auto interval = kMinPollInterval;;
        interval = std::min(2 * interval, kInterruptPollInterval)) {
     ASSIGN_OR_RETURN(outcome, file.set_lock(request, lock, &description));
-    if (outcome.has_remote_changes) request.invalidate_pages();
+    if (outcome.content_version) file.revalidate_pages(request, *outcome.content_version);
     if (!outcome.conflict) return send_status(request, {});
     if (!is_blocking && --attempt_count == 0) return {EAGAIN};
     std::this_thread::sleep_for(interval);

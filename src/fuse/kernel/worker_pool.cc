@@ -23,6 +23,7 @@ constexpr size_t kMaxIdleThreadCount = 64;
 constexpr Nanoseconds kBusyPollTimeout = 300 * kMicrosecond;
 // libfuse's signal handler only sets a flag.
 constexpr std::chrono::milliseconds kExitPollInterval{250};
+constexpr std::chrono::seconds kHandlerExitTimeout{2};
 
 // How many threads may poll at once: one per eight cores, up to four.
 size_t get_poller_count() { return std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U); }
@@ -34,12 +35,14 @@ class WorkerPool {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
   }
 
-  void serve_until_exit() {
+  void serve_until_exit(const ConnectionWatchdog& watchdog) {
     std::unique_lock lock(mutex_);
     start_thread();
     while (!has_exited()) thread_ended_.wait_for(lock, kExitPollInterval);
     waiter_.set_deadline(0);
-    thread_ended_.wait(lock, [&] { return thread_count_ == 0; });
+    // A handler may be waiting in the kernel for a request that no thread will read.
+    while (!thread_ended_.wait_for(lock, kHandlerExitTimeout, [&] { return thread_count_ == 0; }))
+      watchdog.abort_connection();
     if (error_ != 0) throw std::system_error(error_, std::generic_category(), "/dev/fuse");
   }
 
@@ -142,9 +145,9 @@ class WorkerPool {
 
 }  // namespace
 
-void run_worker_pool(fuse_session* session) {
+void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session).serve_until_exit();
+  WorkerPool(session).serve_until_exit(watchdog);
 }
 
 }  // namespace canopy::fuse

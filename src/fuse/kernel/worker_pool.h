@@ -1,6 +1,8 @@
 // The threads that read and serve FUSE requests.
 #pragma once
 
+#include "fuse/kernel/connection_watchdog.h"
+
 struct fuse_session;
 
 namespace canopy::fuse {
@@ -9,6 +11,6 @@ namespace canopy::fuse {
 //
 // Unlike in fuse_session_loop_mt, a thread that has replied polls for the next request, and the
 // kernel wakes no other thread meanwhile. So one thread serves all requests of a system call.
-void run_worker_pool(fuse_session* session);
+void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog);
 
 }  // namespace canopy::fuse

@@ -1,0 +1,23 @@
+// The kernel's cached pages and cached size of regular files.
+#pragma once
+
+#include <cstdint>
+
+namespace canopy::fuse {
+
+// Both calls make the kernel discard the attributes of each reply that is still outstanding.
+//
+// Both wait for page locks, which the kernel holds during a read, a write-back and a write through
+// the cache, and for write-backs, which it suspends during a truncation. So the handlers of those
+// requests must neither call them nor wait for a thread that does.
+class PageCache {
+ public:
+  virtual ~PageCache() = default;
+
+  // Writes back and drops the page that contains `offset`, and all later ones.
+  virtual void invalidate_pages(uint64_t inode_number, uint64_t offset) = 0;
+  // Raises the cached size to `size`, and then stores `last_byte` at `size - 1`.
+  virtual void raise_size(uint64_t inode_number, uint64_t size, char last_byte) = 0;
+};
+
+}  // namespace canopy::fuse

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <map>
+#include <shared_mutex>
 #include <span>
 
 #include "fuse/data_directory.h"
@@ -76,6 +77,10 @@ class OpenFile {
   // The attributes for a reply: those in the InodeTable, with the size of unpublished writes. If
   // the file has grown, first updates `cache`.
   Result<Attributes> report_attributes(PageCache& cache);
+  // read_bytes for pages that the kernel will cache.
+  Result<size_t> read_pages(Caller& caller, std::span<char> buffer, uint64_t offset);
+  // write_bytes for the write-back of pages that are dirty in a shared mapping.
+  Result<size_t> write_pages(Caller& caller, const Credentials& user, const KernelWrite& write);
   // write_bytes for a write(2) that the kernel has also stored in its pages.
   Result<size_t> write_cached_bytes(Caller& caller, const Credentials& user,
                                     const KernelWrite& write);
@@ -114,19 +119,30 @@ class OpenFile {
     bool has_requested_exclusive = false;
   };
 
+  // A write that is in the object, while older copies of its pages may still be written back.
+  struct PendingOverwrite {
+    std::string_view bytes;
+    uint64_t offset = 0;
+    std::vector<std::pair<uint64_t, uint64_t>> reloaded_ranges;  // Read since the write; half-open.
+
+    // Copies `bytes` into those of `pages` that are older.
+    void patch_pages(std::span<char> pages, uint64_t pages_offset) const;
+  };
+
   // Orders the file's requests, also after one whose wait was interrupted.
   Result<CallLock> lock_calls(Caller& caller);
   Status mark_lost();
   Status open_object(Caller& caller, bool creates);
   Status store_object(Result<FileDescriptor> object);
   Result<bool> was_never_written(Caller& caller, const Attributes& attributes);
+  Result<size_t> read_object(std::span<char> buffer, uint64_t offset);
   Result<size_t> write_object(const Credentials& user, std::string_view bytes,
                               std::optional<uint64_t> offset);
   Status truncate_object(const Credentials& user, uint64_t size);
   void record_write(const Credentials& user);
   Status record_writeback(int call_result);
   Result<Attributes> read_attributes();
-  // Requires `growth_mutex_`.
+  // Requires `invalidation_mutex_`.
   Status extend_cache(PageCache& cache, uint64_t size);
 
   // These require the CallLock.
@@ -146,10 +162,13 @@ class OpenFile {
   std::atomic<int> writeback_error_ = 0;
   std::atomic<int> object_descriptor_ = -1;
 
-  // Held from a growth outside the page cache, or its detection, until `cached_size_` includes it.
-  std::timed_mutex growth_mutex_;
-  std::mutex size_mutex_;  // Guards the next member. Never held during a PageCache call.
-  uint64_t cached_size_;   // The kernel's size, once it has processed all replies.
+  // Held from an uncached write, or the detection of a growth, until its pages are dropped.
+  std::timed_mutex invalidation_mutex_;
+  // Guards the next two members; a change under a shared lock also requires `data_mutex_`. Never
+  // held during a PageCache call.
+  std::shared_mutex cache_mutex_;
+  uint64_t cached_size_;  // The kernel's size, once it has processed all replies.
+  std::optional<PendingOverwrite> pending_overwrite_;
 
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
   std::mutex data_mutex_;  // Guards the next four members.

@@ -1,29 +1,31 @@
-// Keeps the kernel's page cache valid while a file grows. See journal/mount-page-cache.md.
+// Keeps the kernel's page cache coherent with the object. See journal/mount-page-cache.md.
 //
 // The kernel fills the last page with zeros beyond the end of the file. When a reply raises the
-// size, it drops that page only afterwards, so reads return the zeros and write-backs store them.
-// Therefore no reply may exceed `cached_size_` before that page is dropped, except that of a write
-// through the cache.
+// size, it drops that page only afterwards, so a write-back can store the zeros. Therefore no reply
+// may exceed `cached_size_` before that page is dropped, except that of a write through the cache.
+#include <algorithm>
+
 #include "fuse/open_file.h"
 
 namespace canopy::fuse {
 
 Result<Attributes> OpenFile::report_attributes(PageCache& cache) {
-  std::unique_lock growth_lock(growth_mutex_, std::defer_lock);
-  std::unique_lock size_lock(size_mutex_);
+  std::unique_lock invalidation_lock(invalidation_mutex_, std::defer_lock);
+  std::unique_lock cache_lock(cache_mutex_);
   Result<Attributes> attributes = read_attributes();
   const auto has_grown = [&] {
     return attributes.get_status().is_ok() && attributes.get_value().size > cached_size_;
   };
   if (has_grown()) {
-    size_lock.unlock();
-    std::lock(growth_lock, size_lock);
+    cache_lock.unlock();
+    invalidation_lock.lock();
+    cache_lock.lock();
     attributes = read_attributes();
   }
   RETURN_IF_ERROR(attributes.get_status());
   const uint64_t size = attributes.get_value().size;
   if (has_grown()) {
-    size_lock.unlock();
+    cache_lock.unlock();
     RETURN_IF_ERROR(extend_cache(cache, size));
   } else {
     cached_size_ = size;
@@ -31,10 +33,28 @@ Result<Attributes> OpenFile::report_attributes(PageCache& cache) {
   return attributes;
 }
 
+Result<size_t> OpenFile::read_pages(Caller& caller, std::span<char> buffer, uint64_t offset) {
+  RETURN_IF_ERROR(open_object(caller, /*creates=*/false));
+  const std::shared_lock cache_lock(cache_mutex_);
+  if (const std::lock_guard data_lock(data_mutex_); pending_overwrite_)
+    pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + buffer.size());
+  return read_object(buffer, offset);
+}
+
+Result<size_t> OpenFile::write_pages(Caller& caller, const Credentials& user,
+                                     const KernelWrite& write) {
+  RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
+  const std::lock_guard lock(cache_mutex_);
+  if (!pending_overwrite_) return write_object(user, write.bytes, write.offset);
+  std::string bytes(write.bytes);
+  pending_overwrite_->patch_pages(bytes, write.offset);
+  return write_object(user, bytes, write.offset);
+}
+
 Result<size_t> OpenFile::write_cached_bytes(Caller& caller, const Credentials& user,
                                             const KernelWrite& write) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
-  const std::lock_guard lock(size_mutex_);
+  const std::lock_guard lock(cache_mutex_);
   ASSIGN_OR_RETURN(size, write_object(user, write.bytes, write.get_object_offset()));
   cached_size_ = std::max(cached_size_, write.offset + size);
   return size;
@@ -43,11 +63,17 @@ Result<size_t> OpenFile::write_cached_bytes(Caller& caller, const Credentials& u
 Result<size_t> OpenFile::write_uncached_bytes(Caller& caller, const Credentials& user,
                                               const KernelWrite& write, PageCache& cache) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
-  const std::lock_guard growth_lock(growth_mutex_);
+  const std::lock_guard invalidation_lock(invalidation_mutex_);
+  std::unique_lock cache_lock(cache_mutex_);
   ASSIGN_OR_RETURN(size, write_object(user, write.bytes, write.get_object_offset()));
-  cache.invalidate_pages(inode_number_, write.offset);
-  const std::lock_guard size_lock(size_mutex_);
-  cached_size_ = std::max(cached_size_, write.offset + size);
+  if (!write.is_append) pending_overwrite_ = {write.bytes.substr(0, size), write.offset};
+  const uint64_t begin_offset = std::min(write.offset, cached_size_);
+  const uint64_t end_offset = write.offset + size;
+  cache_lock.unlock();
+  cache.invalidate_pages(inode_number_, begin_offset, end_offset - begin_offset);
+  cache_lock.lock();
+  pending_overwrite_.reset();
+  cached_size_ = std::max(cached_size_, end_offset);
   return size;
 }
 
@@ -56,9 +82,20 @@ void OpenFile::revalidate_pages(PageCache& cache, uint64_t content_version) {
   std::unique_lock lock(data_mutex_);
   if (cached_content_version_ == content_version) return;
   lock.unlock();
-  cache.invalidate_pages(inode_number_, 0);
+  cache.invalidate_all_pages(inode_number_);
   lock.lock();
   cached_content_version_ = content_version;
+}
+
+void OpenFile::PendingOverwrite::patch_pages(std::span<char> pages, uint64_t pages_offset) const {
+  const uint64_t end_offset = std::min(offset + bytes.size(), pages_offset + pages.size());
+  for (uint64_t position = std::max(offset, pages_offset); position < end_offset; ++position) {
+    const auto contains_position = [&](const auto& range) {
+      return range.first <= position && position < range.second;
+    };
+    if (std::ranges::none_of(reloaded_ranges, contains_position))
+      pages[position - pages_offset] = bytes[position - offset];
+  }
 }
 
 Result<Attributes> OpenFile::read_attributes() {
@@ -75,18 +112,17 @@ Result<Attributes> OpenFile::read_attributes() {
 
 Status OpenFile::extend_cache(PageCache& cache, uint64_t size) {
   // The mount that extended the file may also have overwritten it.
-  cache.invalidate_pages(inode_number_, 0);
+  cache.invalidate_all_pages(inode_number_);
   // The kernel now discards the size in the reply, and only a store can raise it instead.
-  char last_byte = 0;
-  if (const Status opened = read_object_size().get_status(); opened.error != ENOENT) {
+  if (const Status opened = read_object_size().get_status(); opened.error != ENOENT)
     RETURN_IF_ERROR(opened);
-    const ssize_t read_size = pread(object_descriptor_, &last_byte, 1, size - 1);
-    if (read_size <= 0) return get_call_status(read_size);  // 0 after a truncation.
-  }
+  char last_byte = 0;
+  ASSIGN_OR_RETURN(read_size, read_object({&last_byte, 1}, size - 1));
+  if (read_size == 0) return {};  // The file has been truncated.
   cache.raise_size(inode_number_, size, last_byte);
-  // A concurrent write may have outdated `last_byte`.
-  cache.invalidate_pages(inode_number_, size - 1);
-  const std::lock_guard lock(size_mutex_);
+  // A concurrent write through the cache may have outdated `last_byte`.
+  cache.invalidate_pages(inode_number_, size - 1, 1);
+  const std::lock_guard lock(cache_mutex_);
   cached_size_ = std::max(cached_size_, size);
   return {};
 }
@@ -95,10 +131,10 @@ Status OpenFile::truncate_object(const Credentials& user, uint64_t size) {
   // Keeps extend_cache from raising the size after the truncation. The wait needs a timeout,
   // because extend_cache may be waiting for a write-back that this request suspends. It then has
   // not yet read its last byte, or has already raised the size.
-  constexpr std::chrono::milliseconds kGrowthTimeout{100};
-  const std::unique_lock growth_lock(growth_mutex_,
-                                     std::chrono::system_clock::now() + kGrowthTimeout);
-  const std::lock_guard size_lock(size_mutex_);
+  constexpr std::chrono::milliseconds kInvalidationTimeout{100};
+  const std::unique_lock invalidation_lock(invalidation_mutex_,
+                                           std::chrono::system_clock::now() + kInvalidationTimeout);
+  const std::lock_guard cache_lock(cache_mutex_);
   RETURN_IF_ERROR(get_call_status(ftruncate(object_descriptor_, size)));
   record_write(user);
   cached_size_ = size;

@@ -13,6 +13,10 @@ Status OpenFile::attach_contents(Caller& caller) {
 
 Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/false));
+  return read_object(buffer, offset);
+}
+
+Result<size_t> OpenFile::read_object(std::span<char> buffer, uint64_t offset) {
   if (object_descriptor_ < 0) {
     // The library can set the size of a file that has no object.
     ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number_));

@@ -5,17 +5,18 @@
 
 namespace canopy::fuse {
 
-// Both calls make the kernel discard the attributes of each reply that is still outstanding.
+// Each call makes the kernel discard the attributes of each reply that is still outstanding.
 //
-// Both wait for page locks, which the kernel holds during a read, a write-back and a write through
+// It waits for page locks, which the kernel holds during a read, a write-back and a write through
 // the cache, and for write-backs, which it suspends during a truncation. So the handlers of those
-// requests must neither call them nor wait for a thread that does.
+// requests must neither make a call nor wait for a thread that does.
 class PageCache {
  public:
   virtual ~PageCache() = default;
 
-  // Writes back and drops the page that contains `offset`, and all later ones.
-  virtual void invalidate_pages(uint64_t inode_number, uint64_t offset) = 0;
+  // Writes back and drops the pages that overlap the range. A `length` of 0 has no end.
+  virtual void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) = 0;
+  void invalidate_all_pages(uint64_t inode_number) { invalidate_pages(inode_number, 0, 0); }
   // Raises the cached size to `size`, and then stores `last_byte` at `size - 1`.
   virtual void raise_size(uint64_t inode_number, uint64_t size, char last_byte) = 0;
 };

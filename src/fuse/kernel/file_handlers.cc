@@ -39,11 +39,11 @@ Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file
     return file.resize_contents(request, request.get_user(), 0);
   };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
-  const int mode = info->flags & O_ACCMODE;
-  // The page cache would split an append, and store it at an offset that ignores other mounts'.
-  const bool bypasses_cache =
-      (info->flags & O_APPEND) != 0 &&
-      (mode == O_WRONLY || (mode == O_RDWR && get_connection(request.native).can_map_direct_io));
+  // The page cache splits appends, and a read from it can return zeros while the file grows. An
+  // older kernel needs it for every description that can be mapped, and for writes that readers
+  // must see in place; see journal/mount-page-cache.md.
+  const bool bypasses_cache = get_connection(request.native).can_map_direct_io ||
+                              (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
   info->direct_io = bypasses_cache;
   info->fh = request.get_descriptions().add_description(
       FileDescription{std::move(file), request.get_user(), bypasses_cache});
@@ -85,18 +85,39 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
   return status;
 }
 
+// The kernel sends no getattr before an uncached read, so a short one looks for a newer size
+// itself.
+Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
+                                   uint64_t offset) {
+  ASSIGN_OR_RETURN(read_size, file.read_bytes(request, buffer, offset));
+  if (read_size == buffer.size()) return read_size;
+  Result<uint64_t> size = file.read_object_size();
+  if (size.get_status().error == ENOENT) {
+    const Status refreshed = request.refresh_inode(file.get_inode_number()).get_status();
+    if (refreshed.error != ESTALE) RETURN_IF_ERROR(refreshed);
+  } else {
+    RETURN_IF_ERROR(size.get_status());
+    if (size.get_value() <= offset + read_size) return read_size;
+  }
+  return file.read_bytes(request, buffer, offset);
+}
+
 Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
                    fuse_file_info* info) {
-  const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-  ASSIGN_OR_RETURN(read_size,
-                   get_description(info).file->read_bytes(request, {buffer.get(), size}, offset));
-  return send_reply(request, fuse_reply_buf, buffer.get(), read_size);
+  OpenFile& file = *get_description(info).file;
+  const auto storage = std::make_unique_for_overwrite<char[]>(size);
+  const std::span buffer(storage.get(), size);
+  // Only a read that bypasses the page cache names its process.
+  ASSIGN_OR_RETURN(read_size, info->lock_owner == 0
+                                  ? file.read_pages(request, buffer, offset)
+                                  : read_uncached_bytes(request, file, buffer, offset));
+  return send_reply(request, fuse_reply_buf, buffer.data(), read_size);
 }
 
 Result<size_t> execute_write(KernelRequest& request, const FileDescription& description,
                              const KernelWrite& write, bool is_writeback) {
   OpenFile& file = *description.file;
-  if (is_writeback) return file.write_bytes(request, description.user, write.bytes, write.offset);
+  if (is_writeback) return file.write_pages(request, description.user, write);
   return description.bypasses_cache
              ? file.write_uncached_bytes(request, description.user, write, request)
              : file.write_cached_bytes(request, description.user, write);

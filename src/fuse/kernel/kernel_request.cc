@@ -59,8 +59,8 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
          (is_repeatable && read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWait);
 }
 
-void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset) {
-  fuse_lowlevel_notify_inval_inode(session_, nodes.find_file_node(inode_number), offset, 0);
+void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
+  fuse_lowlevel_notify_inval_inode(session_, nodes.find_file_node(inode_number), offset, length);
 }
 
 void KernelRequest::raise_size(uint64_t inode_number, uint64_t size, char last_byte) {

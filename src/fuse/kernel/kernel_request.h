@@ -27,7 +27,7 @@ class KernelRequest : public Caller, public PageCache {
 
   bool is_interrupted(bool is_repeatable) override;
   // These two may also follow the reply.
-  void invalidate_pages(uint64_t inode_number, uint64_t offset) override;
+  void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) override;
   void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
   // Whether the caller has received any signal, or the mount is ending.
   bool has_signal() const;

@@ -30,7 +30,7 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   OpenFile& file = *description.file;
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   if (lock.type != LockType::kExclusive && file.may_have_exclusive_lock(lock.owner))
-    request.invalidate_pages(file.get_inode_number(), 0);
+    request.invalidate_all_pages(file.get_inode_number());
   int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
   for (auto interval = kMinPollInterval;;
        interval = std::min(2 * interval, kInterruptPollInterval)) {

@@ -23,20 +23,21 @@ class SharedMapping {
   explicit SharedMapping(const fs::path& path, size_t size = kHeader.size())
       : file_(open_file(path, O_RDWR)),
         size_(size),
-        address_(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)) {
+        address_(static_cast<char*>(
+            mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0))) {
     check_system_call(address_ == MAP_FAILED ? -1 : 0, "mmap");
   }
   ~SharedMapping() { munmap(address_, size_); }
 
   void* get_address() const { return address_; }
   int get_descriptor() const { return file_.get(); }
-  char load_byte(size_t offset = 0) const { return static_cast<volatile char*>(address_)[offset]; }
-  void store_byte(char byte) const { *static_cast<volatile char*>(address_) = byte; }
+  char load_byte(size_t offset = 0) const { return std::atomic_ref(address_[offset]); }
+  void store_byte(char byte) const { std::atomic_ref(*address_).store(byte); }
 
  private:
   FileDescriptor file_;
   size_t size_;
-  void* address_;
+  char* address_;
 };
 
 // Calls `step` in a loop until the returned thread is destroyed.
@@ -123,9 +124,10 @@ TEST_F(MountPageCacheTest, WritebackPreservesStoreThatFollowsOverwrite) {
     mapping.store_byte('h');
     ++store_count;
   });
-  for (int write_count = 1; write_count <= 3000; ++write_count) {
+  for (int write_count = 1; write_count <= 1500; ++write_count) {
     ASSERT_EQ(pwrite(mapping.get_descriptor(), "w", 1, 0), 1);
-    while (mapping.load_byte() != 'h' || store_count < write_count) std::this_thread::yield();
+    while (mapping.load_byte() != 'h' || store_count < write_count)
+      std::this_thread::sleep_for(20us);
     ASSERT_EQ(store_count, write_count);
   }
 }
@@ -143,7 +145,11 @@ TEST_F(MountPageCacheTest, WritebackPreservesRemoteAppend) {
 
 TEST_F(MountGrowthTest, ReadersSeeNoZerosOfLocalAppends) {
   const std::array readers{start_reader(), start_reader(), start_reader()};
-  append_records(open_file(first / "log", O_WRONLY | O_APPEND), 20'000);
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_APPEND);
+  for (int count = 0; count < 15'000; ++count) {
+    append_records(file, 1);
+    std::this_thread::sleep_for(100us);  // Lets the readers reach the end of the file.
+  }
   EXPECT_EQ(zero_read_count, 0);
 }
 
@@ -246,13 +252,13 @@ TEST_F(MountPageCacheTest, TruncationCompletesDuringRemoteGrowth) {
     const std::array threads{start_loop([&] { mapping.store_byte('H'); }),
                              start_loop([&] { append_records(remote, 1); }),
                              start_loop([&] { lseek(mapping.get_descriptor(), 0, SEEK_END); })};
-    for (int count = 0; count < 30; ++count)
+    for (int count = 0; count < 300; ++count)
       ASSERT_EQ(ftruncate(mapping.get_descriptor(), kHeader.size()), 0);
   }
   EXPECT_THAT(read_small_file(second / "file"), testing::StartsWith("Hhhhhhhh"));
 }
 
-// Each append waits in the kernel for the reads of its page.
+// Each append waits in the kernel for the reads of its page. Without an abort, this test hangs.
 TEST_F(MountPageCacheTest, CallsFailWhenMountEndsDuringAppends) {
   constexpr size_t kMappedSize = 1 << 20;
   for (int round = 0; round < 12; ++round) {

@@ -189,7 +189,7 @@ each of ten levels. A log of the owner's decisions showed that it never split. I
 In the simulator the replies share one queue with the requests that other shards forward for cold clients, and that queue only grows. A machine's tunnel is one queue too, so this may also explain the
 onsets of 3.6 s on real machines. That was not checked.
 
-The remaining second is inferred to be that same queue, through which the offers' replies, the acknowledgements of handoffs and the importers' grant requests pass. Not built: a traffic class of their own for forwarded requests.
+The remaining second is inferred to be that same queue, through which the offers' replies, the acknowledgements of handoffs and the importers' grant requests pass. That was [later confirmed and fixed](forward-backlog.md).
 
 The runs on 64 and 1,000 separate machines were not repeated with these changes. The first needs 554 vCPUs, for which too little machine time remained.
 

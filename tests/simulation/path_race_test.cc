@@ -21,6 +21,21 @@ TEST_F(PathRaceTest, ChmodOfAnAncestorWaitsForEverySharer) {
   EXPECT_EQ(stat_as_other_user(), EACCES);
 }
 
+TEST_F(PathRaceTest, ListingWithAttributesNeedsSearchPermission) {
+  const Request plain = drop_privileges(make_request(Operation::kReaddir, "/b"));
+  const Request with_attributes =
+      drop_privileges(make_request(Operation::kReaddir, "/b", kWithAttributes));
+  EXPECT_EQ(get_error(with_attributes), 0);
+  require_success(make_chmod("/b", 0744));
+  EXPECT_EQ(stat_as_other_user(), EACCES);
+  EXPECT_EQ(get_error(with_attributes), EACCES);
+  const Response page = require_success(plain);
+  ASSERT_EQ(page.entries.size(), 1U);
+  EXPECT_EQ(page.entries[0].name, "f");
+  EXPECT_TRUE(page.entries[0].handle.empty());
+  EXPECT_FALSE(page.entries[0].attributes);
+}
+
 TEST_F(PathRaceTest, CachedResolutionEndsWithALocalWriteOrAnExport) {
   require_success(make_mkdir("/b/d"));
   require_success(make_create("/b/d/f"));

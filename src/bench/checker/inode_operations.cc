@@ -141,9 +141,11 @@ int read_inode(const Request& request, const ModelInode& inode, std::string& val
     case Operation::kReadlink:
       value = inode.symlink_target;
       return S_ISLNK(inode.attributes.mode) ? 0 : EINVAL;
-    case Operation::kReaddir:
+    case Operation::kReaddir: {
       if (!inode.is_directory()) return ENOTDIR;
-      return has_permission(request.credentials, inode.attributes, R_OK) ? 0 : EACCES;
+      const uint32_t access = request.flags & kWithAttributes ? R_OK | X_OK : R_OK;
+      return has_permission(request.credentials, inode.attributes, access) ? 0 : EACCES;
+    }
     case Operation::kGetXattr:
       return get_xattr(request, inode, value);
     case Operation::kListXattr:

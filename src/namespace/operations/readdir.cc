@@ -30,7 +30,9 @@ Status execute_readdir(OperationContext& context) {
   const Request& request = context.request;
   ASSIGN_OR_RETURN(directory, context.resolver.resolve_node(request.location, true));
   if (!directory.inode.is_directory()) return {ENOTDIR};
-  RETURN_IF_ERROR(check_access(context.user, directory.inode, R_OK));
+  // Attributes and handles are the results of a lookup, which needs search permission.
+  const uint32_t access = context.has_flag(kWithAttributes) ? R_OK | X_OK : R_OK;
+  RETURN_IF_ERROR(check_access(context.user, directory.inode, access));
   const std::string& placement = directory.inode.placement;
   context.execution.report_placement(request.location.path.size(), placement);
 

@@ -137,9 +137,10 @@ struct ShardStatus {
   uint64_t cached_grant_count = 0;
   ShardCounters counters;
   bool is_balancer_paused = false;
+  std::vector<uint64_t> evicted_clients;  // Oldest first. Only GetShardStatus returns them.
 };
 CANOPY_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts, waiting_count,
-              cached_grant_count, counters, is_balancer_paused)
+              cached_grant_count, counters, is_balancer_paused, evicted_clients)
 
 struct KeyValue {
   std::string key;

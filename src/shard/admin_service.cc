@@ -36,6 +36,7 @@ AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) cons
     status.pins.push_back(decode<Pin>(value));
     return true;
   });
+  status.evicted_clients = controls_.load_evictions();
   return status;
 }
 

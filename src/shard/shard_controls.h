@@ -17,10 +17,10 @@ class ShardControls {
   void evict_client(uint64_t client);
   // On the critical path.
   bool is_evicted(uint64_t client) const { return !evicted_.empty() && evicted_.contains(client); }
-
- private:
+  // Oldest first.
   std::vector<uint64_t> load_evictions() const;
 
+ private:
   ShardContext& context_;
   absl::flat_hash_set<uint64_t> evicted_;
 };

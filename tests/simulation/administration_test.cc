@@ -117,6 +117,22 @@ TEST_F(AdministrationTest, PinFollowsMoveToShardThatWasAddedLater) {
               ElementsAre(testing::Field(&Pin::path, "/b")));
 }
 
+TEST_F(AdministrationTest, EvictionFollowsMoveToShardThatWasAddedLater) {
+  SimulatedClient& evicted = cluster.add_client();
+  client.call_all_shards(EvictClient{evicted.get_node().index});
+  cluster.add_server();
+  cluster.run_for(2 * kSecond);
+  move_subtree(client, "/b", 3);
+  EXPECT_EQ(evicted.execute_request(make_stat("/b/absent")).error, kClientEvicted);
+  // Only a retransmission to the new server gets a reply.
+  const NodeId node = evicted.get_node();
+  cluster.get_network().add_filter(FilterAction::kHold, [node](const MessageView& message) {
+    return message.sender == node && message.destination.kind == NodeKind::kServer &&
+           message.destination.index != 3;
+  });
+  EXPECT_EQ(evicted.execute_request(make_stat("/b/absent")).error, kClientEvicted);
+}
+
 TEST_F(AdministrationTest, MoveSurvivesCrashOfExporterAndOfImporter) {
   for (const auto& [importer, crashed] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
     bool has_crashed = false;

@@ -1,5 +1,6 @@
 #include "client/admin/subtree.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -46,6 +47,17 @@ void copy_missing_pins(BlockingClient& client, const std::vector<ShardStatus>& s
   for (const Pin& pin : statuses.at(importer).pins) missing_pins.erase(pin.range.begin);
   std::vector<ShardCall> calls;
   for (const auto& [begin, pin] : missing_pins) calls.push_back({importer, SetPin{pin, true}});
+  client.call_shards(calls);
+}
+
+// Likewise for evictions. Shard 0 has existed since the start, so it has received every one.
+void copy_missing_evictions(BlockingClient& client, const std::vector<ShardStatus>& statuses,
+                            ShardId importer) {
+  const std::vector<uint64_t>& present = statuses.at(importer).evicted_clients;
+  std::vector<ShardCall> calls;
+  for (const uint64_t evicted : statuses.front().evicted_clients) {
+    if (!absl::c_linear_search(present, evicted)) calls.push_back({importer, EvictClient{evicted}});
+  }
   client.call_shards(calls);
 }
 
@@ -133,6 +145,7 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   const std::string placement = find_directory_placement(client, path);
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
   copy_missing_pins(client, statuses, importer);
+  copy_missing_evictions(client, statuses, importer);
   const uint64_t move_id = client.get_monotonic_ns();
   start_moving_own_range(client, statuses, placement, importer, move_id);
   KeyRangeSet subtree = find_subtree_ranges(client, placement);

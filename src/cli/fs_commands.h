@@ -1,6 +1,7 @@
 // The `canopy fs` commands.
 #pragma once
 
+#include <cerrno>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,6 +43,11 @@ using ResponseVisitor = std::function<void(const std::string& path, const Respon
 // distinct names in one directory run concurrently.
 void execute_on_paths(ClientSession& session, const std::vector<std::string>& paths,
                       Request request, const ResponseVisitor& visit);
+
+// Whether `error`, from a stat that follows a symlink, proves that the symlink has no target.
+inline bool is_dangling_symlink_error(int error) {
+  return error == ENOENT || error == ENOTDIR || error == ELOOP;
+}
 
 void add_fs_read_commands(const FsCommands& commands);
 void add_fs_write_commands(const FsCommands& commands);

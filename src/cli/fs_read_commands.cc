@@ -109,6 +109,7 @@ int read_listing(ClientSession& session, const std::string& path, bool with_attr
           ? session.execute_request(
                 {.location = location, .flags = kSkipDirectoryTimes | kFollowSymlink})
           : own;
+  if (target.error != 0 && !is_dangling_symlink_error(target.error)) return target.error;
   if (!S_ISDIR(target.attributes.mode)) {
     listing.add_entries({{.name = path, .attributes = own.attributes}});
     return 0;

@@ -42,6 +42,7 @@ int make_directory_and_parents(ClientSession& session, const std::string& path, 
   if (error != EEXIST) return error;
   const Response existing = session.execute_request(
       {.location = {{}, path}, .flags = kFollowSymlink | kSkipDirectoryTimes});
+  if (existing.error != 0 && !is_dangling_symlink_error(existing.error)) return existing.error;
   return S_ISDIR(existing.attributes.mode) ? 0 : EEXIST;
 }
 
@@ -69,6 +70,10 @@ void run_mv(ClientSession& session, const FsArguments& arguments) {
 }
 
 void run_ln(ClientSession& session, const FsArguments& arguments) {
+  if (!arguments.is_symbolic) {
+    const std::string problem = check_absolute_path(arguments.path);
+    if (!problem.empty()) throw CommandError(ExitCode::kUsage, "TARGET: " + problem);
+  }
   const Location link{{}, arguments.destination};
   session.execute_and_report(
       arguments.is_symbolic

@@ -106,11 +106,27 @@ TEST_F(FsCommandsTest, ReportsEachFailureAndContinues) {
   EXPECT_THAT(run_canopy({"fs", "rm", "-r", "/a/.."}), fails_with(1, "refusing"));
   EXPECT_THAT(run_canopy({"fs", "rm", "-r", "/"}), fails_with(1, "refusing"));
   EXPECT_THAT(run_canopy({"fs", "rm", "-r", "a"}), fails_with(2, "does not start with"));
+  EXPECT_THAT(run_canopy({"fs", "ln", "a/file", "/b/hard"}), fails_with(2, "does not start with"));
   EXPECT_THAT(run_canopy({"fs", "find", "/absent"}), fails_with(1, "(ENOENT)"));
   EXPECT_THAT(run_canopy({"fs", "create", "/" + std::string(256, 'n')}),
               fails_with(1, "(ENAMETOOLONG)"));
   EXPECT_THAT(run_canopy({"fs", "chmod", "999", "/a"}), fails_with(2, "not an octal mode"));
   EXPECT_THAT(find_paths("/"), testing::SizeIs(3));
+}
+
+// ENAMETOOLONG takes the same path as a timeout, which would need 120 s.
+TEST_F(FsCommandsTest, ReportsFailureToFollowSymlinkUnlessItIsDangling) {
+  check_canopy({"fs", "ln", "-s", std::string(256, 'n'), "/a/long"});
+  EXPECT_THAT(run_canopy({"fs", "ls", "/a/long"}), fails_with(1, "(ENAMETOOLONG)"));
+  EXPECT_THAT(run_canopy({"fs", "mkdir", "-p", "/a/long"}), fails_with(1, "(ENAMETOOLONG)"));
+
+  check_canopy({"fs", "create", "/a/file"});
+  for (const char* target : {"absent", "file/child", "dangling"}) {
+    check_canopy({"fs", "ln", "-s", target, "/a/dangling"});
+    EXPECT_EQ(check_canopy({"fs", "ls", "/a/dangling"}), "/a/dangling\n");
+    EXPECT_THAT(run_canopy({"fs", "mkdir", "-p", "/a/dangling"}), fails_with(1, "(EEXIST)"));
+    check_canopy({"fs", "rm", "/a/dangling"});
+  }
 }
 
 TEST_F(FsCommandsTest, PreservesArbitraryBytesInNames) {

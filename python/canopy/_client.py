@@ -118,8 +118,9 @@ class Client:
 
     def execute_batch(self, batch: "Batch", *, check: bool = True) -> None:
         """Execute all calls and empty `batch`. With `check`, then raise the first OSError."""
+        connection = self._get_connection()
         pending_calls, batch._pending_calls = batch._pending_calls, []
-        self._get_connection().execute_calls(pending_calls)
+        connection.execute_calls(pending_calls)
         if check:
             for pending in pending_calls:
                 pending.get_result()

@@ -95,6 +95,18 @@ def test_batch_and_paged_listing(client: Client, root: PurePosixPath) -> None:
     assert dict(client.scandir(root)) == {name: stats[name].get_result() for name in names}
 
 
+def test_closed_client_keeps_batch(configuration_file: Path, client: Client,
+                                   root: PurePosixPath) -> None:
+    batch = Batch()
+    batch.create(root / "file")
+    closed_client = Client(configuration_file)
+    closed_client.close()
+    with pytest.raises(ValueError, match="closed"):
+        closed_client.execute_batch(batch)
+    client.execute_batch(batch)
+    assert client.listdir(root) == ["file"]
+
+
 def test_failed_call_does_not_stop_batch(client: Client, root: PurePosixPath) -> None:
     batch = Batch()
     failed, created = batch.mkdir(root), batch.create(root / "file")

@@ -35,7 +35,11 @@ With 500 servers and unchanged hints, the traffic class alone gave 288 ms agains
   It is now measured over the hot window, or 16 ms if that is longer.
 - **Not built: deferring forwards after receiving them** on one connection. It saves the descriptors, but the cost of receiving a message is the limit here.
 
-With 1,000 servers and both changes, the longest write took 258 ms, the p99.9 228 ms and the median 7 ms. That is one seed, run before the rows in replies were prefix-compressed.
+With 1,000 servers and both changes, the longest write of two seeds took 258 and 214 ms, the p99.9 229 and 181 ms, and the median 7 ms. They ran before the rows in replies were prefix-compressed.
+A third seed was stopped before its burst for lack of memory.
+
+The same runs then killed one server and paused another. The longest write took 23 and 20 ms after the kill, and 177 and 448 ms after the pause. Those servers had only their share of the background, so few writes met
+a fault. The 177 ms are less than the 400 ms that detecting a silence takes, so these values understate the outage.
 
 ## The real transport
 

@@ -10,6 +10,9 @@ struct ReadBudget {
 };
 constexpr ReadBudget kServerBudget = {256 << 10, kMillisecond};
 constexpr ReadBudget kClientBudget = {17 << 10, 1500 * kMicrosecond};  // Fits a full TLS record.
+// In a client. A small size would queue a hot shard's replies behind those of all other shards, and
+// a short turn would keep a client that is behind from batching its requests.
+constexpr ReadBudget kReplyBudget = {kServerBudget.receive_size, 6 * kMillisecond};
 
 // A client's requests stay unread while more than this is queued for it.
 constexpr size_t kClientBackpressureBytes = 1 << 20;
@@ -24,6 +27,11 @@ constexpr size_t kMinServerBackgroundSize = 16 << 10;
 
 constexpr size_t kReplicationClassIndex = static_cast<size_t>(TrafficClass::kReplication);
 constexpr size_t kClientClassIndex = static_cast<size_t>(TrafficClass::kClient);
+
+ReadBudget get_read_budget(const TlsConnection& connection) {
+  if (connection.traffic_class != TrafficClass::kClient) return kServerBudget;
+  return connection.peer.node.kind == NodeKind::kClient ? kClientBudget : kReplyBudget;
+}
 
 bool may_send_in_background(const TlsConnection& connection) {
   const size_t size = connection.stream.get_queued_bytes();
@@ -154,19 +162,15 @@ void ConnectionSet::schedule_read(TlsConnection& connection) {
 }
 
 void ConnectionSet::read_class(size_t class_index, Handler& handler) {
-  const ReadBudget& budget = class_index == kClientClassIndex ? kClientBudget : kServerBudget;
+  auto& queue = read_queues_[class_index];
+  const ReadBudget budget = get_read_budget(*queue.front());
   const Clock& clock = loop_.get_clock();
   const Nanoseconds deadline_ns = clock.get_monotonic_ns() + budget.duration_ns;
-  auto& queue = read_queues_[class_index];
   do {
     TlsConnection& connection = *queue.front();
     queue.pop_front();
     connection.is_in_read_queue_ = false;
-    if (connection.is_closed_) continue;
-    // A client reads a server's replies in bulk, or those of a hot shard would queue behind others.
-    const bool is_from_client = connection.peer.node.kind == NodeKind::kClient;
-    read_connection(connection, (is_from_client ? kClientBudget : kServerBudget).receive_size,
-                    handler);
+    if (!connection.is_closed_) read_connection(connection, budget.receive_size, handler);
   } while (has_pending_input(class_index) && clock.get_monotonic_ns() < deadline_ns);
 }
 

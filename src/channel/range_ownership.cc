@@ -49,9 +49,13 @@ uint64_t RangeOwnership::find_segment_end(std::string_view placement, uint64_t f
   }
 }
 
-void RangeOwnership::record_export(const RangeRow& row) { assign_row(row); }
+void RangeOwnership::record_export(const RangeRow& row) {
+  context_.output.record_ownership_change();
+  assign_row(row);
+}
 
 void RangeOwnership::record_import(RangeRow row) {
+  context_.output.record_ownership_change();
   assign_row(row);
   const RangeRow imported = map_.find_row(row.range.begin).copy_row();
   row = imported;

@@ -37,6 +37,10 @@ class ShardOutput {
   virtual void reply_without_commit(const ClientRoute& route, std::string_view message) {
     send_to_client(route, message);
   }
+  // The current turn changes which keys the shard owns.
+  virtual void record_ownership_change() {}
+  // Whether every such turn is known to be committed, so that no failover can undo a row.
+  virtual bool is_ownership_committed() const { return false; }
   // Whether so many bytes are waiting for `client` that it should get no further large reply.
   virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
 

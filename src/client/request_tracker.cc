@@ -135,7 +135,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   ReplyHeader& header = reply_header_;
   decoder.read_into(header);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  if (header.status != ReplyStatus::kNotPrimary && header.status != ReplyStatus::kMispredicted) {
+  if (header.has_times()) {
     hybrid_time_ns_ = std::max(hybrid_time_ns_, header.hybrid_time_ns);
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
     logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetime;
@@ -143,9 +143,10 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   if (header.id.request.lane >= lanes_.size()) return;
   Lane& lane = *lanes_[header.id.request.lane];
   if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
+  lane.cache->apply_range_hints(header.range_hints);
+  if (header.status == ReplyStatus::kForwarded) return;
   record_reply(lane, header.id.attempt, now_ns);
   const Request& request = lane.message.request;
-  lane.cache->apply_range_hints(header.range_hints);
   if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);
 
   // Every attempt of a read executes between the call and its return, so any result is valid.

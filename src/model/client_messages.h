@@ -99,6 +99,7 @@ enum class ReplyStatus : uint8_t {
   // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
   // identifies. Only answers a first attempt that accepts hints, so at most once per request.
   kMispredicted,
+  kForwarded,  // Carries only `range_hints`. Another reply will answer the attempt.
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted
@@ -114,10 +115,16 @@ struct ReplyHeader {
   ReplyStatus status = ReplyStatus::kExecuted;
   uint32_t forward_count = 0;
   ShardId shard = 0;             // The shard that replied.
-  uint64_t logical_time_ms = 0;  // Cluster uptime. 0 with kNotPrimary and kMispredicted.
+  uint64_t logical_time_ms = 0;  // Cluster uptime, or 0; see has_times.
   Nanoseconds hybrid_time_ns = 0;
   PackedRows range_hints;                       // Rows around a stale anchor, and recent moves.
   std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
+
+  // False for the replies that are exempt from output commit.
+  bool has_times() const {
+    return status != ReplyStatus::kNotPrimary && status != ReplyStatus::kMispredicted &&
+           status != ReplyStatus::kForwarded;
+  }
 };
 CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hybrid_time_ns,
               range_hints, placement_hint)

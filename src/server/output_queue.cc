@@ -84,6 +84,7 @@ void OutputQueue::release_messages(const Primary& primary) {
       commit_latency_.add_values(clock_.get_monotonic_ns() - turn.first_reply_ns, turn.reply_count);
     }
     held_bytes_ -= turn.bytes.size();
+    held_ownership_change_count_ -= std::exchange(turn.ownership_change_count, 0);
     recycle_buffers(std::move(turn));
     held_turns_.pop_front();
   }

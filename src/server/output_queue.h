@@ -28,6 +28,11 @@ class OutputQueue : public ShardOutput {
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
     router_.send_to_client(route, message);
   }
+  void record_ownership_change() override {
+    ++current_.ownership_change_count;
+    ++held_ownership_change_count_;
+  }
+  bool is_ownership_committed() const override { return held_ownership_change_count_ == 0; }
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
     return network_.get_client_address(client);
@@ -36,7 +41,9 @@ class OutputQueue : public ShardOutput {
     network_.disconnect_client(client, cause);
   }
 
-  bool has_turn_output() const { return !current_.messages.empty(); }
+  bool has_turn_output() const {
+    return !current_.messages.empty() || current_.ownership_change_count > 0;
+  }
   // Of the finished turns.
   uint64_t get_held_bytes() const { return held_bytes_; }
   size_t get_held_reply_count() const { return held_reply_count_; }
@@ -56,6 +63,7 @@ class OutputQueue : public ShardOutput {
     std::vector<HeldMessage> messages;
     std::string bytes;
     uint64_t reply_count = 0;
+    uint64_t ownership_change_count = 0;
     Nanoseconds first_reply_ns = 0;
   };
 
@@ -71,6 +79,7 @@ class OutputQueue : public ShardOutput {
   std::deque<TurnOutput> held_turns_;
   uint64_t held_bytes_ = 0;
   size_t held_reply_count_ = 0;
+  uint64_t held_ownership_change_count_ = 0;
   std::vector<TurnOutput> spare_turns_;
   uint64_t spare_bytes_ = 0;
 };

@@ -59,6 +59,7 @@ class Shard::Components : public BalancerHost {
       task->transaction.needs_range_hints = generation == 0;
       start_task(std::move(task));
     } else {
+      gate_.send_region_hints(route, request);
       forward_buffer_.clear();
       append_encoded(forward_buffer_, route, request);
       // A generation above ours makes the router hold the request; with 0, it is forwarded.

@@ -9,7 +9,7 @@ namespace {
 // Rows on each side of the anchor: enough for a whole split, and for a cold cache to learn a large
 // map in few forwards.
 constexpr size_t kStaleHintRadius = 12;
-constexpr size_t kColdHintRadius = 256;
+constexpr size_t kColdHintRadius = 512;
 
 }  // namespace
 
@@ -68,6 +68,19 @@ bool RequestGate::correct_anchor(const Transaction& transaction, const Placement
   transport_.context.output.reply_without_commit(transaction.route,
                                                  encode(MessageType::kClientReply, header));
   return true;
+}
+
+void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& request) {
+  // A client that learned a generation which a failover undoes would have its requests held.
+  if (!request.is_region_unknown || !transport_.context.output.is_ownership_committed()) return;
+  mark_trace_point("transaction.sent_region_hints");
+  request.is_region_unknown = false;
+  const ReplyHeader header{.id = request.id,
+                           .status = ReplyStatus::kForwarded,
+                           .shard = transport_.context.shard,
+                           .range_hints = pack_rows(transport_.ownership.get_map().list_rows_around(
+                               request.anchor, kColdHintRadius))};
+  transport_.context.output.reply_without_commit(route, encode(MessageType::kClientReply, header));
 }
 
 void RequestGate::register_transaction(Transaction& transaction) {

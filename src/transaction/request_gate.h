@@ -32,6 +32,9 @@ class RequestGate {
   // Replies with kMispredicted if the request allows that, and returns whether it did. The caller
   // then drops the transaction, which must not be durable.
   bool correct_anchor(const Transaction& transaction, const PlacementHint& hint);
+  // Call before forwarding `request`. If its client has no row for the anchor, sends the rows that
+  // the owner, which may be overloaded, would otherwise add to its reply.
+  void send_region_hints(const ClientRoute& route, ClientRequest& request);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
   // Logs the result where a retransmission needs it, and replies. Consumes `response`.

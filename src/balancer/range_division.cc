@@ -11,6 +11,8 @@ namespace {
 
 constexpr double kQuotaTolerance = 0.5;
 constexpr double kMinQuota = 4;  // Samples.
+// Of the mean quota. Two larger slots would overload one importer.
+constexpr double kLargeSlotFraction = 2.0 / 3;
 
 // The number of leading `samples` to give to an importer that has `assigned_count` of its `quota`.
 size_t choose_sample_count(SampleSpan samples, double quota, size_t assigned_count) {
@@ -48,14 +50,15 @@ std::vector<SampledSlot> list_sampled_slots(const std::vector<SampledRange>& ran
 }
 
 // The samples per access/s of the `shares`, which divide the samples in [begin_index, end_index). A
-// slot above the mean quota occupies one importer whatever its count, so the other importers divide
-// only the other samples.
+// large slot occupies one importer whatever its count, so the other importers divide only the other
+// samples.
 double compute_quota_ratio(const std::vector<SampledSlot>& slots, size_t begin_index,
                            size_t end_index, std::span<const ImporterShare> shares) {
   size_t sample_count = end_index - begin_index;
   size_t importer_count = shares.size();
   for (const SampledSlot& slot : slots) {
-    if (importer_count == 1 || slot.sample_count * importer_count <= sample_count) break;
+    const double mean_quota = static_cast<double>(sample_count) / importer_count;
+    if (importer_count == 1 || slot.sample_count <= kLargeSlotFraction * mean_quota) break;
     if (slot.first_index < begin_index) continue;
     sample_count -= slot.sample_count;
     --importer_count;

@@ -1,7 +1,6 @@
 #include "balancer/balancer.h"
 
 #include <array>
-#include <limits>
 
 #include "balancer/capacity_policy.h"
 #include "balancer/heat_policy.h"
@@ -106,8 +105,7 @@ void Balancer::record_access(std::string_view key) {
 
 void Balancer::record_client_arrival() { ++state_->context.client_arrival_count; }
 
-void Balancer::record_import(const KeyRange& range, ShardId /*exporter*/, MoveReason reason,
-                             uint64_t /*record_count*/) {
+void Balancer::record_import(const KeyRange& range, MoveReason reason) {
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
   state_->context.holds.add_hold(range, reason, now_ns);
   if (reason == MoveReason::kHeat) state_->heat_policy.record_import(range, now_ns);
@@ -139,7 +137,7 @@ void Balancer::handle_cluster_map(const ClusterMap& cluster_map) {
 
 Nanoseconds Balancer::finish_turn(Nanoseconds now_ns) {
   const BalancerSettings& settings = state_->context.settings;
-  if (!settings.is_enabled) return std::numeric_limits<Nanoseconds>::max();
+  if (!settings.is_enabled) return kNoDeadline;
   if (now_ns < state_->next_tick_ns) {
     // A later tick must account for this turn even if no more input arrives.
     return std::min(state_->deadline_ns, state_->next_tick_ns + settings.gossip_interval_ns);

@@ -24,8 +24,7 @@ class Balancer {
   // The last access was a request of a client that had sent none for some milliseconds.
   void record_client_arrival();
   // A handoff made this shard the owner of `range`.
-  void record_import(const KeyRange& range, ShardId exporter, MoveReason reason,
-                     uint64_t record_count);
+  void record_import(const KeyRange& range, MoveReason reason);
   // An operator asked to move `range`; called on every shard, repeatedly until the move is done.
   void record_operator_move(const KeyRange& range);
   // Throws DecodeError, with no effect.

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "runtime/trace_point.h"
@@ -36,7 +35,7 @@ Nanoseconds OfferRound::advance_round(Nanoseconds now_ns) {
   } else if (now_ns >= deadline_ns_) {
     finish_round(now_ns);
   }
-  return is_open() ? deadline_ns_ : std::numeric_limits<Nanoseconds>::max();
+  return is_open() ? deadline_ns_ : kNoDeadline;
 }
 
 void OfferRound::start_round(Nanoseconds now_ns) {

@@ -121,7 +121,7 @@ void AdminCallTracker::scan_status_calls(Nanoseconds now_ns) {
 
 void AdminCallTracker::run_timers(Nanoseconds now_ns) {
   if (now_ns < next_scan_ns_) return;
-  next_scan_ns_ = kNoClientDeadline;
+  next_scan_ns_ = kNoDeadline;
   scan_admin_calls(now_ns);
   scan_status_calls(now_ns);
 }

@@ -68,7 +68,7 @@ class AdminCallTracker {
   // Keyed by call id. Callbacks insert elements during iteration.
   std::map<uint64_t, AdminCall> admin_calls_;
   std::map<uint64_t, StatusCall> status_calls_;
-  Nanoseconds next_scan_ns_ = kNoClientDeadline;
+  Nanoseconds next_scan_ns_ = kNoDeadline;
 };
 
 }  // namespace canopy

@@ -1,7 +1,6 @@
 #include "client/client_thread.h"
 
 #include <future>
-#include <limits>
 
 namespace canopy {
 
@@ -21,7 +20,7 @@ void ClientThread::run_until_closed() {
   const auto is_closed = [&] { return is_closing_ && outstanding_count_ == 0; };
   while (!is_closed()) {
     try {
-      runtime_.run_until(is_closed, std::numeric_limits<Nanoseconds>::max());
+      runtime_.run_until(is_closed, kNoDeadline);
     } catch (const ConfigurationError&) {
       runtime_.get_core().abandon_requests();  // `get_last_network_error` reports the cause.
     }

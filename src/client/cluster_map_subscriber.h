@@ -1,7 +1,6 @@
 // Keeps a client's copy of the cluster map current.
 #pragma once
 
-#include <limits>
 #include <optional>
 #include <set>
 #include <vector>
@@ -10,8 +9,6 @@
 #include "model/map_update.h"
 
 namespace canopy {
-
-inline constexpr Nanoseconds kNoClientDeadline = std::numeric_limits<Nanoseconds>::max();
 
 // Subscribes to one source, normally a server, so that a short-lived process needs one connection
 // and no controller. Adds a second source once a request stalls, because a silent source cannot
@@ -34,7 +31,7 @@ class ClusterMapSubscriber {
   void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);
   void run_timers(Nanoseconds now_ns);
   Nanoseconds get_next_timer_ns() const {
-    return sources_.size() < required_source_count_ ? next_subscription_ns_ : kNoClientDeadline;
+    return sources_.size() < required_source_count_ ? next_subscription_ns_ : kNoDeadline;
   }
 
  private:

@@ -1,7 +1,6 @@
 #include "client/request_pacer.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace canopy {
 
@@ -57,7 +56,7 @@ void RequestPacer::run_timers(Nanoseconds now_ns) {
 }
 
 Nanoseconds RequestPacer::get_next_timer_ns() const {
-  Nanoseconds deadline_ns = std::numeric_limits<Nanoseconds>::max();
+  Nanoseconds deadline_ns = kNoDeadline;
   for (const ServerId server : waiting_servers_) {
     deadline_ns = std::min(deadline_ns, links_[server].get_release_ns());
   }

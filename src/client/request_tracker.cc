@@ -264,7 +264,7 @@ void RequestTracker::abandon_requests() {
 }
 
 void RequestTracker::scan_lanes(Nanoseconds now_ns) {
-  next_scan_ns_ = kNoClientDeadline;
+  next_scan_ns_ = kNoDeadline;
   Nanoseconds oldest_start_ns = now_ns;
   // NOLINTNEXTLINE(modernize-loop-convert): callbacks append lanes, which schedule their own scan.
   for (size_t index = 0, count = lanes_.size(); index < count; ++index) {

@@ -108,7 +108,7 @@ class RequestTracker {
   std::vector<Refusal> refusals_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
   uint64_t send_count_ = 0;
-  Nanoseconds next_scan_ns_ = kNoClientDeadline;
+  Nanoseconds next_scan_ns_ = kNoDeadline;
 
   uint64_t logical_time_ms_ = 0;
   Nanoseconds logical_time_expiry_ns_ = std::numeric_limits<Nanoseconds>::min();

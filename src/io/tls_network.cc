@@ -5,8 +5,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <limits>
-
 #include "io/random.h"
 
 namespace canopy {
@@ -142,7 +140,7 @@ void TlsNetwork::deliver_input(std::span<const epoll_event> events, Process& pro
 Nanoseconds TlsNetwork::flush_output() {
   if (connections_.write_connections() || !failures_.empty() || !messages_to_self_.empty())
     return 0;
-  return timers_.empty() ? std::numeric_limits<Nanoseconds>::max() : timers_.begin()->first;
+  return timers_.empty() ? kNoDeadline : timers_.begin()->first;
 }
 
 void TlsNetwork::handle_input(TlsConnection& connection) {

@@ -42,7 +42,7 @@ class Backup : public ReplicaRole {
   bool is_disconnected_ = false;
   bool suspects_primary_ = false;
 
-  SessionId session_ = 0;
+  ReplicationSessionId session_ = 0;
   uint64_t matched_index_ = 0;  // The log equals the primary's through this entry.
   uint64_t acknowledged_index_ = 0;
   uint64_t catch_up_index_ = 0;  // The first one received in a session of this epoch.

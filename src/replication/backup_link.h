@@ -54,7 +54,7 @@ class BackupLink {
   bool is_connected_ = false;
   bool needs_reply_ = true;
 
-  SessionId session_ = 0;
+  ReplicationSessionId session_ = 0;
   uint64_t sent_index_ = 0;
   uint64_t window_index_ = 0;  // The window begins after this entry.
   uint64_t durable_index_ = 0;

@@ -50,11 +50,11 @@ CANOPY_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
-using SessionId = uint64_t;
+using ReplicationSessionId = uint64_t;
 
 // Backup to primary: the answer to anything outside the current session.
 struct SessionStart {
-  SessionId session = 0;
+  ReplicationSessionId session = 0;
   LogSummary log;
   uint64_t incarnation = 0;  // Of the sender.
 };
@@ -62,7 +62,7 @@ CANOPY_FIELDS(SessionStart, session, log, incarnation)
 
 // Primary to backup: entries, a heartbeat, or a request to confirm the epoch.
 struct Append {
-  SessionId session = 0;  // 0: only `is_stalled` and `catch_up_index` are valid.
+  ReplicationSessionId session = 0;  // 0: only `is_stalled` and `catch_up_index` are valid.
   LogExcerpt excerpt;
   uint64_t committed_index = 0;
   uint64_t trim_index = 0;      // Every replica is durable through this entry.
@@ -75,7 +75,7 @@ CANOPY_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_in
               needs_reply, is_stalled)
 
 struct AppendReply {
-  SessionId session = 0;
+  ReplicationSessionId session = 0;
   uint64_t durable_index = 0;  // The backup's disk matches the primary's log through this entry.
   uint64_t round = 0;          // The highest one received.
   bool is_eligible = false;
@@ -90,7 +90,7 @@ enum class ChunkKind : uint8_t {
 };
 
 struct SnapshotChunk {
-  SessionId session = 0;
+  ReplicationSessionId session = 0;
   uint64_t transfer = 0;  // Rises with each snapshot for this backup in this epoch.
   uint64_t sequence = 0;  // Dense from 0.
   ChunkKind kind = ChunkKind::kRedo;

@@ -21,7 +21,7 @@ struct ProcessContext {
   EventLogger log_event;
 
   DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
-  SessionId last_session = std::mt19937_64(incarnation)() >> 1;
+  ReplicationSessionId last_session = std::mt19937_64(incarnation)() >> 1;
   // True in one turn per `heartbeat_interval_ns`.
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.

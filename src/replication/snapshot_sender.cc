@@ -4,8 +4,8 @@
 
 namespace canopy {
 
-SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup, SessionId session,
-                               uint64_t transfer)
+SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup,
+                               ReplicationSessionId session, uint64_t transfer)
     : context_(context),
       backup_(make_server_node(backup)),
       session_(session),

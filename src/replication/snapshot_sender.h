@@ -15,7 +15,8 @@ namespace canopy {
 // waiting for a commit that may need its own vote.
 class SnapshotSender {
  public:
-  SnapshotSender(ReplicaContext& context, ServerId backup, SessionId session, uint64_t transfer);
+  SnapshotSender(ReplicaContext& context, ServerId backup, ReplicationSessionId session,
+                 uint64_t transfer);
 
   // The log must retain the entries after this one.
   uint64_t get_sent_index() const { return sent_index_; }
@@ -34,7 +35,7 @@ class SnapshotSender {
 
   ReplicaContext& context_;
   NodeId backup_;
-  SessionId session_;
+  ReplicationSessionId session_;
   uint64_t transfer_;
   StateScanner scanner_;
   uint64_t scanned_bytes_ = 0;

@@ -27,6 +27,11 @@ void OutputQueue::send_without_commit(ShardId shard, std::string_view payload) {
   router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload));
 }
 
+void OutputQueue::forward_requests(ShardId shard, std::string_view payload) {
+  router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload),
+                        TrafficClass::kForward);
+}
+
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
   ++held_reply_count_;
   const bool is_reply = message.front() == static_cast<char>(MessageType::kClientReply);

@@ -24,6 +24,7 @@ class OutputQueue : public ShardOutput {
 
   void send_to_shard(ShardId shard, std::string_view payload) override;
   void send_without_commit(ShardId shard, std::string_view payload) override;
+  void forward_requests(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
     router_.send_to_client(route, message);

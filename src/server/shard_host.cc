@@ -9,31 +9,13 @@
 #include "shard/shard.h"
 
 namespace canopy {
-namespace {
-
-class ServerOutput final : public OutputQueue {
- public:
-  explicit ServerOutput(const HostContext& context)
-      : OutputQueue(context.process.clock, context.process.network, context.router,
-                    context.commit_latency),
-        message_router_(context.router) {}
-
-  void forward_requests(ShardId shard, std::string_view payload) override {
-    message_router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload),
-                                  TrafficClass::kForward);
-  }
-
- private:
-  MessageRouter& message_router_;
-};
-
-}  // namespace
 
 // What exists for one epoch of service.
 struct ShardHost::Execution {
   Execution(const HostContext& context, ShardId shard_id, Replica& replica)
       : store(replica.get_state()),
-        output(context),
+        output(context.process.clock, context.process.network, context.router,
+               context.commit_latency),
         shard({.shard = shard_id,
                .epoch = replica.get_epoch(),
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
@@ -45,7 +27,7 @@ struct ShardHost::Execution {
               context.settings.balancer) {}
 
   LoggedStore store;
-  ServerOutput output;
+  OutputQueue output;
   Shard shard;
 };
 

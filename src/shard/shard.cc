@@ -16,11 +16,11 @@ namespace {
 
 constexpr size_t kMaxHeldRequestBytes = 4 << 20;
 
-struct BalancerMessage {
+struct BalancerEnvelope {
   static constexpr PeerMessageType kType = PeerMessageType::kBalancer;
   std::string_view payload;
 };
-CANOPY_FIELDS(BalancerMessage, payload)
+CANOPY_FIELDS(BalancerEnvelope, payload)
 
 // The sender lacks capacity for further handoffs. It still imports those that were sent.
 struct ImportRefusal {
@@ -162,7 +162,7 @@ class Shard::Components : public BalancerHost {
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
   }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
-    transport_.messenger.send_without_commit(shard, BalancerMessage{payload});
+    transport_.messenger.send_without_commit(shard, BalancerEnvelope{payload});
   }
 
  private:
@@ -238,8 +238,7 @@ class Shard::Components : public BalancerHost {
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
         }
-        return balancer_.record_import(handoff.row.range, sender, handoff.reason,
-                                       handoff.record_count);
+        return balancer_.record_import(handoff.row.range, handoff.reason);
       }
       case PeerMessageType::kImportRefusal:
         return exporter_.cancel_exports_to(sender);
@@ -266,7 +265,7 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kProbeReply:
         return participant_.gatherer.handle_reply(decoder.read<ProbeReply>());
       case PeerMessageType::kBalancer:
-        return balancer_.handle_message(sender, decoder.read<BalancerMessage>().payload);
+        return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
     throw DecodeError("unknown shard message type");
   }

@@ -163,7 +163,7 @@ TEST_F(ReplicationTest, RestartsSnapshotThatOvertookEntriesOfItsSession) {
   options.server.replication.slice_bytes = 100;
   start_cluster();
   create_files(100);
-  SessionId session = 0;
+  ReplicationSessionId session = 0;
   const FilterId filter = hold_messages([&](const MessageView& message) {
     const auto chunk = decode_replication_message<SnapshotChunk>(message);
     if (chunk) session = chunk->session;

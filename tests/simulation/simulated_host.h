@@ -1,8 +1,6 @@
 // A simulated machine that runs one process at a time.
 #pragma once
 
-#include <limits>
-
 #include "simulation/simulated_network.h"
 
 namespace canopy::simulation {
@@ -46,8 +44,6 @@ class SimulatedHost final : public Clock {
   Nanoseconds get_busy_ns() const override { return busy_ns_; }
 
  private:
-  static constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
-
   Nanoseconds get_simulated_ns() const { return std::max(scheduler_.get_now_ns(), busy_until_ns_); }
   void request_turn();
   void run_turn();

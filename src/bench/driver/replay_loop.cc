@@ -85,7 +85,7 @@ Nanoseconds ReplayLoop::start_due_operations() {
     if (!logical_clients_[slot.client_index].is_busy) start_operation(slot);
   }
   if (outstanding_count_ == 0) client_.get_runtime().get_loop().stop();
-  return std::numeric_limits<Nanoseconds>::max();
+  return kNoDeadline;
 }
 
 void ReplayLoop::start_operation(Slot& slot) {

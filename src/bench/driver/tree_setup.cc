@@ -12,7 +12,6 @@ constexpr size_t kMaxExampleCount = 10;
 
 // Empty for a child of "/".
 std::string_view get_parent_path(std::string_view path) { return path.substr(0, path.rfind('/')); }
-std::string_view get_base_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 std::span<const TreeEntry> select_share(std::span<const TreeEntry> entries, Partition partition) {
   return entries.first(partition.get_end(entries.size()))
@@ -38,7 +37,7 @@ using NameSet = absl::flat_hash_set<std::string_view>;
 NameSet list_top_level_names(std::span<const TreeEntry> setup, const OperationTrace& trace) {
   NameSet names;
   const auto add_path = [&](std::string_view path) {
-    if (get_parent_path(path).empty()) names.insert(get_base_name(path));
+    if (get_parent_path(path).empty()) names.insert(get_final_name(path));
   };
   for (const TreeEntry& entry : setup) add_path(entry.path);
   for (const TraceOperation& operation : trace.operations) {
@@ -56,7 +55,8 @@ class ListingComparison {
   ListingComparison(std::string_view directory, std::span<const TreeEntry* const> children,
                     const NameSet& top_level_names, TreeDifferences& differences)
       : directory_(directory), top_level_names_(top_level_names), differences_(differences) {
-    for (const TreeEntry* child : children) unseen_types_[get_base_name(child->path)] = child->type;
+    for (const TreeEntry* child : children)
+      unseen_types_[get_final_name(child->path)] = child->type;
   }
 
   void operator()(const Response& page) {

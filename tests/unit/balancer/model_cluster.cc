@@ -121,7 +121,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
                      });
     state.erase_range(Table::kEntry, range.begin, range.end);
     cluster.range_map_.assign_row({range, {migration.importer, 1}});
-    importer.balancer.record_import(range, context.shard, migration.reason, record_count);
+    importer.balancer.record_import(range, migration.reason);
     importer.deadline_ns = 0;
     spend_time((record_count + 1) * kMovedRecordNs);
     cluster.statistics_.moved_record_count += record_count;

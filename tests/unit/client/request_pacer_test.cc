@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <limits>
-
 namespace canopy {
 namespace {
 
@@ -99,7 +97,7 @@ TEST_F(RequestPacerTest, DelaysNothingOnAFastLink) {
 TEST_F(RequestPacerTest, DisconnectDropsTheBatchAndEndsTheWait) {
   start_batch();
   pacer.handle_disconnect(0);
-  EXPECT_EQ(pacer.get_next_timer_ns(), std::numeric_limits<Nanoseconds>::max());
+  EXPECT_EQ(pacer.get_next_timer_ns(), kNoDeadline);
   send_request("c");
   EXPECT_EQ(sent_bytes, "ac");
 }

@@ -49,6 +49,23 @@ std::vector<SampledSlot> list_sampled_slots(const std::vector<SampledRange>& ran
   return slots;
 }
 
+bool is_large_slot(const SampledSlot& slot, size_t sample_count, size_t importer_count) {
+  return slot.sample_count * importer_count > kLargeSlotFraction * sample_count;
+}
+
+// The number of samples in [begin_index, end_index) that precede its second large slot.
+size_t count_samples_before_second_large_slot(const std::vector<SampledSlot>& slots,
+                                              size_t begin_index, size_t end_index,
+                                              size_t importer_count) {
+  std::vector<size_t> indexes = {end_index, end_index};
+  for (const SampledSlot& slot : slots) {
+    if (!is_large_slot(slot, end_index - begin_index, importer_count)) break;
+    if (slot.first_index >= begin_index) indexes.push_back(slot.first_index);
+  }
+  std::ranges::sort(indexes);
+  return indexes[1] - begin_index;
+}
+
 // The samples per access/s of the `shares`, which divide the samples in [begin_index, end_index). A
 // large slot occupies one importer whatever its count, so the other importers divide only the other
 // samples.
@@ -57,8 +74,7 @@ double compute_quota_ratio(const std::vector<SampledSlot>& slots, size_t begin_i
   size_t sample_count = end_index - begin_index;
   size_t importer_count = shares.size();
   for (const SampledSlot& slot : slots) {
-    const double mean_quota = static_cast<double>(sample_count) / importer_count;
-    if (importer_count == 1 || slot.sample_count <= kLargeSlotFraction * mean_quota) break;
+    if (importer_count == 1 || !is_large_slot(slot, sample_count, importer_count)) break;
     if (slot.first_index < begin_index) continue;
     sample_count -= slot.sample_count;
     --importer_count;
@@ -80,15 +96,19 @@ std::vector<PlannedExport> divide_ranges(const std::vector<SampledRange>& ranges
   std::vector<PlannedExport> exports;
   for (const ImporterShare& share : shares) {
     const bool is_last = &share == &shares.back();
-    const double quota =
-        std::max(kMinQuota,
-                 share.access_rate * compute_quota_ratio(slots, next_index, total_count,
-                                                         {&share, std::to_address(shares.end())}));
+    const std::span remaining_shares(&share, std::to_address(shares.end()));
+    const double quota = std::max(
+        kMinQuota,
+        share.access_rate * compute_quota_ratio(slots, next_index, total_count, remaining_shares));
+    const size_t max_count = count_samples_before_second_large_slot(slots, next_index, total_count,
+                                                                    remaining_shares.size());
     size_t assigned_count = 0;
     while (!unassigned.empty() && (is_last || assigned_count < (1 - kQuotaTolerance / 2) * quota)) {
       auto& [range, samples] = unassigned.back();
-      const size_t count =
-          is_last ? samples.size() : choose_sample_count(samples, quota, assigned_count);
+      const size_t count = is_last ? samples.size()
+                                   : std::min(choose_sample_count(samples, quota, assigned_count),
+                                              max_count - assigned_count);
+      if (count == 0 && !samples.empty()) break;
       // A slot is indivisible, so the quota may be closer without it.
       if (!is_last && assigned_count > 0 && assigned_count + count / 2.0 > quota) break;
       assigned_count += count;

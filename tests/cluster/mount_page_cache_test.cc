@@ -1,6 +1,7 @@
 // The kernel's page cache, while files grow or are mapped.
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/utsname.h>
 
 #include <future>
@@ -222,6 +223,16 @@ TEST_F(MountPageCacheTest, UnlockWritesBackSharedMapping) {
     mapping.store_byte(static_cast<char>('h' + count + 1));
     ASSERT_EQ(set_lock(false), 0);
   }
+}
+
+TEST_F(MountPageCacheTest, SendfileAfterALockReachesTheRemoteSize) {
+  write_text(second / "file", "old");
+  const FileDescriptor file = open_file(first / "file", O_RDONLY);
+  write_text(second / "file", "longer");
+  ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
+  const FileDescriptor copy(memfd_create("copy", 0));
+  ASSERT_EQ(sendfile(copy.get(), file.get(), nullptr, 4096), 6);
+  EXPECT_EQ(read_text(copy), "longer");
 }
 
 // Dropping many pages takes longer than the second lock call.

@@ -35,7 +35,11 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   for (auto interval = kMinPollInterval;;
        interval = std::min(2 * interval, kInterruptPollInterval)) {
     ASSIGN_OR_RETURN(outcome, file.set_lock(request, lock, &description));
-    if (outcome.content_version) file.revalidate_pages(request, *outcome.content_version);
+    if (outcome.content_version) {
+      file.revalidate_pages(request, *outcome.content_version);
+      // Raises the cached size, at which splice(2) ends. The lock is held even if this fails.
+      std::ignore = file.report_attributes(request);
+    }
     if (!outcome.conflict) return send_status(request, {});
     if (!is_blocking && --attempt_count == 0) return {EAGAIN};
     std::this_thread::sleep_for(interval);

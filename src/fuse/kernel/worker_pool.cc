@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 
 #include "fuse/busy_poller.h"
 #include "fuse/input_waiter.h"
+#include "io/files.h"
 #include "io/system_clock.h"
 
 namespace canopy::fuse {
@@ -28,6 +30,11 @@ constexpr std::chrono::seconds kHandlerExitTimeout{2};
 // How many threads may poll at once: one per eight cores, up to four.
 size_t get_poller_count() { return std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U); }
 
+bool is_connected(int device) {
+  pollfd error_event{.fd = device};
+  return poll(&error_event, 1, 0) == 0;
+}
+
 class WorkerPool {
  public:
   explicit WorkerPool(fuse_session* session)
@@ -41,8 +48,15 @@ class WorkerPool {
     while (!has_exited()) thread_ended_.wait_for(lock, kExitPollInterval);
     waiter_.set_deadline(0);
     // A handler may be waiting in the kernel for a request that no thread will read.
-    while (!thread_ended_.wait_for(lock, kHandlerExitTimeout, [&] { return thread_count_ == 0; }))
+    const int device = fuse_session_fd(session_);
+    bool has_aborted = false;
+    while (!thread_ended_.wait_for(lock, kHandlerExitTimeout, [&] { return thread_count_ == 0; })) {
+      has_aborted |= is_connected(device);
       watchdog.abort_connection();
+    }
+    // fuse_session_unmount takes an aborted device for a finished unmount, and does nothing.
+    if (has_aborted)
+      check_system_call(dup2(open_file("/dev/null", O_RDONLY).get(), device), "dup2");
     if (error_ != 0) throw std::system_error(error_, std::generic_category(), "/dev/fuse");
   }
 

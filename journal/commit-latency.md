@@ -121,7 +121,7 @@ At eb24f52, which also [pushes hints](hint-push.md), three runs had under 1 s of
 | `pipelined` | | 391,067, 422,701 and 399,898 creates/s |
 
 A second machine, otherwise idle, needed 39 µs of server CPU per operation instead of 31, and so was saturated by `full-load`: medians of 10.3, 11.4 and 17.7 ms, and longest writes of 333, 482 and 825 ms.
-Margin there needs less CPU per operation.
+The causes were [scheduling and cold caches](full-load-on-one-machine.md), not the CPU time.
 
 Three leads from above did not hold in whole runs:
 

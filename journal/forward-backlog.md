@@ -36,7 +36,7 @@ With 500 servers and unchanged hints, the traffic class alone gave 288 ms agains
 - **Not built: deferring forwards after receiving them** on one connection. It saves the descriptors, but the cost of receiving a message is the limit here.
 
 With 1,000 servers and both changes, the longest write of two seeds took 258 and 214 ms, the p99.9 229 and 181 ms, and the median 7 ms. They ran before the rows in replies were prefix-compressed.
-A third seed was stopped before its burst for lack of memory.
+A third seed was stopped before its burst for lack of memory. Two other seeds at 19346ff gave 256 and 258 ms.
 
 The same runs then killed one server and paused another. The longest write took 23 and 20 ms after the kill, and 177 and 448 ms after the pause. Those servers had only their share of the background, so few writes met
 a fault. The 177 ms are less than the 400 ms that detecting a silence takes, so these values understate the outage.
@@ -69,4 +69,4 @@ One more run of the new build, which had no counterpart and lost 25 s of CPU to 
 - In the fifth seed above, the exporter also received much replication traffic after its split, and forwarded a third slower. It is probably a backup of an importer; the choice of importers avoids only the
   servers of its own backups.
 - The exporter's client queue stops shrinking from 120 to 150 ms. That matches [paced batches](client-pacing.md), which leave after 100 ms for the server that was chosen before the push. Not verified.
-- In a run with 32 servers and mostly new clients, the filter for tree walks delayed the offers by about 50 ms. The likely cause is that a location cache's first request does not count as a distinct client.
+- In a run with 32 servers and mostly new clients, the filter for tree walks delayed the offers by about 50 ms. The likely cause is that a location cache's first request does not count as a distinct client. Counting it [gained nothing](full-load-on-one-machine.md#cold-caches) with 64 servers.

@@ -85,3 +85,9 @@ Small reads are the price of a right answer. There is no option for the faster d
   By the source, one that overlaps a write or an unlock can escape rules 1 to 3.
 - A data directory on NFS was not tested. A short read and a `stat` of an open file each revalidate the object's size there.
 - The Snakemake and mdtest figures were not measured again.
+
+## Two later fixes
+
+- `sendfile`, `splice` and `copy_file_range` end at the kernel's cached size and never ask for a new one. A granted lock now raises that size. Without an `open`, a `stat` or a lock, the mount gets no request.
+- After SIGTERM, a mount that had to abort its connection stayed in the mount table, because libfuse takes an aborted device for a finished unmount. `CallsFailWhenMountEndsDuringAppends` failed in 10 of 48 runs
+  under load. With the device replaced by `/dev/null` before the unmount, it passed 96 of 96.

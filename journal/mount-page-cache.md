@@ -86,8 +86,11 @@ Small reads are the price of a right answer. There is no option for the faster d
 - A data directory on NFS was not tested. A short read and a `stat` of an open file each revalidate the object's size there.
 - The Snakemake and mdtest figures were not measured again.
 
-## Two later fixes
+## Three later fixes
 
 - `sendfile`, `splice` and `copy_file_range` end at the kernel's cached size and never ask for a new one. A granted lock now raises that size. Without an `open`, a `stat` or a lock, the mount gets no request.
 - After SIGTERM, a mount that had to abort its connection stayed in the mount table, because libfuse takes an aborted device for a finished unmount. `CallsFailWhenMountEndsDuringAppends` failed in 10 of 48 runs
   under load. With the device replaced by `/dev/null` before the unmount, it passed 96 of 96.
+- One append in 2,906 still became zeros. The inferred cause: between the invalidation and the new size, a write-back zeroes the rest of a page that has just been read, and the next one stores those zeros.
+  The mount now always raises the size itself, writes back nothing beyond the old size meanwhile, and then drops that page again. With a sleep of 3 ms injected after each invalidation, up to 13 of 503 appends were lost
+  before, and none of about 4,400 afterwards. The test suite has no such injection, so it does not cover this window. Each write that extends a file makes two more calls into the kernel.

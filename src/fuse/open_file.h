@@ -144,6 +144,7 @@ class OpenFile {
   Result<Attributes> read_attributes();
   // Requires `invalidation_mutex_`.
   Status extend_cache(PageCache& cache, uint64_t size);
+  void raise_cached_size(PageCache& cache, uint64_t size, char last_byte);
 
   // These require the CallLock.
   Result<Response> execute_call(Caller& caller, const MountCall& call);
@@ -168,6 +169,7 @@ class OpenFile {
   // held during a PageCache call.
   std::shared_mutex cache_mutex_;
   uint64_t cached_size_;  // The kernel's size, once it has processed all replies.
+  bool is_raising_size_ = false;
   std::optional<PendingOverwrite> pending_overwrite_;
 
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.

@@ -45,10 +45,14 @@ Result<size_t> OpenFile::write_pages(Caller& caller, const Credentials& user,
                                      const KernelWrite& write) {
   RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
   const std::lock_guard lock(cache_mutex_);
-  if (!pending_overwrite_) return write_object(user, write.bytes, write.offset);
+  if (!pending_overwrite_ && !is_raising_size_)
+    return write_object(user, write.bytes, write.offset);
   std::string bytes(write.bytes);
-  pending_overwrite_->patch_pages(bytes, write.offset);
-  return write_object(user, bytes, write.offset);
+  if (pending_overwrite_) pending_overwrite_->patch_pages(bytes, write.offset);
+  if (is_raising_size_ && write.offset + bytes.size() > cached_size_)
+    bytes.resize(std::max(cached_size_, write.offset) - write.offset);
+  ASSIGN_OR_RETURN(size, write_object(user, bytes, write.offset));
+  return size == bytes.size() ? write.bytes.size() : size;
 }
 
 Result<size_t> OpenFile::write_cached_bytes(Caller& caller, const Credentials& user,
@@ -69,11 +73,12 @@ Result<size_t> OpenFile::write_uncached_bytes(Caller& caller, const Credentials&
   if (!write.is_append) pending_overwrite_ = {write.bytes.substr(0, size), write.offset};
   const uint64_t begin_offset = std::min(write.offset, cached_size_);
   const uint64_t end_offset = write.offset + size;
+  const bool has_grown = size > 0 && end_offset > cached_size_;
   cache_lock.unlock();
   cache.invalidate_pages(inode_number_, begin_offset, end_offset - begin_offset);
+  if (has_grown) raise_cached_size(cache, end_offset, write.bytes[size - 1]);
   cache_lock.lock();
   pending_overwrite_.reset();
-  cached_size_ = std::max(cached_size_, end_offset);
   return size;
 }
 
@@ -119,12 +124,22 @@ Status OpenFile::extend_cache(PageCache& cache, uint64_t size) {
   char last_byte = 0;
   ASSIGN_OR_RETURN(read_size, read_object({&last_byte, 1}, size - 1));
   if (read_size == 0) return {};  // The file has been truncated.
-  cache.raise_size(inode_number_, size, last_byte);
-  // A concurrent write through the cache may have outdated `last_byte`.
-  cache.invalidate_pages(inode_number_, size - 1, 1);
-  const std::lock_guard lock(cache_mutex_);
-  cached_size_ = std::max(cached_size_, size);
+  raise_cached_size(cache, size, last_byte);
   return {};
+}
+
+// Until the size is raised, each write-back zeroes the rest of the last page, even of one that has
+// just been read. So that page is dropped again, and meanwhile its rest is not written back.
+void OpenFile::raise_cached_size(PageCache& cache, uint64_t size, char last_byte) {
+  std::unique_lock lock(cache_mutex_);
+  is_raising_size_ = true;
+  const uint64_t begin_offset = std::min(cached_size_, size - 1);  // `last_byte` may be outdated.
+  lock.unlock();
+  cache.raise_size(inode_number_, size, last_byte);
+  cache.invalidate_pages(inode_number_, begin_offset, size - begin_offset);
+  lock.lock();
+  is_raising_size_ = false;
+  cached_size_ = std::max(cached_size_, size);
 }
 
 Status OpenFile::truncate_object(const Credentials& user, uint64_t size) {

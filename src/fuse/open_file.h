@@ -144,7 +144,7 @@ class OpenFile {
   Result<Attributes> read_attributes();
   // Requires `invalidation_mutex_`.
   Status extend_cache(PageCache& cache, uint64_t size);
-  void raise_cached_size(PageCache& cache, uint64_t size, char last_byte);
+  Status raise_cached_size(PageCache& cache, uint64_t size);
 
   // These require the CallLock.
   Result<Response> execute_call(Caller& caller, const MountCall& call);

@@ -76,9 +76,10 @@ Result<size_t> OpenFile::write_uncached_bytes(Caller& caller, const Credentials&
   const bool has_grown = size > 0 && end_offset > cached_size_;
   cache_lock.unlock();
   cache.invalidate_pages(inode_number_, begin_offset, end_offset - begin_offset);
-  if (has_grown) raise_cached_size(cache, end_offset, write.bytes[size - 1]);
+  if (has_grown) std::ignore = raise_cached_size(cache, end_offset);  // The write has succeeded.
   cache_lock.lock();
   pending_overwrite_.reset();
+  cached_size_ = std::max(cached_size_, end_offset);
   return size;
 }
 
@@ -121,16 +122,15 @@ Status OpenFile::extend_cache(PageCache& cache, uint64_t size) {
   // The kernel now discards the size in the reply, and only a store can raise it instead.
   if (const Status opened = read_object_size().get_status(); opened.error != ENOENT)
     RETURN_IF_ERROR(opened);
-  char last_byte = 0;
-  ASSIGN_OR_RETURN(read_size, read_object({&last_byte, 1}, size - 1));
-  if (read_size == 0) return {};  // The file has been truncated.
-  raise_cached_size(cache, size, last_byte);
-  return {};
+  return raise_cached_size(cache, size);
 }
 
 // Until the size is raised, each write-back zeroes the rest of the last page, even of one that has
 // just been read. So that page is dropped again, and meanwhile its rest is not written back.
-void OpenFile::raise_cached_size(PageCache& cache, uint64_t size, char last_byte) {
+Status OpenFile::raise_cached_size(PageCache& cache, uint64_t size) {
+  char last_byte = 0;
+  ASSIGN_OR_RETURN(read_size, read_object({&last_byte, 1}, size - 1));
+  if (read_size == 0) return {};  // The file has been truncated.
   std::unique_lock lock(cache_mutex_);
   is_raising_size_ = true;
   const uint64_t begin_offset = std::min(cached_size_, size - 1);  // `last_byte` may be outdated.
@@ -140,6 +140,7 @@ void OpenFile::raise_cached_size(PageCache& cache, uint64_t size, char last_byte
   lock.lock();
   is_raising_size_ = false;
   cached_size_ = std::max(cached_size_, size);
+  return {};
 }
 
 Status OpenFile::truncate_object(const Credentials& user, uint64_t size) {

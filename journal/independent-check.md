@@ -308,3 +308,64 @@ So neither pass reproduced the 141 to 193 ms that `docs/performance.md` gave the
 
 Not covered: the 300 ms target on an idle host, bounded state, overload, clock jumps, added servers, shared mappings, concurrent `O_APPEND` on several mounts,
 orphan reclamation, and disks that tear a block or lose synced writes.
+
+## Sixth check: the promises that the earlier checks left out
+
+Five readers who wrote none of the code made one pass each: at 6c94e04 and 5ddb275 (load average 20 to 70), at 19346ff (up to 40), at ac338fe (about 30), at d7af083 (40 to 70), and at ba96f3f (40 to 50). A round lasts under 70 s on one machine.
+Most have moves, and a kill or pause about every two seconds. libfaketime deadlocks with jemalloc and breaks the mount's timerfd, so servers with changed clocks used glibc's malloc, and mounts the real clock.
+
+| Promise | First pass: rounds, faults, size | Result | 19346ff: rounds, faults, size | Result |
+| --- | --- | --- | --- | --- |
+| Servers are added, drained, replaced, lost and restarted | 8, 90, 99 changes | Linearizable; 52 concurrent `fsck` clean | 3, 30, 38 changes | The same; 32 `fsck` |
+| A restored backup has a prefix of each client's history | 6, 112, 12 interrupted restores | Held; findings 25 and 26 | 3, 50, 12 | Held |
+| Wall clocks from -22 hours to +10 years | 6, 67, 936 offsets | Linearizable; finding 27 | 2, 23, 311 | The same |
+| Overload: 130,000 to 173,000 calls/s on one CPU | 5, 13, 2.6 million calls | Linearizable; finding 28 | 3, 7, 1.6 million | Linearizable; recovered in time; longest call 14 s |
+| Retry records and grants end, after 16 minutes of faked uptime | 3, 26 | At most 30 and 8 remain | 2, 12 | At most 94 and 10 |
+| Range rows; log size and the memory limit | 2 and 3, 36, 3,000 moves | 125 rows; 340 MiB; ENOSPC has no effect | 1 and 1, 16, 1,600 | 127 rows; 318 MiB; the same |
+| Appends, mappings and orphans, on three mounts | 4, 40, 12,166 reads at the end | Findings 23 and 24 | 5, 52, 18,046 | No wrong result |
+
+| Also at 19346ff, with the method of the fifth check | Rounds | Library calls | Mount calls | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| One machine | 15 | 9.1 million | 329,000 | 152, and 105 mount kills | Passed; longest library call 1.9 s |
+| Six machines | 2 | 1.5 million | 51,000 | 9, the first during the setup | Passed; longest call 5.5 s. The final read of about 4,600 files took 130 s; its timeout was raised beforehand. |
+| 64 servers | 1 | 5.4 million | | 2, during moves | Passed; longest write 169 ms |
+
+Every library history at 19346ff was linearizable without an unknown outcome, and every `fsck` was clean. Simulator seeds 9,910,001 to 9,930,000 and the 138 directed mount cases passed.
+**That pass found no loss or hang, and one new wrong answer (29).** Reading the changes since 6c94e04 found no defect in the servers or the library, and no weakened test.
+
+At ac338fe, after two changes to the mount, the 15 rounds behind the first table (134 faults), 15 one-machine rounds (8.9 million library calls, 314,000 mount calls, 146 faults, 105 mount kills) and the 138 directed cases
+passed, except for the documented split of large appends (85 of 100). So did 64 servers (5.4 million calls, longest write 188 ms). Six machines and the simulator were not repeated. In 15 of 15 SIGTERMs under load, the mount outlasted its 2 s abort timeout, exited with 0 and was unmounted. Reading the two changes found no defect. **An additional directed case found a loss (30).**
+
+At d7af083, which fixes 30, eight rounds on file contents (21 faults), three one-machine rounds (1.1 million library calls, 51,000 mount calls, 28 faults, 21 mount kills) and the 138 directed cases passed, except for two documented limits: split large appends (60 of 100) and stale `sendfile` without an `open` or lock. Not repeated: the first six rows of the first table, 64 servers, six machines and the simulator. **Reading the change led to findings 31 and 32.**
+
+At ba96f3f, which fixes 31, eight rounds on file contents (11 faults) and three one-machine rounds (1.2 million library calls, 41,000 mount calls, 30 faults, 21 mount kills) passed, except for three documented limits: split large appends (91 of 100), stale `sendfile` without an `open` or lock (50 of 50), and 32. With the sleep of finding 30, 0 of 1,984 appends were lost. Not repeated: the 138 directed cases, SIGTERM under load, the first six rows of the first table, 64 servers, six machines and the simulator. Reading the change found no new loss or deadlock. **An additional directed case found a rare wrong answer (33), which earlier builds also give.**
+
+### Findings
+
+Findings 22 to 24 and 29 to 33 need no fault; ext4 or one mount is their control. [mount-page-cache.md](mount-page-cache.md) has the fixes of 22 to 24, and the docs now state 25 to 28.
+
+22. **Loss.** The write-back of a dirty mapped page overwrote synced `O_APPEND` writes of the same mount with NUL bytes, in 15 of 52 files. At 19346ff: 0 of 40, but see 30.
+23. **A read at the end of a growing file returned NUL bytes,** 8 times under load. At 19346ff: none, also in 25,148 directed reads.
+24. A read ended before the published size, 5 times. Appends after `F_SETFL` were split across mounts, and mapped stores under a lock were lost without `msync`. At 19346ff: none, 0 of 3,000 and 0 of 120.
+    Appends of 1 MiB are still split (77 of 80). That is now a documented kernel limit, and the only failure that the first pass's scripts reported at 19346ff.
+25. After a restore, a mount refuses the data directory until its subdirectory is renamed to the new cluster id, which no page said.
+26. A backup holds the old mounts' locks, until their sessions time out in the new cluster.
+27. Timestamps increase only per inode. With a server's clock over ten minutes behind, a later change of another file got a time up to 43 s earlier.
+28. In one round, seven false failovers followed the last fault, and the backlog lasted 29 s, beyond the check's 21 s. Without faults, turns took up to 401 ms on that CPU.
+29. **`sendfile`, `splice` and `copy_file_range` end at the size that the mount last saw,** on a descriptor that stayed open while another mount appended and closed: 20 of 20 each, also after a `flock`.
+    A random comparison with a model, under a lock on two mounts, failed on this at call 546. Commit 5d3f143 raises the size at a lock: 0 of 648 wrong after `flock`, `fcntl` and OFD locks, and 1,287 calls agreed
+    with the model. Without an `open`, `stat` or lock they still end early, a documented kernel limit. They also return cached bytes that another mount has truncated (26 of 54) or rewritten.
+30. **Loss, fixed in d7af083.** One append of 2,906 became NUL bytes on one mount, while a process mapped, changed and unmapped the last page and two called `fstat`. The case takes no lock, and had passed once at 19346ff.
+    With a 3 ms sleep after each invalidation, 13 of 503 appends of another mount were lost; without the sleep, 0 of 17,117. It was never seen without `msync` or `munmap`, or without a concurrent `fstat`.
+    Probable cause, not traced: a write-back between the invalidation and the size update zeroes the page beyond the old size, and the next write-back stores those zeros. With the sleep, d7af083 lost 0 of 1,993, and the previous build 38 of 3,469. The original seed lost 0.
+31. **A transient wrong byte, introduced by d7af083 and fixed in ba96f3f.** While two mounts append, the size is raised with this mount's byte at an offset that holds the other's. A mapping showed a wrong byte at 5 of 4,001 offsets, and `sendfile` returned wrong contents once (before: 0 and 0). The stored file stayed right in 10,592 appends. Commit ba96f3f reads the byte from the object: 0 of 7,504 offsets, and no wrong `sendfile` in about 4,000 appends.
+32. **Loss, not fixed; documented in ba96f3f.** A mapping can show an appended byte before the size rises, and a store to it is then lost despite `msync`: 160 of 483 on one mount, and 115 of 478 before that commit. After `fstat` had shown the size, 0 of 487. At ba96f3f: 473 of 827, and 0 of 765 after `fstat`. The causes of 31 and 32 are inferred from the code.
+33. **Transient NUL bytes, not fixed; now documented.** `sendfile` to a pipe, concurrent with appends on the same mount, returned NUL bytes at 1 size in 34,157 appends, during `msync` calls. Without `msync`, d7af083 did at 1 in 2,974, ac338fe at 2 in 3,177, and ba96f3f at none in 29,260; ext4 with `msync` at none in 13,877. The stored files had no NUL byte. Possible causes, not traced: the kernel pairs a dropped page with the new size, or a write-back zeroes the page's tail just before the size rises.
+
+In the first pass, five rounds failed through their scripts and were repeated with the same seed after a correction: unbounded faults, an unreached memory limit, libfaketime's timerfd, offsets shorter than its cache,
+and not expecting finding 26. One stopped in the checker's self-test. Two exceeded 67 s, one of them after nine faults had delayed the reclamation of orphans beyond the check's 24 s.
+The second pass ran those two seeds, that of finding 28 and three of findings 23 and 24 once each, alone, at a load average of 4 to 12. All six passed, and the first table counts them. Both the code and the load had changed,
+so this does not show that 28 or the timeouts are fixed. Reclamation took 14 to 22 s. Not covered: the first table on separate machines, clocks of mounts and clients, kernels other than 7.3,
+a network file system as the data directory, the disk limit, and real uptime beyond a few minutes.
+
+On a new minimal Debian 12 root, an ordinary user with sudo ran `make demo` and `make test` at 922eedb. Both passed.

@@ -93,5 +93,5 @@ Small reads are the price of a right answer. There is no option for the faster d
   under load. With the device replaced by `/dev/null` before the unmount, it passed 96 of 96.
 - One append in 2,906 still became zeros. The inferred cause: between the invalidation and the new size, a write-back zeroes the rest of a page that has just been read, and the next one stores those zeros.
   The mount now always raises the size itself, writes back nothing beyond the old size meanwhile, and then drops that page again. With a sleep of 3 ms injected after each invalidation, up to 13 of 503 appends were lost
-  before, and none of about 4,400 afterwards. The test suite has no such injection, so it does not cover this window. Each write that extends a file makes two more calls into the kernel.
+  before, and none of about 4,400 afterwards. The test suite has no such injection, so it does not cover this window. Each write that extends a file makes three more system calls.
   The first version raised the size with the write's own last byte. After another mount's append that byte belongs elsewhere, and a mapping briefly showed it; it is now read from the object.

@@ -28,7 +28,8 @@ lowers the CPU time much. The slowest calls had three causes:
 | Clients under `SCHED_BATCH` too | 231, 149, 149, 183 | none, 100, 400, none | no |
 
 - **Sessions.** Linux divides CPU time between sessions first. Each local server had one, and all client processes shared another, so a client had an eighth of a server's weight. That was a fault of
-  the benchmark, not of the servers. It explains why more client processes made it worse: 3.4 s with twelve.
+  the benchmark, not of the servers. It probably explains why more client processes made it worse: 3.4 s with twelve. With all changes up to the 6 ms below, ten processes were no better than eight on the large tree (608 to 758 ms).
+- **Separate CPUs** for the old servers (23) and clients (8) gave 8,574 and 811 ms. The first collapse was not diagnosed.
 - **The read size** has no gain that these runs can show. It stays because round-robin reads of 17 KiB drain a hot shard's connection no faster than an idle one's.
 - **`SCHED_BATCH`** had [looked like 5%](commit-latency.md#each-change-by-itself) in the median, which hid its effect on the tail. With 16 servers it gained nothing in three runs each of four benchmarks.
 
@@ -44,7 +45,7 @@ In another series, delays of 700 and 450 µs gave 213 to 307 and 359 to 625 ms, 
 
 ## Cold caches
 
-A short run on 3.5 million entries makes the start worse: its map has 650 rows, and two shards are hot at once. The replies to cold clients averaged up to 4 KB, and cost the hot shard about as much as executing the requests.
+A short run on 3.5 million entries makes the start worse: its map has 650 rows, and two shards are hot at once. On the small tree, a hot shard's replies had averaged up to 4 KB in that phase. Their hints cost it an estimated 25 µs per cold client.
 
 | Change | Longest write, ms | Kept |
 | --- | --- | --- |

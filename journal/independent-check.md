@@ -351,7 +351,7 @@ Findings 22 to 24 and 29 to 33 need no fault; ext4 or one mount is their control
 25. After a restore, a mount refuses the data directory until its subdirectory is renamed to the new cluster id, which no page said.
 26. A backup holds the old mounts' locks, until their sessions time out in the new cluster.
 27. Timestamps increase only per inode. With a server's clock over ten minutes behind, a later change of another file got a time up to 43 s earlier.
-28. In one round, seven false failovers followed the last fault, and the backlog lasted 29 s, beyond the check's 21 s. Without faults, turns took up to 401 ms on that CPU.
+28. In one round (overload, seed 97403), seven false failovers followed the last fault, and the backlog lasted 29 s, beyond the check's 21 s. Without faults, turns took up to 401 ms on that CPU.
 29. **`sendfile`, `splice` and `copy_file_range` end at the size that the mount last saw,** on a descriptor that stayed open while another mount appended and closed: 20 of 20 each, also after a `flock`.
     A random comparison with a model, under a lock on two mounts, failed on this at call 546. Commit 5d3f143 raises the size at a lock: 0 of 648 wrong after `flock`, `fcntl` and OFD locks, and 1,287 calls agreed
     with the model. Without an `open`, `stat` or lock they still end early, a documented kernel limit. They also return cached bytes that another mount has truncated (26 of 54) or rewritten.
@@ -360,10 +360,10 @@ Findings 22 to 24 and 29 to 33 need no fault; ext4 or one mount is their control
     Probable cause, not traced: a write-back between the invalidation and the size update zeroes the page beyond the old size, and the next write-back stores those zeros. With the sleep, d7af083 lost 0 of 1,993, and the previous build 38 of 3,469. The original seed lost 0.
 31. **A transient wrong byte, introduced by d7af083 and fixed in ba96f3f.** While two mounts append, the size is raised with this mount's byte at an offset that holds the other's. A mapping showed a wrong byte at 5 of 4,001 offsets, and `sendfile` returned wrong contents once (before: 0 and 0). The stored file stayed right in 10,592 appends. Commit ba96f3f reads the byte from the object: 0 of 7,504 offsets, and no wrong `sendfile` in about 4,000 appends.
 32. **Loss, not fixed; documented in ba96f3f.** A mapping can show an appended byte before the size rises, and a store to it is then lost despite `msync`: 160 of 483 on one mount, and 115 of 478 before that commit. After `fstat` had shown the size, 0 of 487. At ba96f3f: 473 of 827, and 0 of 765 after `fstat`. The causes of 31 and 32 are inferred from the code.
-33. **Transient NUL bytes, not fixed; now documented.** `sendfile` to a pipe, concurrent with appends on the same mount, returned NUL bytes at 1 size in 34,157 appends, during `msync` calls. Without `msync`, d7af083 did at 1 in 2,974, ac338fe at 2 in 3,177, and ba96f3f at none in 29,260; ext4 with `msync` at none in 13,877. The stored files had no NUL byte. Possible causes, not traced: the kernel pairs a dropped page with the new size, or a write-back zeroes the page's tail just before the size rises.
+33. **Transient NUL bytes, not fixed; now documented.** Seed 99910. `sendfile` to a pipe, concurrent with appends on the same mount, returned NUL bytes at 1 size in 34,157 appends, during `msync` calls. Without `msync`, d7af083 did at 1 in 2,974, ac338fe at 2 in 3,177, and ba96f3f at none in 29,260; ext4 with `msync` at none in 13,877. The stored files had no NUL byte. Possible causes, not traced: the kernel pairs a dropped page with the new size, or a write-back zeroes the page's tail just before the size rises.
 
 In the first pass, five rounds failed through their scripts and were repeated with the same seed after a correction: unbounded faults, an unreached memory limit, libfaketime's timerfd, offsets shorter than its cache,
-and not expecting finding 26. One stopped in the checker's self-test. Two exceeded 67 s, one of them after nine faults had delayed the reclamation of orphans beyond the check's 24 s.
+and not expecting finding 26. One stopped in the checker's self-test. Two (backup and bounds, seed 98001) exceeded 67 s, one of them after nine faults had delayed the reclamation of orphans beyond the check's 24 s.
 The second pass ran those two seeds, that of finding 28 and three of findings 23 and 24 once each, alone, at a load average of 4 to 12. All six passed, and the first table counts them. Both the code and the load had changed,
 so this does not show that 28 or the timeouts are fixed. Reclamation took 14 to 22 s. Not covered: the first table on separate machines, clocks of mounts and clients, kernels other than 7.3,
 a network file system as the data directory, the disk limit, and real uptime beyond a few minutes.

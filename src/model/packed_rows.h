@@ -9,7 +9,6 @@
 namespace canopy {
 
 // Each boundary is the size of the prefix that it shares with the preceding boundary, and the rest.
-// Adjacent rows take about a quarter of their plain size.
 struct PackedRows {
   std::string bytes;
 };

@@ -56,9 +56,6 @@ class OpenFile {
   // Must precede the first change of a file that was not created with kWithContents.
   Status attach_contents(Caller& caller);
   Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset);
-  // Without an `offset`, appends to the object.
-  Result<size_t> write_bytes(Caller& caller, const Credentials& user, std::string_view bytes,
-                             std::optional<uint64_t> offset);
   Status resize_contents(Caller& caller, const Credentials& user, uint64_t size);
   // Makes the size and mtime of completed writes visible to every client.
   Status publish_writes(Caller& caller);

@@ -28,12 +28,6 @@ Result<size_t> OpenFile::read_object(std::span<char> buffer, uint64_t offset) {
   return size;
 }
 
-Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
-                                     std::string_view bytes, std::optional<uint64_t> offset) {
-  RETURN_IF_ERROR(open_object(caller, /*creates=*/true));
-  return write_object(user, bytes, offset);
-}
-
 Result<size_t> OpenFile::write_object(const Credentials& user, std::string_view bytes,
                                       std::optional<uint64_t> offset) {
   const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};

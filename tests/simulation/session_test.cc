@@ -129,10 +129,11 @@ TEST_F(SessionTest, ExpiredSessionLosesLockedAndUnlinkedFilesOnly) {
   run_mounts({&second});
   EXPECT_EQ(set_lock(second, require_value(second.open_file(make_stat("/a/locked")))), 0);
   EXPECT_FALSE(has_object(unlinked));
-  EXPECT_EQ(locked->write_bytes(first, {}, "x", 0).get_status().error, EINTR);  // It would block.
+  EXPECT_EQ(locked->write_cached_bytes(first, {}, {"x", 0}).get_status().error,
+            EINTR);  // It would block.
 
   first.run_periodic_tasks();
-  EXPECT_EQ(locked->write_bytes(first, {}, "x", 0).get_status().error, EIO);
+  EXPECT_EQ(locked->write_cached_bytes(first, {}, {"x", 0}).get_status().error, EIO);
   EXPECT_EQ(set_lock(first, locked, LockType::kUnlocked), EIO);
   EXPECT_EQ(first.verify_contents(*unlinked).get_status().error, EIO);
   require_success(make_unlink("/a/plain"));
@@ -160,7 +161,7 @@ TEST_F(SessionTest, SyncKeepsFailingAfterOneWritebackError) {
   // The file's object will get the lowest unused descriptor.
   const int object_descriptor = open_file("/dev/null", O_RDONLY).get();
   const auto file = require_value(first.create_file("/a/f"));
-  require_value(file->write_bytes(first, {}, "contents", 0));
+  require_value(file->write_cached_bytes(first, {}, {"contents", 0}));
   const FileDescriptor object(dup(object_descriptor));
   ASSERT_EQ(file->sync_contents(first).error, 0);
 
@@ -177,7 +178,7 @@ TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {
   const auto output = require_value(second.create_file("/b/output"));
   require_value(first.create_file("/a/input"));
   require_value(second.open_file(make_stat("/a/input")));
-  require_value(output->write_bytes(second, {}, "x", 0));
+  require_value(output->write_cached_bytes(second, {}, {"x", 0}));
   ASSERT_EQ(second.files.close_file(second, output).error, 0);
   EXPECT_GT(fetch_attributes("/b/output").mtime_ns, fetch_attributes("/a/input").mtime_ns);
 }

@@ -38,8 +38,8 @@ Result<OpenFilePointer> SimulatedMount::create_file(const std::string& path) {
   Request request = make_create(path);
   request.flags |= kWithContents;
   ASSIGN_OR_RETURN(file, open_file(std::move(request)));
-  Status status =
-      file->write_bytes(*this, {}, std::to_string(file->get_inode_number()), 0).get_status();
+  Status status = file->write_cached_bytes(*this, {}, {std::to_string(file->get_inode_number()), 0})
+                      .get_status();
   if (status.is_ok()) status = file->publish_writes(*this);
   if (status.is_ok()) return file;
   std::ignore = files.close_file(*this, file);

@@ -52,11 +52,11 @@ These came after the check above (3b09e54). The experiments ran on a kernel late
 | TCP | Raising `SO_RCVLOWAT` enlarges the buffer permanently, and lowering it again loses no readiness event | `tcp_set_rcvlowat` only grows the buffer, sets no user lock, and signals readiness on each call. It caps the mark at half of the maximum in `tcp_rmem`, without an error. |
 | CivetWeb | Returning 0 from `http_error` suppresses its own page | `civetweb.h` |
 | libfuse | 3.14 cannot negotiate parallel lookups or `FUSE_HANDLE_KILLPRIV` | `do_init` sets both capabilities by default, but never copies them into its reply. 3.17.1 does. |
-| libfuse | `fuse_session_custom_io` may follow `fuse_session_mount` | The header describes it as an alternative to mounting. In 3.14 it only stores the callbacks and the descriptor, and turns off splicing, which the mount does not use. |
 | Linux | With `FUSE_HANDLE_KILLPRIV`, the file system clears set-ID bits on write, chown and truncate | `linux/fuse.h`. The servers do, and a write to a file that the mount knows to have them is published before it returns. |
 
-One assumption will not last. After 3.18, libfuse's development branch builds without custom I/O by default, and the call returns `ENOTSUP` (its changelog).
-The mount would then fail to start, and report `std::bad_alloc`. From 3.17.1 on it can request both capabilities in `want` instead. Debian 12 has 3.14.
+One assumption did not last: that `fuse_session_custom_io` can patch the reply to INIT. libfuse 3.18.3 builds without custom I/O, and the mount failed with `std::bad_alloc`.
+Requesting the flags in `want` works only from 3.17.1 on, and would have left two code paths, of which CI runs one. Now libfuse writes its reply to a pipe that replaces the
+device for that one call, and the mount adds the flags that the kernel has offered. This also replaced the guess that protocol 7.39 implies `FUSE_DIRECT_IO_ALLOW_MMAP`.
 
 ## Left as it is
 

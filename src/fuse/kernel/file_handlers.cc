@@ -42,7 +42,7 @@ Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file
   // The page cache splits appends, and a read from it can return zeros while the file grows. An
   // older kernel needs it for every description that can be mapped, and for writes that readers
   // must see in place; see journal/mount-page-cache.md.
-  const bool bypasses_cache = get_connection(request.native).can_map_direct_io ||
+  const bool bypasses_cache = (get_connection(request.native).features & kDirectIoAllowMmap) != 0 ||
                               (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
   info->direct_io = bypasses_cache;
   info->fh = request.get_descriptions().add_description(

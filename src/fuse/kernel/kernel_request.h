@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "fuse/kernel/description_table.h"
+#include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/node_table.h"
 
@@ -13,7 +14,7 @@ namespace canopy::fuse {
 struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
-  bool can_map_direct_io = false;  // Whether a description with direct_io allows MAP_SHARED.
+  uint64_t features = 0;  // The enabled KernelFeature bits.
   NodeTable nodes;
   DescriptionTable descriptions;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;

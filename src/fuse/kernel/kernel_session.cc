@@ -1,8 +1,6 @@
 #include "fuse/kernel/kernel_session.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <linux/fuse.h>
-#include <sys/uio.h>
 
 #include "fuse/kernel/connection_watchdog.h"
 #include "fuse/kernel/handlers.h"
@@ -14,42 +12,20 @@ namespace {
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
 
-// FUSE_DIRECT_IO_ALLOW_MMAP in fuse_init_out::flags2, and the protocol of Linux 6.6, which added
-// it.
-constexpr uint32_t kDirectIoAllowMmap = 1 << 4;
-constexpr unsigned kDirectIoAllowMmapMinorVersion = 39;
+// Without these, the kernel sends one lookup per directory at a time, clears set-ID bits with a
+// getattr and a chmod as the caller (the servers clear them), and refuses shared mappings of a
+// description with direct_io.
+constexpr uint64_t kRequestedFeatures =
+    kParallelDirectoryOperations | kHandleKillPrivileges | kDirectIoAllowMmap;
 
-// Set from the INIT handler until its reply, which libfuse sends on the same thread.
-thread_local bool is_initializing = false;
-
-void negotiate_features(void* user_data, fuse_conn_info* connection) {
-  static_cast<KernelConnection*>(user_data)->can_map_direct_io =
-      connection->proto_minor >= kDirectIoAllowMmapMinorVersion;
-  is_initializing = true;
+void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   connection->max_background = kMaxBackgroundCount;
 }
 
-// Adds three features to the reply to INIT, which libfuse 3.14 cannot negotiate. Without them, the
-// kernel sends one lookup per directory at a time, clears set-ID bits with a getattr and a chmod as
-// the caller (the servers clear them), and refuses shared mappings of a description with direct_io.
-// A kernel ignores the flags that it does not know.
-ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
-  if (std::exchange(is_initializing, false) && part_count == 2) {
-    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
-    reply.flags2 |= kDirectIoAllowMmap;
-  }
-  return writev(device, parts, part_count);
-}
-
-ssize_t read_request(int device, void* buffer, size_t size, void* /*user_data*/) {
-  return read(device, buffer, size);
-}
-
 fuse_session* create_session(KernelConnection& connection, const MountOptions& options) {
-  fuse_lowlevel_ops handlers{.init = negotiate_features};
+  fuse_lowlevel_ops handlers{.init = configure_connection};
   add_name_handlers(handlers);
   add_attribute_handlers(handlers);
   add_directory_handlers(handlers);
@@ -84,9 +60,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
     throw std::runtime_error("cannot mount on " + options.mount_point.native());
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
-  const fuse_custom_io device_io{.writev = write_reply, .read = read_request};
-  if (fuse_session_custom_io(session, &device_io, fuse_session_fd(session)) != 0)
-    throw std::bad_alloc();
+  connection.features = negotiate_features(session, kRequestedFeatures);
   const ConnectionWatchdog watchdog(options.mount_point);
   on_mounted();
   run_worker_pool(session, watchdog);

@@ -89,10 +89,10 @@ class Operations {
   // chown. An omitted id is unchanged.
   Result set_owner(PathArgument path, std::optional<uint32_t> uid, std::optional<uint32_t> gid,
                    uint32_t flags = kFollowSymlink) {
-    if (uid) flags |= kSetUid;
-    if (gid) flags |= kSetGid;
     return issue_at(Operation::kSetattr, std::move(path),
-                    {.flags = flags, .uid = uid.value_or(0), .gid = gid.value_or(0)});
+                    {.flags = flags | kSetUid | kSetGid,
+                     .uid = uid.value_or(kUnchangedId),
+                     .gid = gid.value_or(kUnchangedId)});
   }
   // truncate, or ftruncate with kOpenForWriting.
   Result set_size(PathArgument path, uint64_t size, uint32_t flags = kFollowSymlink) {

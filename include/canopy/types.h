@@ -18,6 +18,8 @@ inline constexpr size_t kMaxXattrSize = 65536;
 inline constexpr size_t kMaxGroupCount = 1024;
 inline constexpr uint32_t kMaxPageEntryCount = 1024;
 inline constexpr uint64_t kRootInodeNumber = 1;
+// With kSetUid or kSetGid, like -1 in chown(2): keeps the id, but still clears the set-ID bits.
+inline constexpr uint32_t kUnchangedId = UINT32_MAX;
 // The client gave up. A mutation with this error may or may not take effect.
 inline constexpr int kOutcomeUnknown = ETIMEDOUT;
 // An administrator has evicted this client. The request had no effect.

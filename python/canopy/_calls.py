@@ -11,6 +11,8 @@ T = TypeVar("T")
 PathArgument: TypeAlias = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 Call: TypeAlias = tuple[native.Request, Callable[[native.Response], T]]
 
+_UNCHANGED_ID = 2**32 - 1
+
 
 class StatResult(NamedTuple):
     """The fields have the meanings that they have in `os.stat_result`."""
@@ -170,9 +172,10 @@ def make_chmod(path: PathArgument, mode: int) -> Call[None]:
 def make_chown(path: PathArgument, uid: int, gid: int, *,
                follow_symlinks: bool = True) -> Call[None]:
     """Like `os.chown`: an id of -1 is unchanged."""
-    flags = (0 if uid == -1 else native.SET_UID) | (0 if gid == -1 else native.SET_GID)
-    ids = {field: value for field, value in (("uid", uid), ("gid", gid)) if value != -1}
-    request = _make_request(native.SETATTR, path, flags | _get_follow_flag(follow_symlinks), **ids)
+    flags = native.SET_UID | native.SET_GID | _get_follow_flag(follow_symlinks)
+    request = _make_request(native.SETATTR, path, flags,
+                            uid=_UNCHANGED_ID if uid == -1 else uid,
+                            gid=_UNCHANGED_ID if gid == -1 else gid)
     return request, _ignore_response
 
 

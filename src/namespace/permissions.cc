@@ -1,8 +1,19 @@
 #include "namespace/permissions.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy {
+namespace {
+
+bool remove_privileges(Inode& inode, uint32_t new_mode) {
+  const bool had_capabilities = std::erase_if(inode.xattrs, [](const Xattr& xattr) {
+                                  return xattr.name == "security.capability";
+                                }) > 0;
+  return std::exchange(inode.attributes.mode, new_mode) != new_mode || had_capabilities;
+}
+
+}  // namespace
 
 bool is_in_group(const Credentials& user, uint32_t gid) {
   return user.gid == gid ||
@@ -13,11 +24,21 @@ bool may_keep_setgid(const Credentials& user, const Attributes& attributes) {
   return is_root(user) || is_in_group(user, attributes.gid);
 }
 
-void clear_set_id_bits(const Credentials& user, Attributes& attributes) {
-  attributes.mode &= ~S_ISUID;
-  if (is_executable_setgid(attributes.mode) || !may_keep_setgid(user, attributes)) {
-    attributes.mode &= ~S_ISGID;
-  }
+uint32_t compute_unprivileged_mode(const Credentials& user, const Attributes& attributes) {
+  const bool keeps_setgid =
+      !is_executable_setgid(attributes.mode) && may_keep_setgid(user, attributes);
+  return attributes.mode & ~(keeps_setgid ? S_ISUID : S_ISUID | S_ISGID);
+}
+
+bool remove_privileges_on_write(const Credentials& user, Inode& inode) {
+  const Attributes& attributes = inode.attributes;
+  return remove_privileges(
+      inode, is_root(user) ? attributes.mode : compute_unprivileged_mode(user, attributes));
+}
+
+bool remove_privileges_on_chown(const Credentials& user, Inode& inode) {
+  return !inode.is_directory() &&
+         remove_privileges(inode, compute_unprivileged_mode(user, inode.attributes));
 }
 
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access) {

@@ -17,8 +17,13 @@ inline bool is_executable_setgid(uint32_t mode) {
   return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
 }
 bool may_keep_setgid(const Credentials& user, const Attributes& attributes);
-// As after chown, or after a write by a user other than root.
-void clear_set_id_bits(const Credentials& user, Attributes& attributes);
+// Each removes the set-ID bits and the xattr security.capability as Linux does, and returns whether
+// `inode` changed. The first is for a write, truncate or fallocate of a regular file, also one that
+// changes no byte; the second is for a chown, before the new ids are assigned.
+bool remove_privileges_on_write(const Credentials& user, Inode& inode);
+bool remove_privileges_on_chown(const Credentials& user, Inode& inode);
+// The mode of a non-directory after a chown by `user`, or after a write by a user other than root.
+uint32_t compute_unprivileged_mode(const Credentials& user, const Attributes& attributes);
 
 // `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access);

@@ -41,34 +41,55 @@ int check_time_change(const Request& request, const Attributes& attributes) {
   return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
 }
 
+bool sets_uid(const Request& request) {
+  return (request.flags & kSetUid) && request.uid != kUnchangedId;
+}
+
+bool sets_gid(const Request& request) {
+  return (request.flags & kSetGid) && request.gid != kUnchangedId;
+}
+
+bool is_file_chown(const Request& request, const Attributes& attributes) {
+  return (request.flags & (kSetUid | kSetGid)) && !S_ISDIR(attributes.mode);
+}
+
+uint32_t get_cleared_bits(const Credentials& credentials, const Attributes& attributes) {
+  const bool clears_setgid =
+      (attributes.mode & S_IXGRP) || !is_group_member(credentials, attributes.gid);
+  return attributes.mode & (S_ISUID | (clears_setgid ? S_ISGID : 0));
+}
+
 int check_mode_and_owner_change(const Request& request, const Attributes& attributes) {
   const Credentials& credentials = request.credentials;
-  if (!(request.flags & (kSetMode | kSetUid | kSetGid))) return 0;
+  const bool sets_mode =
+      (request.flags & kSetMode) ||
+      (is_file_chown(request, attributes) && get_cleared_bits(credentials, attributes) != 0);
+  if (!sets_mode && !sets_uid(request) && !sets_gid(request)) return 0;
   if (!is_owner(credentials, attributes)) return EPERM;
-  const bool changes_uid = (request.flags & kSetUid) && request.uid != attributes.uid;
-  const bool changes_gid = (request.flags & kSetGid) && request.gid != attributes.gid;
+  const bool changes_uid = sets_uid(request) && request.uid != attributes.uid;
+  const bool changes_gid = sets_gid(request) && request.gid != attributes.gid;
   if (changes_uid && !is_superuser(credentials)) return EPERM;
   return changes_gid && !is_group_member(credentials, request.gid) ? EPERM : 0;
 }
 
-void clear_setid_bits(const Request& request, Attributes& attributes) {
-  const bool changes_owner = (request.flags & (kSetUid | kSetGid)) && !S_ISDIR(attributes.mode);
-  const bool writes_unprivileged = (request.flags & kSetSize) && !is_superuser(request.credentials);
-  if (!changes_owner && !writes_unprivileged) return;
-  attributes.mode &= ~S_ISUID;
-  if ((attributes.mode & S_IXGRP) || !is_group_member(request.credentials, attributes.gid)) {
-    attributes.mode &= ~S_ISGID;
+void drop_privileges(const Request& request, ModelInode& inode) {
+  const bool is_chown = is_file_chown(request, inode.attributes);
+  if (!is_chown && !(request.flags & kSetSize)) return;
+  inode.xattrs.erase("security.capability");
+  if (is_chown || !is_superuser(request.credentials)) {
+    inode.attributes.mode &= ~get_cleared_bits(request.credentials, inode.attributes);
   }
 }
 
-int set_attributes(const Request& request, Attributes& attributes) {
+int set_attributes(const Request& request, ModelInode& inode) {
+  Attributes& attributes = inode.attributes;
   if (const int error = check_truncation(request, attributes)) return error;
   if ((request.flags & kSetMode) && S_ISLNK(attributes.mode)) return EOPNOTSUPP;
   if (const int error = check_mode_and_owner_change(request, attributes)) return error;
   if (const int error = check_time_change(request, attributes)) return error;
-  clear_setid_bits(request, attributes);
-  if (request.flags & kSetUid) attributes.uid = request.uid;
-  if (request.flags & kSetGid) attributes.gid = request.gid;
+  drop_privileges(request, inode);
+  if (sets_uid(request)) attributes.uid = request.uid;
+  if (sets_gid(request)) attributes.gid = request.gid;
   if (request.flags & kSetMode) {
     attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
     if (!is_group_member(request.credentials, attributes.gid)) attributes.mode &= ~S_ISGID;
@@ -158,7 +179,7 @@ int read_inode(const Request& request, const ModelInode& inode, std::string& val
 
 // May leave `inode` partly changed on failure.
 int change_inode(const Request& request, ModelInode& inode) {
-  if (request.operation == Operation::kSetattr) return set_attributes(request, inode.attributes);
+  if (request.operation == Operation::kSetattr) return set_attributes(request, inode);
   if (request.operation == Operation::kSetXattr) return set_xattr(request, inode);
   return remove_xattr(request, inode);
 }

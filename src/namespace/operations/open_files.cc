@@ -65,7 +65,7 @@ Status execute_call(OperationContext& context, const PublishContents& call) {
   Attributes& attributes = node.inode.attributes;
   attributes.size = call.may_shrink ? call.size : std::max(attributes.size, call.size);
   attributes.mtime_ns = context.execution.get_time_ns();
-  if (!is_root(context.user)) clear_set_id_bits(context.user, attributes);
+  remove_privileges_on_write(context.user, node.inode);
   context.response.value = encode(++get_file_state(node).content_version);
   update_node(context.execution, node);
   describe_node(node, context.response);

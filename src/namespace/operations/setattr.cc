@@ -11,12 +11,24 @@ Status check_size(const OperationContext& context, const Inode& inode) {
   return context.has_flag(kOpenForWriting) ? Status{} : check_access(context.user, inode, W_OK);
 }
 
+bool assigns_uid(const OperationContext& context) {
+  return context.has_flag(kSetUid) && context.request.uid != kUnchangedId;
+}
+
+bool assigns_gid(const OperationContext& context) {
+  return context.has_flag(kSetGid) && context.request.gid != kUnchangedId;
+}
+
 Status check_ownership(const OperationContext& context, const Inode& inode) {
   const Request& request = context.request;
   if (is_root(context.user)) return {};
+  const bool changes_mode =
+      !inode.is_directory() &&
+      compute_unprivileged_mode(context.user, inode.attributes) != inode.attributes.mode;
+  if (!assigns_uid(context) && !assigns_gid(context) && !changes_mode) return {};
   const bool is_allowed = is_owner_or_root(context.user, inode) &&
-                          (!context.has_flag(kSetUid) || request.uid == inode.attributes.uid) &&
-                          (!context.has_flag(kSetGid) || request.gid == inode.attributes.gid ||
+                          (!assigns_uid(context) || request.uid == inode.attributes.uid) &&
+                          (!assigns_gid(context) || request.gid == inode.attributes.gid ||
                            is_in_group(context.user, request.gid));
   return {is_allowed ? 0 : EPERM};
 }
@@ -37,12 +49,10 @@ Status check_times(const OperationContext& context, const Inode& inode) {
 void apply_changes(const OperationContext& context, Inode& inode) {
   const Request& request = context.request;
   Attributes& attributes = inode.attributes;
-  if ((context.has_flag(kSetUid | kSetGid) && !inode.is_directory()) ||
-      (context.has_flag(kSetSize) && !is_root(context.user))) {
-    clear_set_id_bits(context.user, attributes);
-  }
-  if (context.has_flag(kSetUid)) attributes.uid = request.uid;
-  if (context.has_flag(kSetGid)) attributes.gid = request.gid;
+  if (context.has_flag(kSetUid | kSetGid)) remove_privileges_on_chown(context.user, inode);
+  if (context.has_flag(kSetSize)) remove_privileges_on_write(context.user, inode);
+  if (assigns_uid(context)) attributes.uid = request.uid;
+  if (assigns_gid(context)) attributes.gid = request.gid;
   if (context.has_flag(kSetMode)) {
     attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
     if (!may_keep_setgid(context.user, attributes)) attributes.mode &= ~S_ISGID;

@@ -7,6 +7,7 @@
 
 #include "bench/checker/checker.h"
 #include "unit/bench/kernel_file_system.h"
+#include "unit/bench/privilege_cases.h"
 #include "unit/bench/random_requests.h"
 #include "unit/bench/temporary_directory.h"
 
@@ -80,6 +81,26 @@ TEST_F(ModelKernelTest, AgreesForSeveralUsersAndTheSuperuser) {
     };
     ASSERT_TRUE(run_in_child_process(compare)) << "seed " << seed;
   }
+}
+
+TEST_F(ModelKernelTest, AgreesOnRemovalOfSetIdBitsAndCapabilities) {
+  if (setxattr(get_directory().c_str(), "trusted.probe", "", 0, 0) != 0) {
+    GTEST_SKIP() << "requires CAP_SYS_ADMIN";
+  }
+  const std::filesystem::path root = get_directory() / "root";
+  std::filesystem::create_directory(root);
+  EXPECT_TRUE(run_in_child_process([&] {
+    KernelFileSystem kernel(root);
+    chmod("/", 0755);
+    std::vector<Call> history;
+    for (const Request& request : list_privilege_requests()) {
+      const auto time = static_cast<int64_t>(history.size());
+      history.push_back({request, kernel.execute_request(request).value(), time, time});
+    }
+    const CheckResult result = check_history(history);
+    std::cerr << result.explanation;
+    return result.verdict == Verdict::kLinearizable;
+  }));
 }
 
 TEST_F(ModelKernelTest, AgreesForOneUnprivilegedUser) {

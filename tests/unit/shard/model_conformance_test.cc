@@ -5,6 +5,7 @@
 
 #include "bench/checker/checker.h"
 #include "shard/shard.h"
+#include "unit/bench/privilege_cases.h"
 #include "unit/bench/random_requests.h"
 
 namespace canopy {
@@ -107,6 +108,12 @@ TEST(ModelConformanceTest, AgreesOnRandomRequests) {
     const std::string difference = run.find_difference();
     ASSERT_TRUE(difference.empty()) << "seed " << seed << ": " << difference;
   }
+}
+
+TEST(ModelConformanceTest, AgreesOnRemovalOfSetIdBitsAndCapabilities) {
+  ConformanceRun run;
+  for (const Request& request : list_privilege_requests()) run.execute_request(request);
+  EXPECT_EQ(run.find_difference(), "");
 }
 
 TEST(ModelConformanceTest, FollowsAtMostFortySymlinksPerPath) {

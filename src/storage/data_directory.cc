@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kFormatVersion = 1;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kTemporaryIdentityName = "identity.tmp";
+constexpr std::string_view kChecksumLabel = "checksum=";
 
 // The decimal number after the first `label` in `text`, or 0.
 uint64_t parse_number_after(std::string_view text, std::string_view label) {
@@ -26,7 +27,14 @@ std::string format_identity(const DirectoryIdentity& identity) {
   const std::string fields =
       fmt::format("canopy_format_version={}\ncluster_id={}\nserver_id={}\ncreated_ns={}\n",
                   kFormatVersion, identity.cluster_id, identity.server, identity.created_ns);
-  return fmt::format("{}checksum={}\n", fields, compute_checksum(fields, 0));
+  return fmt::format("{}{}{}\n", fields, kChecksumLabel, compute_checksum(fields, 0));
+}
+
+// Every format version ends its fields with this checksum of them.
+bool has_wrong_checksum(std::string_view text) {
+  const size_t offset = text.find(kChecksumLabel);
+  return offset != std::string_view::npos &&
+         parse_number_after(text, kChecksumLabel) != compute_checksum(text.substr(0, offset), 0);
 }
 
 }  // namespace
@@ -39,6 +47,7 @@ DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
     : disk_(disk), new_identity_(identity), file_sizes_(disk.list_files()) {
   if (!file_sizes_.contains(kIdentityName)) return;
   const std::string text = disk.read_file(kIdentityName, 0, kDiskBlockSize);
+  if (has_wrong_checksum(text)) return;
   const uint64_t version = parse_number_after(text, "canopy_format_version=");
   if (version > kFormatVersion) {
     throw DiskError(fmt::format(

@@ -80,6 +80,20 @@ TEST_F(LogStoreTest, RefusesNewerFormat) {
               ThrowsMessage<DiskError>(HasSubstr("format version 2")));
 }
 
+TEST_F(LogStoreTest, QuarantinesIdentityWithAnyFlippedBit) {
+  wait_until_durable(log->mark_intact(0));
+  const SimulatedDisk::Snapshot original = disk.take_snapshot();
+  for (size_t bit = 0; bit < 8 * original.at("identity").find(' '); ++bit) {
+    edit_files([&](auto& files) {
+      files = original;
+      char& byte = files.at("identity")[bit / 8];
+      byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+    });
+    ASSERT_TRUE(crash_and_recover().empty()) << "bit=" << bit;
+    ASSERT_THAT(log->get_damage_report(), HasSubstr("identity")) << "bit=" << bit;
+  }
+}
+
 TEST_F(LogStoreTest, TruncatesLogDespiteIdleReplicaWithUncommittedEntry) {
   log->mark_intact(0);
   append_entry(0, 1);

@@ -241,17 +241,27 @@ class Controller::Components {
   void read_map(
       std::optional<ServerId> server_ahead, Completion on_completion = [](bool) {}) {
     is_request_pending_ = true;
-    store_.read_value(key_, [this, server_ahead, on_completion = std::move(on_completion)](
-                                const std::optional<VersionedValue>& result) {
+    const auto handle_result = [this, server_ahead, on_completion = std::move(on_completion)](
+                                   const std::optional<VersionedValue>& result) {
       handle_read_result(result, server_ahead);
       on_completion(failure_cause_.empty());
+    };
+    store_.read_value(key_, [=, this](const std::optional<VersionedValue>& result) {
+      const bool may_be_stale =
+          result && (result->revision < stored_.revision || (server_ahead && *result == stored_));
+      if (!may_be_stale) return handle_result(result);
+      mark_trace_point("controller.confirm_read");
+      store_.compare_and_swap(key_, kImpossibleRevision, "",
+                              [=](const std::optional<SwapResult>& swap) {
+                                handle_result(swap ? std::optional(swap->current) : std::nullopt);
+                              });
     });
   }
 
   void handle_read_result(const std::optional<VersionedValue>& result,
                           std::optional<ServerId> server_ahead) {
-    if (!result) return fail_request("a read from etcd failed or timed out");
-    // The read is linearizable, so it returns every map that a server had seen before it began.
+    if (!result) return fail_request("cannot read from etcd: " + store_.get_failure_cause());
+    // The result is at least as recent as every map that a server had seen before the read began.
     if (server_ahead && *result == stored_) return report_lost_map(*server_ahead);
     finish_request(*result);
   }

@@ -1,13 +1,18 @@
 #include "io/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+#include <condition_variable>
 #include <csignal>
 #include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "io/address.h"
@@ -19,6 +24,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kTimeout(1);
+// A healthy etcd answers well before the first repetition.
+constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
+constexpr std::chrono::milliseconds kRepeatInterval(50);
+constexpr size_t kMaxAttemptCount = kTimeout / kRepeatInterval;
 
 std::unique_ptr<httplib::SSLClient> make_client(const std::string& endpoint, const TlsFiles& tls) {
   const auto [host, port] = parse_address(endpoint);
@@ -33,9 +42,26 @@ std::unique_ptr<httplib::SSLClient> make_client(const std::string& endpoint, con
   return client;
 }
 
+std::string describe_error(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "cannot connect";
+    case httplib::Error::SSLConnection:
+      return "the TLS handshake failed or timed out; a new etcd member completes none without a "
+             "quorum, so read its log";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is not from the configured CA, or does not name this host";
+    case httplib::Error::Read:
+      return "no response; etcd may have no quorum, or may have refused the controller's key";
+    default:
+      return "HTTPS error: " + httplib::to_string(error);
+  }
+}
+
 Json send_request(httplib::SSLClient& client, const char* path, const Json& request) {
   const auto result = client.Post(path, request.dump(), "application/json");
-  if (!result) throw std::runtime_error("HTTPS error: " + httplib::to_string(result.error()));
+  if (!result) throw std::runtime_error(describe_error(result.error()));
   Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
   if (result->status != 200 || !response.contains("header")) {
     throw std::runtime_error(
@@ -55,9 +81,13 @@ VersionedValue parse_range_response(const Json& response) {
   return result;
 }
 
-SwapResult parse_transaction_response(const Json& response, const std::string& written_value) {
+SwapResult parse_transaction_response(const Json& response, int64_t expected_revision,
+                                      const std::string& written_value) {
   if (!response.value("succeeded", false)) {
-    return {false, parse_range_response(response.at("responses").at(0).at("response_range"))};
+    const VersionedValue current =
+        parse_range_response(response.at("responses").at(0).at("response_range"));
+    // Another attempt of this request may have written the value.
+    return {current.revision > expected_revision && current.value == written_value, current};
   }
   const int64_t revision = std::stoll(response.at("header").at("revision").get<std::string>());
   return {true, {written_value, revision}};
@@ -73,54 +103,135 @@ void block_sigpipe() {
 
 }  // namespace
 
+// One thread runs the requests in order, and each attempt blocks a thread of a pool.
 class EtcdStore::Worker {
  public:
-  Worker(EventLoop& loop, const EtcdConfiguration& configuration) : loop_(loop) {
+  Worker(EventLoop& loop, const EtcdConfiguration& configuration)
+      : loop_(loop), tls_(configuration.tls) {
     for (const std::string& address : configuration.endpoints) {
-      endpoints_.push_back({address, make_client(address, configuration.tls)});
+      endpoints_.push_back({address, make_client(address, tls_)});
     }
-    asio::post(thread_, block_sigpipe);
   }
 
   template <typename Result, typename Parse>
   void submit_request(const char* path, Json request, Parse parse_response,
                       std::function<void(std::optional<Result>)> callback) {
-    asio::post(thread_, [this, path, request = std::move(request),
-                         parse_response = std::move(parse_response),
-                         callback = std::move(callback)]() mutable {
-      std::optional<Result> result;
-      try {
-        result = parse_response(send_request(*endpoints_[endpoint_index_].client, path, request));
-        record_outcome(path, "");
-      } catch (const std::exception& error) {
-        record_outcome(path, error.what());
-      }
-      loop_.post(
-          [callback = std::move(callback), result = std::move(result)] { callback(result); });
-    });
+    asio::post(
+        request_thread_,
+        [this, call = std::make_shared<Call>(Call{path, std::move(request)}),
+         parse_response = std::move(parse_response), callback = std::move(callback)]() mutable {
+          std::optional<Result> result;
+          std::string cause;
+          try {
+            result = parse_response(execute_call(call));
+          } catch (const std::exception& error) {
+            cause = error.what();
+          }
+          loop_.post([this, callback = std::move(callback), result = std::move(result), cause] {
+            if (!result) failure_cause_ = cause;
+            callback(result);
+          });
+        });
   }
+
+  const std::string& get_failure_cause() const { return failure_cause_; }
 
  private:
   struct Endpoint {
     std::string address;
-    std::unique_ptr<httplib::SSLClient> client;
+    std::unique_ptr<httplib::SSLClient> idle_client;
     // By path, because an etcd that has exceeded its quota fails only writes.
     std::map<std::string_view, std::string> last_failures;
   };
 
-  // Logs only changes. `failure` is empty after a success.
-  void record_outcome(std::string_view path, const std::string& failure) {
-    Endpoint& endpoint = endpoints_[endpoint_index_];
-    if (!failure.empty()) endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  struct Call {
+    const char* path = nullptr;
+    Json request;
+    std::optional<Json> response;
+    size_t running_count = 0;
+    std::map<size_t, std::string> failures;  // By endpoint index.
+  };
+
+  Json execute_call(const std::shared_ptr<Call>& call) {
+    std::unique_lock lock(mutex_);
+    const auto start_time = std::chrono::steady_clock::now();
+    const size_t first_index = preferred_index_;
+    for (size_t attempt = 0; call->failures.size() < endpoints_.size() &&
+                             std::chrono::steady_clock::now() < start_time + kTimeout;
+         ++attempt) {
+      ++call->running_count;
+      asio::post(attempt_threads_,
+                 [this, call, index = (first_index + attempt) % endpoints_.size()] {
+                   run_attempt(*call, index);
+                 });
+      attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : kRepeatInterval,
+                              [&] { return call->response || call->running_count == 0; });
+      if (call->response) return *call->response;
+    }
+    // An attempt that is slow may outlast those that failed.
+    attempt_ended_.wait_until(lock, start_time + kTimeout,
+                              [&] { return call->response || call->running_count == 0; });
+    if (call->response) return *call->response;
+    std::vector<std::string> causes;
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      causes.push_back(fmt::format(
+          "{}: {}", endpoints_[index].address,
+          call->failures.try_emplace(index, "no response; it may have no quorum").first->second));
+    }
+    throw std::runtime_error(fmt::to_string(fmt::join(causes, ". ")));
+  }
+
+  void run_attempt(Call& call, size_t index) {
+    Endpoint& endpoint = endpoints_[index];
+    std::unique_lock lock(mutex_);
+    // The call has ended while this attempt waited for a thread.
+    if (call.response || call.failures.size() == endpoints_.size()) {
+      --call.running_count;
+      return attempt_ended_.notify_one();
+    }
+    std::unique_ptr<httplib::SSLClient> client = std::move(endpoint.idle_client);
+    lock.unlock();
+    block_sigpipe();
+    Json response;
+    std::string failure;
+    try {
+      if (client == nullptr) client = make_client(endpoint.address, tls_);
+      response = send_request(*client, call.path, call.request);
+    } catch (const std::exception& error) {
+      failure = error.what();
+    }
+    lock.lock();
+    if (endpoint.idle_client == nullptr) endpoint.idle_client = std::move(client);
+    --call.running_count;
+    if (call.response) return;
+    if (failure.empty()) {
+      call.response = std::move(response);
+      preferred_index_ = index;
+    } else {
+      call.failures[index] = failure;
+    }
+    log_change(endpoint, call.path, failure);
+    attempt_ended_.notify_one();
+  }
+
+  // `failure` is empty after a success.
+  static void log_change(Endpoint& endpoint, std::string_view path, const std::string& failure) {
     if (std::exchange(endpoint.last_failures[path], failure) == failure) return;
     if (failure.empty()) return spdlog::info("etcd at {} is available", endpoint.address);
     spdlog::warn("etcd at {} is unavailable: {}", endpoint.address, failure);
   }
 
   EventLoop& loop_;
+  const TlsFiles tls_;
+  std::string failure_cause_;  // Used by the event loop only.
+
+  std::mutex mutex_;  // Guards the next two fields, and what attempts write to a Call.
   std::vector<Endpoint> endpoints_;
-  size_t endpoint_index_ = 0;
-  asio::thread_pool thread_{1};
+  size_t preferred_index_ = 0;
+  std::condition_variable attempt_ended_;
+
+  asio::thread_pool attempt_threads_{kMaxAttemptCount};
+  asio::thread_pool request_thread_{1};
 };
 
 EtcdStore::EtcdStore(EventLoop& loop, const EtcdConfiguration& configuration)
@@ -146,11 +257,24 @@ void EtcdStore::compare_and_swap(const std::string& key, int64_t expected_revisi
   request["success"][0]["request_put"] = {{"key", encoded_key},
                                           {"value", absl::Base64Escape(value)}};
   request["failure"][0]["request_range"] = {{"key", encoded_key}};
-  auto parse_response = [value = std::move(value)](const Json& response) {
-    return parse_transaction_response(response, value);
+  auto parse_response = [expected_revision, value = std::move(value)](const Json& response) {
+    return parse_transaction_response(response, expected_revision, value);
   };
   worker_->submit_request("/v3/kv/txn", std::move(request), std::move(parse_response),
                           std::move(callback));
+}
+
+std::string EtcdStore::get_failure_cause() const { return worker_->get_failure_cause(); }
+
+bool is_supported_etcd_version(std::string_view version) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(version), absl::ByAnyChar(".-+"));
+  std::array<int, 3> numbers{};
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (index >= parts.size() || !absl::SimpleAtoi(parts[index], &numbers.at(index))) return false;
+  }
+  return numbers >= std::array{3, 5, 6} ||
+         (numbers >= std::array{3, 4, 22} && numbers < std::array{3, 5, 0});
 }
 
 std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, const TlsFiles& tls) {
@@ -158,10 +282,14 @@ std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, cons
   block_sigpipe();
   try {
     send_request(*client, "/v3/kv/range", {{"key", absl::Base64Escape("/canopy/")}});
+    const std::string version =
+        send_request(*client, "/v3/maintenance/status", Json::object()).value("version", "");
+    if (is_supported_etcd_version(version)) return std::nullopt;
+    return fmt::format(
+        "it has version {:?}, which can lose writes; expected 3.4.22, 3.5.6 or later", version);
   } catch (const std::runtime_error& error) {
     return error.what();
   }
-  return std::nullopt;
 }
 
 }  // namespace canopy

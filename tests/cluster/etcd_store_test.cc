@@ -100,11 +100,38 @@ TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
   EXPECT_EQ(try_read().value().value, "durable");
 }
 
-TEST_F(EtcdStoreTest, MovesToNextEndpointAfterFailure) {
-  open_store({format_loopback_address(ports_.first_port + 2), address_}, controller_keys_);
+TEST_F(EtcdStoreTest, RepeatsRequestAtNextEndpointAfterRefusalOrSilence) {
+  const std::string other_address = format_loopback_address(ports_.first_port + 2);
+  open_store({other_address}, controller_keys_);
   EXPECT_FALSE(try_read());
+  EXPECT_EQ(store_->get_failure_cause(), other_address + ": cannot connect");
+  open_store({other_address, address_}, controller_keys_);
   EXPECT_TRUE(try_read());
-  EXPECT_TRUE(try_read());
+
+  httplib::Server silent_endpoint;  // Listens, but accepts nothing.
+  const int silent_port = silent_endpoint.bind_to_any_port("127.0.0.1");
+  open_store({format_loopback_address(silent_port), address_}, controller_keys_);
+  EXPECT_TRUE(swap_value(0, "value").is_swapped);
+}
+
+TEST_F(EtcdStoreTest, ReportsSuccessOfSwapThatAnEarlierAttemptHasApplied) {
+  const SwapResult first = swap_value(0, "value");
+  const SwapResult repeated = swap_value(0, "value");
+  EXPECT_TRUE(repeated.is_swapped);
+  EXPECT_EQ(repeated.current, first.current);
+  const SwapResult read = swap_value(kImpossibleRevision, "value");
+  EXPECT_FALSE(read.is_swapped);
+  EXPECT_EQ(read.current, first.current);
+}
+
+TEST_F(EtcdStoreTest, AcceptsOnlyVersionsThatLoseNoWrite) {
+  EXPECT_EQ(probe_etcd_endpoint(address_, controller_keys_), std::nullopt);
+  for (const char* version : {"3.4.22", "3.4.42", "3.5.6", "3.6.0-rc.1", "3.10.0", "4.0.0"}) {
+    EXPECT_TRUE(is_supported_etcd_version(version)) << version;
+  }
+  for (const char* version : {"3.3.27", "3.4.21", "3.5.0", "3.5.5", "3.5", "", "etcd"}) {
+    EXPECT_FALSE(is_supported_etcd_version(version)) << version;
+  }
 }
 
 TEST_F(EtcdStoreTest, VerifiesCertificateOfEtcd) {

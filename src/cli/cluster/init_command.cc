@@ -189,7 +189,10 @@ void write_controller_bundles(const InitOptions& options, const TlsFiles& etcd_k
 // Returns the controllers' key.
 TlsFiles write_etcd_bundles(const InitOptions& options) {
   const Path key_directory = options.directory / "etcd-keys";
-  generate_etcd_keys(key_directory, options.etcd.endpoints);
+  // etcd checks a peer's source address, which is 127.0.0.1 for every loopback destination.
+  std::vector<std::string> addresses = options.etcd.endpoints;
+  if (addresses.front().starts_with("127.")) addresses.emplace_back("127.0.0.1:1");
+  generate_etcd_keys(key_directory, addresses);
   const std::vector<EtcdMember> members = list_etcd_members(options);
   for (const EtcdMember& member : members) {
     const Path bundle = options.directory / member.name;

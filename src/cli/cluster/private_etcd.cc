@@ -42,9 +42,10 @@ std::string format_etcd_configuration(const EtcdMember& member,
       {"initial-cluster", peers},
       {"client-transport-security", security},
       {"peer-transport-security", security},
-      // A restart takes up to two election timeouts.
-      {"heartbeat-interval", 50},
-      {"election-timeout", members.size() == 1 ? 250 : 1000},
+      // An election takes one to two timeouts, which overlap the detection of a silent server.
+      {"heartbeat-interval", 25},
+      {"election-timeout", 250},
+      {"pre-vote", true},  // Otherwise a member that returns forces an election.
       {"auto-compaction-mode", "revision"},
       {"auto-compaction-retention", "1000"},
       {"enable-grpc-gateway", true},

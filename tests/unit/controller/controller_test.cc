@@ -37,7 +37,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
 
   void read_value(const std::string&,
                   std::function<void(std::optional<VersionedValue>)> callback) override {
-    completion = [this, callback] { callback(stored); };
+    completion = [this, callback] { callback(stale_value.value_or(stored)); };
   }
   void compare_and_swap(const std::string&, int64_t expected_revision, std::string value,
                         std::function<void(std::optional<SwapResult>)> callback) override {
@@ -53,6 +53,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   Nanoseconds now_ns = kSecond;
   std::string refusal_cause;
   VersionedValue stored;
+  std::optional<VersionedValue> stale_value;  // The result of every read.
   bool is_over_quota = false;
   std::function<void()> completion;
 };
@@ -213,6 +214,23 @@ TEST_F(ControllerTest, LearnsOfSwapThatTookEffectAfterItsTimeout) {
   environment.stored = {encode(map), environment.stored.revision + 1};
   run_for(5 * kSecond);
   EXPECT_EQ(get_map().version, map.version);
+}
+
+TEST_F(ControllerTest, IgnoresStaleReads) {
+  run_for(5 * kSecond);
+  environment.stale_value = environment.stored;
+  ClusterMap map = get_map();
+  ++map.version;
+  environment.stored = {encode(map), environment.stored.revision + 1};
+  ServerReport report = make_report(0);
+  report.map_version = map.version;
+  send_report(0, report);
+  run_turns();
+  for (int step = 0; step < 10; ++step) {
+    run_for(500 * kMillisecond);
+    EXPECT_EQ(get_map().version, map.version);
+  }
+  EXPECT_EQ(environment.refusal_cause, "");
 }
 
 TEST_F(ControllerTest, NeverRegistersReplacedProcessAgain) {

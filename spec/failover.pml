@@ -38,12 +38,13 @@ typedef Replica {
 
 typedef Epoch {
   byte primary = NO_SERVER; /* NO_SERVER once that incarnation has ended or moved on. */
-  byte members;             /* The replicas to seal. */
+  byte sealed_members;      /* The replicas to seal. */
+  byte members;             /* Differs from `voters` until a member change has ended. */
   byte voters;
-  bool is_activated;
   short log; /* The primary's, from the moment that it appended its marker. */
   short acknowledged[SERVER_COUNT];
-  short majority_log;
+  short majority_log;        /* On a majority of the voters. */
+  short member_majority_log; /* On a majority of `members`. */
   short committed;
 }
 
@@ -84,7 +85,7 @@ inline collect_promise(member) {
 #define HAS_INTACT_QUORUM HAS_TWO(self.intact_promises)
 #endif
 #define IS_SEALED \
-  (HAS_TWO(self.eligible_promises) || (self.promises == current.members && HAS_INTACT_QUORUM))
+  (HAS_TWO(self.eligible_promises) || (self.promises == current.sealed_members && HAS_INTACT_QUORUM))
 
 /* Merges states that differ only in an epoch that every replica has left. */
 inline forget_finished_epoch(previous) {
@@ -122,24 +123,38 @@ inline advance_commit() {
 #ifndef NO_MARKER_RULE
   WHEN(entries < MARKER(self.epoch)) entries = 0 END_WHEN;
 #endif
-  WHEN(CONTAINS(current.voters, server))
-    FOR_EACH(first, SERVER_COUNT)
-      WHEN(first != server)
-        current.majority_log = current.majority_log | (entries & current.acknowledged[first])
-      END_WHEN
-    END_FOR;
-    current.acknowledged[server] = current.acknowledged[server] | entries;
-    /* It no longer matters who acknowledged these, and forgetting it merges states. */
-    FOR_EACH(first, SERVER_COUNT)
-      current.acknowledged[first] = current.acknowledged[first] & ~current.majority_log
-    END_FOR
+  FOR_EACH(first, SERVER_COUNT)
+    WHEN(first != server && CONTAINS(current.voters, server) && CONTAINS(current.voters, first))
+      current.majority_log = current.majority_log | (entries & current.acknowledged[first])
+    END_WHEN;
+    WHEN(first != server && CONTAINS(current.members, server) && CONTAINS(current.members, first))
+      current.member_majority_log = current.member_majority_log | (entries & current.acknowledged[first])
+    END_WHEN
+  END_FOR;
+  WHEN(CONTAINS(current.voters | current.members, server))
+    current.acknowledged[server] = current.acknowledged[server] | entries
   END_WHEN;
-#ifdef NO_ACTIVATION_WAIT
-  current.committed = current.majority_log
+#ifdef NO_JOINT_QUORUM
+  entries = current.majority_log;
 #else
-  WHEN(current.is_activated) current.committed = current.majority_log END_WHEN
+  entries = current.majority_log & current.member_majority_log;
 #endif
+  current.committed = current.committed | entries;
+  /* It no longer matters who acknowledged these, and forgetting it merges states. */
+  FOR_EACH(first, SERVER_COUNT)
+    current.acknowledged[first] =
+        current.acknowledged[first] & ~(current.majority_log & current.member_majority_log)
+  END_FOR
 }
+
+#if defined(NO_CONFIRMATION)
+#define IS_CONFIRMED(backups) true
+#elif defined(NO_JOINT_QUORUM)
+#define IS_CONFIRMED(backups) ((backups & epochs[each_epoch].voters) != 0)
+#else
+#define IS_CONFIRMED(backups) \
+  ((backups & epochs[each_epoch].voters) != 0 && (backups & epochs[each_epoch].members) != 0)
+#endif
 
 inline check_properties() {
   entries = 0;
@@ -148,14 +163,16 @@ inline check_properties() {
     entries = entries | epochs[first].committed
   END_FOR;
   /* A primary that lacks a committed entry must be unable to confirm its epoch. */
-  FOR_EACH(first, SERVER_COUNT)
-    second = replicas[first].epoch;
-    WHEN(IS_SERVING(second) && epochs[second].primary != NO_SERVER &&
-#ifndef NO_CONFIRMATION
-         epochs[second].primary != first &&
-#endif
-         replicas[first].is_eligible && CONTAINS(epochs[second].voters, first))
-      CHECK(read_is_current, IS_SUBSET(entries, epochs[second].log))
+  FOR_EACH(each_epoch, EPOCH_COUNT)
+    second = 0;
+    FOR_EACH(first, SERVER_COUNT)
+      WHEN(replicas[first].epoch == each_epoch && replicas[first].is_eligible &&
+           epochs[each_epoch].primary != first)
+        second = second | BIT(first)
+      END_WHEN
+    END_FOR;
+    WHEN(IS_SERVING(each_epoch) && epochs[each_epoch].primary != NO_SERVER && IS_CONFIRMED(second))
+      CHECK(read_is_current, IS_SUBSET(entries, epochs[each_epoch].log))
     END_WHEN
   END_FOR
 }
@@ -200,11 +217,12 @@ inline restart_process() {
 #define STEP(guard, action) d_step { (guard) -> action; advance_commit(); check_properties() }
 #define NEXT_ENTRY LOWEST_BIT(~self.log & -MARKER(self.epoch))
 #define CAN_PROMISE(member) \
-  (self.role == CANDIDATE && member != server && CONTAINS(current.members, member) && \
+  (self.role == CANDIDATE && member != server && CONTAINS(current.sealed_members, member) && \
    replicas[member].epoch == self.epoch)
 /* A server without a vote may be catching up to join in a later epoch. */
 #define HAS_STREAM \
-  (CONTAINS(current.voters, server) || (IS_SERVING(self.epoch) && self.epoch + 1 < EPOCH_COUNT))
+  (CONTAINS(current.voters | current.members, server) || \
+   (IS_SERVING(self.epoch) && self.epoch + 1 < EPOCH_COUNT))
 #ifdef NO_CATCH_UP_TO_APPENDED
 #define CATCH_UP_LOG current.committed
 #else
@@ -258,8 +276,8 @@ inline raise_epoch() {
       map_epoch++;
       epochs[map_epoch].primary = primary;
       epochs[map_epoch].members = map_members;
-      epochs[map_epoch].voters = second;
-      epochs[map_epoch].is_activated = second == map_members
+      epochs[map_epoch].sealed_members = map_members;
+      epochs[map_epoch].voters = second
     END_WHEN;
     primary = 0;
     omitted = 0
@@ -279,7 +297,8 @@ init {
     d_step {
       epochs[0].primary = 0;
       epochs[0].voters = map_members;
-      epochs[0].is_activated = true;
+      epochs[0].members = map_members;
+      epochs[0].member_majority_log = MARKER(0);
       epochs[0].log = MARKER(0);
       epochs[0].majority_log = MARKER(0);
       epochs[0].committed = MARKER(0);
@@ -298,9 +317,16 @@ end:
   do
   :: atomic { map_epoch + 1 < EPOCH_COUNT -> raise_epoch() }
   :: d_step {
-       !epochs[map_epoch].is_activated && IS_MARKER_DURABLE;
-       epochs[map_epoch].is_activated = true;
-       map_members = epochs[map_epoch].voters
+       epochs[map_epoch].voters != map_members && IS_MARKER_DURABLE;
+       map_members = epochs[map_epoch].voters;
+       epochs[map_epoch].members = map_members;
+       epochs[map_epoch].member_majority_log = epochs[map_epoch].majority_log
+     }
+  /* The joining server loses its vote. */
+  :: d_step {
+       epochs[map_epoch].voters != map_members;
+       epochs[map_epoch].voters = map_members;
+       epochs[map_epoch].majority_log = epochs[map_epoch].member_majority_log
      }
   od
 }

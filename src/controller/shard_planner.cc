@@ -314,6 +314,12 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
     entry.change.reset();
     return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
   }
+  // The epoch continues, because the members have had a vote in each of its commits.
+  if (entry.change && entry.change->is_voting &&
+      contains_server(primary->silent_backups, entry.change->joining)) {
+    entry.change->is_voting = false;
+    return fmt::format("server {} loses its vote, because it syncs nothing", entry.change->joining);
+  }
   if (!primary->is_serving || !primary->is_eligible) return std::nullopt;
   if (entry.change) return continue_change(shard, *primary);
   if (Decision decision = start_change(shard, *primary)) return decision;

@@ -48,15 +48,15 @@ void BackupLink::handle_session_start(const SessionStart& start) {
   }
 }
 
-bool BackupLink::handle_append_reply(const AppendReply& reply) {
+void BackupLink::handle_append_reply(const AppendReply& reply) {
   record_reply();
   capacity_level_ = reply.capacity_level;
-  if (reply.session != session_ || !is_streaming()) return false;
+  if (reply.session != session_ || !is_streaming()) return;
   durable_index_ = std::max(durable_index_, reply.durable_index);
   window_index_ = std::max(window_index_, durable_index_);
   sent_index_ = std::max(sent_index_, durable_index_);
   is_eligible_ = reply.is_eligible;
-  return is_eligible_;
+  if (is_eligible_) confirmed_round_ = std::max(confirmed_round_, reply.round);
 }
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {

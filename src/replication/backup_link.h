@@ -15,6 +15,8 @@ class BackupLink {
   BackupLink(ReplicaContext& context, ServerId backup);
 
   uint64_t get_durable_index() const { return durable_index_; }
+  // The highest round in which the backup has confirmed the epoch.
+  uint64_t get_confirmed_round() const { return confirmed_round_; }
   bool is_silent() const { return context_.process.has_timed_out(heard_ns_); }
   CapacityLevel get_capacity_level() const { return capacity_level_; }
   // Whether an answer of the backup would confirm the epoch.
@@ -28,8 +30,7 @@ class BackupLink {
   uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
 
   void handle_session_start(const SessionStart& start);
-  // Returns whether `reply` confirms its round.
-  bool handle_append_reply(const AppendReply& reply);
+  void handle_append_reply(const AppendReply& reply);
   void handle_snapshot_reply(const SnapshotReply& reply);
   void handle_disconnect();
 
@@ -58,6 +59,7 @@ class BackupLink {
   uint64_t sent_index_ = 0;
   uint64_t window_index_ = 0;  // The window begins after this entry.
   uint64_t durable_index_ = 0;
+  uint64_t confirmed_round_ = 0;
   bool is_eligible_ = false;
   CapacityLevel capacity_level_ = CapacityLevel::kNormal;
 

@@ -21,8 +21,8 @@ inline bool contains_server(const std::vector<ServerId>& servers, ServerId serve
   return absl::c_linear_search(servers, server);
 }
 
-// Whether the voters are the set that the next primary must seal. An epoch commits nothing before
-// that. A new shard is a change from the empty set.
+// Whether the voters are the set that the next primary must seal. Until then, a commit needs a
+// majority of the members too. A new shard, which has none, commits nothing.
 inline bool is_activated(const ShardEntry& entry) {
   return !entry.members.empty() && !(entry.change && entry.change->is_voting);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "replication/membership.h"
@@ -10,10 +11,10 @@
 
 namespace canopy {
 
-static_assert(get_majority(kMaxMemberCount) == 2, "The primary and one backup are a majority.");
-
 Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
-    : context_(context), disk_progress_ns_(context.process.detector_clock.read_ns()) {
+    : context_(context),
+      marker_ns_(context.process.detector_clock.read_ns()),
+      disk_progress_ns_(marker_ns_) {
   mark_trace_point("replication.append_marker");
   context_.store.append_marker(context_.epoch);
   marker_index_ = context_.store.get_log().get_last_index();
@@ -22,14 +23,36 @@ Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
 
 void Primary::set_members(const ShardEntry& entry) {
   voters_ = list_voters(entry);
-  is_activated_ = is_activated(entry);
+  old_members_ = is_activated(entry) ? std::vector<ServerId>() : entry.members;
+  is_new_shard_ = entry.members.empty();
   CHECK_INVARIANT(contains_server(voters_, context_.process.server), "server={} voters={}",
                   context_.process.server, fmt::join(voters_, ","));
-  std::vector<ServerId> backups = voters_;
+  std::vector<ServerId> backups = list_hosts(entry);
   std::erase(backups, context_.process.server);
-  if (entry.change) backups.push_back(entry.change->joining);
   std::erase_if(links_, [&](const auto& link) { return !contains_server(backups, link.first); });
   for (const ServerId backup : backups) links_.try_emplace(backup, context_, backup);
+}
+
+template <typename GetValue>
+uint64_t Primary::find_majority_value(const std::vector<ServerId>& servers, uint64_t own_value,
+                                      GetValue get_backup_value) const {
+  static_assert(kMaxMemberCount == 3);
+  std::array<uint64_t, kMaxMemberCount> values{};
+  for (size_t index = 0; index < servers.size(); ++index) {
+    values.at(index) = servers[index] == context_.process.server
+                           ? own_value
+                           : std::invoke(get_backup_value, links_.at(servers[index]));
+  }
+  const auto [lower, higher] = std::minmax(values[0], values[1]);
+  return servers.size() == 1 ? values[0] : std::clamp(values[2], lower, higher);
+}
+
+// The next primary seals whichever of the two sets etcd then holds, so both must have each commit.
+template <typename GetValue>
+uint64_t Primary::find_quorum_value(uint64_t own_value, GetValue get_backup_value) const {
+  const uint64_t value = find_majority_value(voters_, own_value, get_backup_value);
+  if (old_members_.empty()) return value;
+  return std::min(value, find_majority_value(old_members_, own_value, get_backup_value));
 }
 
 uint64_t Primary::get_uncommitted_bytes() const {
@@ -65,9 +88,10 @@ void Primary::handle_message(ServerId sender, const ReplicationMessage& message)
   if (found == links_.end()) return;
   BackupLink& link = found->second;
   if (const auto* reply = std::get_if<AppendReply>(&message)) {
-    if (link.handle_append_reply(*reply) && reply->round > confirmed_round_ &&
-        contains_server(voters_, sender)) {
-      confirmed_round_ = reply->round;
+    link.handle_append_reply(*reply);
+    const uint64_t round = find_quorum_value(round_, &BackupLink::get_confirmed_round);
+    if (round > confirmed_round_) {
+      confirmed_round_ = round;
       fastest_backup_ = sender;
     }
   } else if (const auto* start = std::get_if<SessionStart>(&message)) {
@@ -83,20 +107,14 @@ void Primary::handle_disconnect(ServerId server) {
 
 // Entries of earlier epochs commit only together with the marker.
 void Primary::advance_commit() {
-  uint64_t highest_index = context_.store.get_durable_index();
-  uint64_t majority_index = voters_.size() == 1 ? highest_index : 0;
-  for (const auto& [backup, link] : links_) {
-    if (!contains_server(voters_, backup)) continue;
-    majority_index = std::max(majority_index, std::min(highest_index, link.get_durable_index()));
-    highest_index = std::max(highest_index, link.get_durable_index());
-  }
-  if (majority_index >= marker_index_ && !is_marker_durable_) {
+  const uint64_t own_index = context_.store.get_durable_index();
+  if (!is_marker_durable_ &&
+      find_majority_value(voters_, own_index, &BackupLink::get_durable_index) >= marker_index_) {
     mark_trace_point("replication.sync_marker");
     is_marker_durable_ = context_.process.is_report_stale = true;
   }
-  if (is_marker_durable_ && is_activated_) {
-    context_.store.commit_through(std::max(majority_index, marker_index_));
-  }
+  const uint64_t quorum_index = find_quorum_value(own_index, &BackupLink::get_durable_index);
+  if (quorum_index >= marker_index_ && !is_new_shard_) context_.store.commit_through(quorum_index);
 }
 
 void Primary::begin_serving() {
@@ -107,9 +125,7 @@ void Primary::begin_serving() {
 }
 
 void Primary::check_health() {
-  has_majority_ = voters_.size() == 1 || absl::c_any_of(links_, [&](const auto& link) {
-                    return contains_server(voters_, link.first) && !link.second.is_silent();
-                  });
+  has_majority_ = find_quorum_value(1, std::not_fn(&BackupLink::is_silent)) == 1;
 
   const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
   const uint64_t durable_index = context_.store.get_durable_index();
@@ -179,9 +195,14 @@ Nanoseconds Primary::finish_turn() {
 void Primary::fill_report(ReplicaReport& report) const {
   report.is_marker_durable = is_marker_durable_;
   report.is_serving = is_serving_ && has_majority_;
+  const bool is_marker_overdue =
+      !is_marker_durable_ && context_.process.detector_clock.read_ns() - marker_ns_ >=
+                                 context_.process.settings.disk_timeout_ns;
   for (const auto& [backup, link] : links_) {
     if (link.is_ready()) report.ready_backups.push_back(backup);
-    if (link.is_silent()) report.silent_backups.push_back(backup);
+    if (link.is_silent() || (is_marker_overdue && link.get_durable_index() < marker_index_)) {
+      report.silent_backups.push_back(backup);
+    }
   }
 }
 
@@ -193,9 +214,9 @@ void Primary::fill_status(ReplicaStatus& status) const {
     std::erase(backups, context_.process.server);
     status.problem = fmt::format("no backup answers; start or reconnect server {}",
                                  fmt::join(backups, " or server "));
-  } else if (is_marker_durable_ && !is_activated_) {
+  } else if (is_marker_durable_ && is_new_shard_) {
     status.problem =
-        "the new members are not recorded in the cluster map yet; check that etcd and a controller "
+        "the members are not recorded in the cluster map yet; check that etcd and a controller "
         "are running";
   } else if (is_disk_stalled_) {
     status.problem = "the disk of this server completes no sync; check the device";

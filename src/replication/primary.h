@@ -48,6 +48,13 @@ class Primary : public ReplicaRole {
   void fill_status(ReplicaStatus& status) const override;
 
  private:
+  // The highest value that a majority of `servers` has reached.
+  template <typename GetValue>
+  uint64_t find_majority_value(const std::vector<ServerId>& servers, uint64_t own_value,
+                               GetValue get_backup_value) const;
+  // The same for a majority of the voters and, during a member change, one of the old members.
+  template <typename GetValue>
+  uint64_t find_quorum_value(uint64_t own_value, GetValue get_backup_value) const;
   void advance_commit();
   void begin_serving();
   void check_health();
@@ -59,10 +66,12 @@ class Primary : public ReplicaRole {
 
   ReplicaContext& context_;
   std::vector<ServerId> voters_;
-  std::map<ServerId, BackupLink> links_;  // The other voters, and a joining replica.
-  bool is_activated_ = false;
+  std::vector<ServerId> old_members_;     // Empty unless a joining replica is a voter.
+  std::map<ServerId, BackupLink> links_;  // To all other hosts.
+  bool is_new_shard_ = false;
 
   uint64_t marker_index_ = 0;
+  Nanoseconds marker_ns_;  // On the DetectorClock.
   bool is_marker_durable_ = false;
   bool is_serving_ = false;
 

@@ -46,6 +46,7 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
     }
   }
   apply_map_update(map_, update);
+  map_request_deadlines_ns_.clear();
   network_.set_revoked_keys(map_.revoked_key_ids);
   if (!is_registered_ && has_own_incarnation()) {
     mark_trace_point("server.complete_registration");
@@ -70,6 +71,23 @@ std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage&
   mark_trace_point("server.detect_map_gap");
   report_deadline_ns_ = 0;  // A controller answers a report with what its sender lacks.
   return std::nullopt;
+}
+
+void ControllerLink::request_map_if_behind(NodeId peer, ShardId shard, Epoch epoch) {
+  if (!is_registered_ || shard >= map_.shards.size() || epoch <= map_.shards[shard].epoch) return;
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  Nanoseconds& deadline_ns = map_request_deadlines_ns_[peer];
+  if (now_ns < deadline_ns) return;
+  deadline_ns = now_ns + settings_.replication.heartbeat_interval_ns;
+  mark_trace_point("server.request_map_from_peer");
+  network_.send(peer, TrafficClass::kReplication,
+                encode(MessageType::kSubscribeClusterMap, map_.version));
+}
+
+void ControllerLink::send_map_update(NodeId peer, uint64_t base_version) {
+  if (map_.version <= base_version) return;
+  network_.send(peer, TrafficClass::kReplication,
+                encode(MessageType::kClusterMapUpdate, make_map_update(map_, base_version)));
 }
 
 void ControllerLink::send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,

@@ -1,6 +1,7 @@
 // A server's side of its exchange with the controllers.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,6 +32,11 @@ class ControllerLink {
   // Returns std::nullopt if the map is unchanged. No shard counts as changed until the server is
   // registered, and then all do.
   std::optional<MapChange> handle_message(const ControllerMessage& message);
+  // `peer` has sent a message of `epoch`. A controller can fail after it has sent a map to only
+  // some servers, and those then wait for a primary that does not know its role.
+  void request_map_if_behind(NodeId peer, ShardId shard, Epoch epoch);
+  // Answers that request.
+  void send_map_update(NodeId peer, uint64_t base_version);
   // Sends a report if it differs from the last one, or if one is due. Call at least once per
   // heartbeat.
   void send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,
@@ -51,6 +57,7 @@ class ControllerLink {
   Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
   std::vector<ReplicaReport> reported_replicas_;
   Nanoseconds report_deadline_ns_ = 0;
+  std::map<NodeId, Nanoseconds> map_request_deadlines_ns_;
 };
 
 }  // namespace canopy

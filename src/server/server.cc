@@ -176,8 +176,10 @@ class Server::Components {
 
   void handle_server_message(const Peer& sender, MessageType type, Decoder& decoder) {
     if (type == MessageType::kReplication) {
-      ShardHost* host = find_host(decoder.read<ShardId>());
+      const auto shard = decoder.read<ShardId>();
       const auto epoch = decoder.read<Epoch>();
+      controller_link_.request_map_if_behind(sender.node, shard, epoch);
+      ShardHost* host = find_host(shard);
       if (host == nullptr) return;
       const auto message = decode<ReplicationMessage>(decoder.get_remainder());
       if (is_from_other_incarnation(sender.node.index, message)) {
@@ -189,6 +191,10 @@ class Server::Components {
     } else if (type == MessageType::kRelayedReply) {
       const auto client = decoder.read<NodeId>();
       network_.send(client, TrafficClass::kClient, decoder.get_remainder());
+    } else if (type == MessageType::kSubscribeClusterMap) {
+      controller_link_.send_map_update(sender.node, decoder.read<uint64_t>());
+    } else if (type == MessageType::kClusterMapUpdate) {
+      handle_controller_message(decoder.read<MapUpdate>());
     } else {
       reject_message_type(type, "a server");
     }

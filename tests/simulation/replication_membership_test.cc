@@ -87,20 +87,95 @@ TEST_F(MembershipTest, JoiningReplicaHasNoVoteBeforeItsEpoch) {
   EXPECT_EQ(cluster->wait_for_response(write).error, 0);
 }
 
-TEST_F(MembershipTest, ServesOnlyAfterEtcdHasTheNewMembers) {
+TEST_F(MembershipTest, CommitsOnBothMajoritiesUntilEtcdHasTheNewMembers) {
   start_cluster();
   cluster->crash_server(2);
   wait_until([&] { return get_status(0).epoch == 2; });
   cluster->crash_controller(0);
-  const auto write = start_request(make_create("/a"));
-  EXPECT_TRUE(is_blocked(write));
-  EXPECT_THAT(get_status(0).problem, HasSubstr("new members are not recorded"));
+  create_files(1);
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 2));
 
+  // Servers 0 and 3 are a majority of the new members only, and a failover would seal the old ones.
+  set_paused(1, true);
+  const auto read = start_request(make_stat("/file-0"));
+  cluster->run_for(10 * kMillisecond);
+  const auto write = start_request(make_create("/a"));
+  EXPECT_TRUE(is_blocked(read));
+  EXPECT_TRUE(is_blocked(write));
+
   cluster->restart_controller(0);
+  EXPECT_EQ(cluster->wait_for_response(read).error, 0);
   EXPECT_EQ(cluster->wait_for_response(write).error, 0);
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 3));
+  set_paused(1, false);
 }
+
+TEST_F(MembershipTest, CommitsNothingOnTheOldMembersAloneWhileJoiningServerVotes) {
+  start_cluster();
+  cluster->get_client().send_controller_request(SetServerMode{2, ServerMode::kDrained});
+  wait_until([&] { return get_status(0).epoch == 2; });
+  cluster->crash_controller(0);
+  create_files(1);
+  for (const ServerId server : {1, 3}) set_paused(server, true);
+  const auto write = start_request(make_create("/a"));
+  EXPECT_TRUE(is_blocked(write));
+  for (const ServerId server : {1, 3}) set_paused(server, false);
+  EXPECT_EQ(cluster->wait_for_response(write).error, 0);
+  cluster->restart_controller(0);
+}
+
+// The parameters are the drained server, and the only server that gets the voting epoch's map.
+class ControllerOutageTest : public MembershipTest,
+                             public testing::WithParamInterface<std::tuple<ServerId, ServerId>> {};
+
+TEST_P(ControllerOutageTest, ServesIfControllerFailsWhileItSendsTheVotingEpoch) {
+  const auto [drained_server, informed_server] = GetParam();
+  start_cluster();
+  create_files(1);
+  cluster->get_client().send_controller_request(
+      SetServerMode{drained_server, ServerMode::kDrained});
+  wait_until_joining_server_votes();
+  const Epoch voting_epoch = get_entry().epoch;
+  const FilterId filter = cluster->get_network().add_filter(
+      FilterAction::kDrop, [informed = informed_server](const MessageView& message) {
+        return message.sender.kind == NodeKind::kController &&
+               message.destination != make_server_node(informed);
+      });
+  wait_until(
+      [&, informed = informed_server] { return get_status(informed).epoch == voting_epoch; });
+  cluster->crash_controller(0);
+  release_messages(filter);
+  cluster->run_for(kSecond);
+  create_files(1);
+  EXPECT_EQ(get_status(get_entry().primary).epoch, voting_epoch);
+  EXPECT_TRUE(get_entry().change.has_value());
+  cluster->restart_controller(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, ControllerOutageTest,
+                         testing::Combine(testing::Values(0, 2), testing::Values(0, 1, 2, 3)));
+
+// The parameter is whether only the disk of the joining server fails.
+class FailedJoinTest : public MembershipTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FailedJoinTest, ServesOnMajorityOfMembersIfJoiningServerFailsWithItsVote) {
+  options.server_count = 6;
+  options.controller.replacement_delay_ns = 1000 * kSecond;
+  start_cluster();
+  create_files(20);
+  cluster->get_client().send_controller_request(SetServerMode{2, ServerMode::kDrained});
+  wait_until([&] { return get_entry().change.has_value(); });
+  cluster->crash_server(1);
+  wait_until_joining_server_votes();
+  const ServerId joining = get_entry().change->joining;
+  GetParam() ? cluster->set_disk_stalled(joining, true) : cluster->crash_server(joining);
+  create_files(1);
+  EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 2));
+  cluster->set_disk_stalled(joining, false);
+  for (const ServerId server : {1U, joining}) cluster->restart_server(server);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FailedJoinTest, testing::Bool());
 
 TEST_F(MembershipTest, ChangesMembersOnlyAfterMarkerIsDurableOnNewMajority) {
   start_cluster();

@@ -44,6 +44,14 @@ void add_burst_options(CLI::App& command, WorkloadOptions& options) {
                     "Clients that take part in a burst (0: all)");
   add_number_option(command, "--burst-files", options.burst_file_count, 0, kMaxBenchFileCount,
                     "Files that each burst's tree holds before the run");
+  command.add_flag("--new-burst-clients", options.has_new_burst_clients,
+                   "Each burst's clients have sent nothing before it");
+  add_number_option(command, "--burst-parents", options.burst_parent_count, 0, 1e6,
+                    "Existing directories that hold the tasks' directories (0: the burst's own)");
+  add_number_option(command, "--burst-depth", options.burst_depth, kMinBurstDepth, 100,
+                    "Components of the path of a burst's tree");
+  add_number_option(command, "--burst-listings", options.burst_listing_rate, 0, 1000,
+                    "Listings of a burst's directory per second, each by a new client");
   add_number_option(command, "--pulse-seconds", options.pulse_seconds, 0, kMaxBenchSeconds,
                     "Length of a burst's pulses and pauses (0: continuous)");
   add_number_option(command, "--warmup-seconds", options.warmup_seconds, 0, kMaxBenchSeconds,

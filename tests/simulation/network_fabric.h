@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -52,6 +53,7 @@ struct Packet {
   PacketKind kind = PacketKind::kMessage;
   std::string bytes;  // The message, or the cause of a reset.
   Nanoseconds arrival_ns = 0;
+  bool starts_segment = false;
 };
 
 // One end of a connection.
@@ -66,9 +68,10 @@ struct Socket {
   bool has_lost_power = false;
   std::vector<std::string> send_buffer;  // Messages that have not been transmitted.
   size_t unread_size = 0;                // Bytes sent from here that the peer has not read.
-  std::deque<Packet> in_flight;          // From this end.
+  std::list<Packet> in_flight;           // From this end.
   bool is_stalled = false;               // The first packet in flight cannot be delivered.
   uint64_t delivered_count = 0;
+  Nanoseconds last_send_ns = -kSecond;
 };
 using SocketPointer = std::shared_ptr<Socket>;
 
@@ -79,6 +82,7 @@ class NetworkFabric {
       : scheduler_(scheduler), random_(seed), settings_(settings) {}
 
   NetworkSettings& get_settings() { return settings_; }
+  Nanoseconds get_now_ns() const { return scheduler_.get_now_ns(); }
   // Checksum of the time and the bytes of every message delivered so far.
   uint64_t get_traffic_digest() const { return traffic_digest_; }
 

@@ -22,7 +22,7 @@ class Scheduler {
   struct Event {
     Nanoseconds time_ns = 0;
     uint64_t sequence = 0;
-    std::function<void()> action;
+    size_t action_index = 0;
 
     bool operator>(const Event& other) const {
       return time_ns != other.time_ns ? time_ns > other.time_ns : sequence > other.sequence;
@@ -30,6 +30,8 @@ class Scheduler {
   };
 
   std::vector<Event> heap_;
+  std::vector<std::function<void()>> actions_;  // Outside the heap, which moves its elements often.
+  std::vector<size_t> free_action_indexes_;
   Nanoseconds now_ns_ = 0;
   uint64_t scheduled_count_ = 0;
   uint64_t executed_count_ = 0;

@@ -31,6 +31,8 @@ class SimulatedClient {
   NodeId get_node() const { return host_.get_node(); }
   SimulatedHost& get_host() { return host_; }
   const ClientCounters& get_counters() const { return get_core().get_counters(); }
+  // Saves memory; the clients share no knowledge. Call before the first request.
+  void share_range_catalog(const SimulatedClient& other) { catalog_ = other.catalog_; }
 
   // `logical_client` selects one of the process's location caches, each of which starts empty.
   void submit_request(Request request, Callback callback, uint32_t logical_client = 0);

@@ -70,16 +70,19 @@ void SimulatedHost::request_turn() {
 void SimulatedHost::run_turn() {
   const CurrentHostScope scope(this);
   for (const auto& task : std::exchange(tasks_, {})) task();
-  network_.deliver_input(*process_, cpu_.max_input_count, [this](size_t size) {
-    charge_cpu(cpu_.message_ns + cpu_.kibibyte_ns * static_cast<Nanoseconds>(size) / 1024);
+  network_.deliver_input(*process_, cpu_.max_input_count, [this](const Packet& packet) {
+    charge_cpu(cpu_.message_ns + cpu_.kibibyte_ns * std::ssize(packet.bytes) / 1024 +
+               (packet.starts_segment ? cpu_.receive_ns : 0));
   });
   deadline_ns_ = std::max<Nanoseconds>(process_->finish_turn(), 0) - uptime_offset_ns_;
   charge_cpu(cpu_.turn_ns);
   if (network_.has_output()) {
     scheduler_.schedule_after(busy_until_ns_ - scheduler_.get_now_ns(),
                               [this, crash_count = crash_count_] {
-                                if (crash_count == crash_count_) network_.flush_output();
+                                if (crash_count == crash_count_)
+                                  network_.flush_output(cpu_.send_ns);
                               });
+    charge_cpu(cpu_.send_ns * network_.count_unflushed_segments());
   }
   if (network_.has_input()) request_turn();
   set_timer();

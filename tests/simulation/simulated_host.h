@@ -11,6 +11,8 @@ struct CpuSettings {
   Nanoseconds turn_ns = 5 * kMicrosecond;
   Nanoseconds message_ns = 0;   // Per message received.
   Nanoseconds kibibyte_ns = 0;  // Per 1,024 bytes received.
+  Nanoseconds receive_ns = 0;   // Per segment: the messages of one turn on one connection.
+  Nanoseconds send_ns = 0;      // Per segment. Each leaves when it has been paid for.
   size_t max_input_count = 64;  // Per turn and traffic class.
 };
 

@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace canopy::simulation {
+namespace {
+
+constexpr Nanoseconds kDelayedAckTimeout = 40 * kMillisecond;
+constexpr size_t kMaxPacketSize = 60'000;
+
+}  // namespace
 
 std::string format_node(NodeId node) {
   constexpr std::array kNames{"server", "controller", "client"};
@@ -103,7 +109,7 @@ bool SimulatedNetwork::has_input() const {
 }
 
 void SimulatedNetwork::deliver_input(Process& process, size_t max_count,
-                                     const std::function<void(size_t)>& on_message) {
+                                     const std::function<void(const Packet&)>& on_message) {
   for (size_t index = 0; index < get_readable_queue_count(); ++index) {
     std::deque<Input>& queue = inputs_[index];
     for (size_t count = std::min(max_count, queue.size()); count > 0; --count) {
@@ -115,18 +121,39 @@ void SimulatedNetwork::deliver_input(Process& process, size_t max_count,
         continue;
       }
       sender.unread_size -= input.packet.bytes.size();
-      on_message(input.packet.bytes.size());
+      on_message(input.packet);
       // No simulated peer sends malformed input, so a DecodeError ends the simulation.
       process.handle_message(sender.owner->identity_, input.packet.bytes);
     }
   }
 }
 
-void SimulatedNetwork::flush_output() {
+// Returns the time that the send buffer of `socket` spends in the packet queues of both machines.
+// The receiver's queue is charged now instead of at the arrival, which saves an event per segment.
+Nanoseconds SimulatedNetwork::enqueue_segment(Socket& socket) {
+  size_t size = 0;
+  for (const std::string& message : socket.send_buffer) size += message.size();
+  const Nanoseconds now_ns = fabric_.get_now_ns();
+  // A reply acknowledges its request. Other segments get a pure ACK on a sparse connection.
+  const bool has_pure_ack =
+      get_node().kind != NodeKind::kClient && now_ns - socket.last_send_ns > kDelayedAckTimeout;
+  socket.last_send_ns = now_ns;
+  const uint32_t packet_count = 1 + size / kMaxPacketSize + (has_pure_ack ? 1 : 0);
+  return packet_queue_->enqueue_packets(now_ns, packet_count) +
+         socket.peer->owner->packet_queue_->enqueue_packets(now_ns, packet_count);
+}
+
+void SimulatedNetwork::flush_output(Nanoseconds send_ns) {
+  // ConnectionSet sends in this order, which matters only if sends take time.
+  if (send_ns > 0) std::ranges::stable_sort(unflushed_sockets_, {}, &Socket::traffic_class);
+  Nanoseconds departure_ns = 0;
   for (const SocketPointer& socket : unflushed_sockets_) {
-    if (socket->state != Socket::State::kEstablished) continue;
+    if (socket->state != Socket::State::kEstablished || socket->send_buffer.empty()) continue;
+    departure_ns += send_ns;
+    const Nanoseconds delay_ns = std::max(departure_ns, enqueue_segment(*socket));
     for (std::string& message : socket->send_buffer) {
-      fabric_.transmit_packet(socket, PacketKind::kMessage, std::move(message));
+      fabric_.transmit_packet(socket, PacketKind::kMessage, std::move(message), delay_ns);
+      socket->in_flight.back().starts_segment = &message == socket->send_buffer.data();
     }
     socket->send_buffer.clear();
   }

@@ -1,9 +1,13 @@
 // One host's end of the simulated network.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <tuple>
 
 #include "simulation/network_fabric.h"
+#include "simulation/packet_queue.h"
 
 namespace canopy::simulation {
 
@@ -33,6 +37,8 @@ class SimulatedNetwork final : public Network {
   size_t get_queued_bytes(NodeId node, TrafficClass traffic_class) const override;
   void set_clients_paused(bool is_paused) override { are_clients_paused_ = is_paused; }
 
+  void set_packet_queue(std::shared_ptr<PacketQueue> queue) { packet_queue_ = std::move(queue); }
+  PacketQueue& get_packet_queue() { return *packet_queue_; }
   // Sets the addresses of the nodes of `kind` with indexes [0, count).
   void set_addresses(NodeKind kind, uint32_t count);
   // Resets each connection for whose peer `is_selected` returns true.
@@ -45,12 +51,14 @@ class SimulatedNetwork final : public Network {
   void start_listening();
   void close_all_sockets(CrashKind kind);
   bool has_input() const;
-  // Passes up to `max_count` inputs of each traffic class to `process`. Calls `on_message` with the
-  // size of each message first.
+  // Passes up to `max_count` inputs of each traffic class to `process`. Calls `on_message` with
+  // each message first.
   void deliver_input(Process& process, size_t max_count,
-                     const std::function<void(size_t)>& on_message);
+                     const std::function<void(const Packet&)>& on_message);
   bool has_output() const { return !unflushed_sockets_.empty(); }
-  void flush_output();
+  int64_t count_unflushed_segments() const { return std::ssize(unflushed_sockets_); }
+  // Segments leave `send_ns` apart.
+  void flush_output(Nanoseconds send_ns);
 
   // For NetworkFabric.
   NodeId get_node() const { return identity_.node; }
@@ -72,6 +80,7 @@ class SimulatedNetwork final : public Network {
   static SocketKey get_key(const Socket& socket);
   SocketPointer find_send_socket(NodeId node, TrafficClass traffic_class) const;
   size_t get_readable_queue_count() const { return inputs_.size() - (are_clients_paused_ ? 1 : 0); }
+  Nanoseconds enqueue_segment(Socket& socket);
   void accept_connection(const SocketPointer& socket);
   void close_socket(const SocketPointer& socket, std::string cause);
   void enqueue_input(const SocketPointer& socket, Packet packet);
@@ -82,8 +91,9 @@ class SimulatedNetwork final : public Network {
   bool is_listening_ = false;
   bool has_power_ = true;
   bool are_clients_paused_ = false;
-  std::set<NodeId> addressed_nodes_;
-  std::map<SocketKey, SocketPointer> sockets_;
+  std::shared_ptr<PacketQueue> packet_queue_ = std::make_shared<PacketQueue>();
+  absl::btree_set<NodeId> addressed_nodes_;
+  absl::btree_map<SocketKey, SocketPointer> sockets_;
   std::vector<SocketPointer> unflushed_sockets_;
   std::array<std::deque<Input>, kClientQueueIndex + 1> inputs_;
 };

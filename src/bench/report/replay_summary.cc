@@ -8,7 +8,7 @@
 namespace canopy {
 namespace {
 
-constexpr std::string_view kSummaryFileHeader = "canopy replay summary, version 1\n";
+constexpr std::string_view kSummaryFileHeader = "canopy replay summary, version 2\n";
 constexpr size_t kMaxUnexpectedCount = 10;
 constexpr int64_t kMaxIntervalCount = 1200;
 
@@ -45,9 +45,7 @@ void merge_burst(BurstSummary& burst, const BurstSummary& other) {
   burst.onset_writes.merge_from(other.onset_writes);
   burst.writes.merge_from(other.writes);
   for (size_t index = 0; index < other.windows.size(); ++index) {
-    ReliefWindow& window = get_or_append(burst.windows, index);
-    window.fast_count += other.windows[index].fast_count;
-    window.slow_count += other.windows[index].slow_count;
+    get_or_append(burst.windows, index).merge_from(other.windows[index]);
   }
 }
 
@@ -70,14 +68,13 @@ ReplaySummary decode_summary_file(std::string_view content) {
 
 }  // namespace
 
-std::optional<int64_t> BurstSummary::get_relief_us() const {
+std::optional<int64_t> BurstSummary::get_relief_us(int64_t threshold_us) const {
   size_t run_begin = 0;
   size_t run_length = 0;
   for (size_t index = 0; index < windows.size(); ++index) {
-    const ReliefWindow& window = windows[index];
-    if (window.fast_count + window.slow_count == 0) continue;
+    if (windows[index].count == 0) continue;
     if (run_length == 0) run_begin = index;
-    run_length = window.fast_count > window.slow_count ? run_length + 1 : 0;
+    run_length = windows[index].get_quantile_us(500) < threshold_us ? run_length + 1 : 0;
     if (run_length == kReliefWindowCount) return run_begin * kReliefWindowUs;
   }
   return std::nullopt;
@@ -85,6 +82,14 @@ std::optional<int64_t> BurstSummary::get_relief_us() const {
 
 uint64_t ReplaySummary::get_unknown_count() const {
   return result_counts.size() > kOutcomeUnknown ? result_counts[kOutcomeUnknown] : 0;
+}
+
+int64_t ReplaySummary::get_first_burst_us() const {
+  int64_t time_us = INT64_MAX;
+  for (const BurstSummary& burst : bursts) {
+    if (burst.end_us > 0) time_us = std::min(time_us, burst.begin_us);
+  }
+  return time_us;
 }
 
 LatencyHistogram ReplaySummary::merge_intervals(LatencyHistogram TimelineInterval::*traffic,
@@ -109,7 +114,9 @@ void ReplaySummary::merge_from(const ReplaySummary& other) {
   }
   wrong_count += other.wrong_count;
   operations.merge_from(other.operations);
-  writes.merge_from(other.writes);
+  calls.merge_from(other.calls);
+  before_bursts.merge_from(other.before_bursts);
+  between_bursts.merge_from(other.between_bursts);
   lateness.merge_from(other.lateness);
   for (size_t index = 0; index < bursts.size(); ++index) {
     merge_burst(bursts[index], other.bursts[index]);
@@ -143,6 +150,7 @@ SummaryRecorder::SummaryRecorder(const OperationTrace& trace) : trace_(trace) {
     if (burst.end_us == 0) burst.begin_us = operation.time_us;
     burst.end_us = operation.time_us + 1;
   }
+  first_burst_us_ = summary_.get_first_burst_us();
   const int64_t duration_us = trace.operations.empty() ? 0 : trace.operations.back().time_us;
   summary_.interval_us = (duration_us / kReliefWindowUs / kMaxIntervalCount + 1) * kReliefWindowUs;
 }
@@ -170,7 +178,18 @@ void SummaryRecorder::record_row(const HistoryRow& row) {
 
 void SummaryRecorder::record_latency(const TraceOperation& operation, int64_t latency_us) {
   summary_.operations.add_value(latency_us);
-  if (is_write(operation.call)) summary_.writes.add_value(latency_us);
+  summary_.calls.add_value(operation.call, latency_us);
+  const auto is_active = [&](const BurstSummary& burst) {
+    return burst.begin_us <= operation.time_us && operation.time_us < burst.end_us;
+  };
+  if (operation.tag_index == kBackgroundTagIndex &&
+      operation.time_us >= first_burst_us_ - kBaselineUs &&
+      std::none_of(summary_.bursts.begin(), summary_.bursts.end(), is_active)) {
+    summary_.between_bursts.add_value(operation.call, latency_us);
+    if (operation.time_us < first_burst_us_) {
+      summary_.before_bursts.add_value(operation.call, latency_us);
+    }
+  }
   TimelineInterval& interval =
       get_or_append(summary_.timeline, operation.time_us / summary_.interval_us);
   if (operation.tag_index == kBackgroundTagIndex) {
@@ -181,8 +200,7 @@ void SummaryRecorder::record_latency(const TraceOperation& operation, int64_t la
     const int64_t offset_us = operation.time_us - burst.begin_us;
     burst.writes.add_value(latency_us);
     if (offset_us < kOnsetUs) burst.onset_writes.add_value(latency_us);
-    ReliefWindow& window = get_or_append(burst.windows, offset_us / kReliefWindowUs);
-    ++(latency_us < kReliefLatencyUs ? window.fast_count : window.slow_count);
+    get_or_append(burst.windows, offset_us / kReliefWindowUs).add_value(latency_us);
   }
 }
 

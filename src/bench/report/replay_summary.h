@@ -11,16 +11,25 @@
 namespace canopy {
 
 inline constexpr int64_t kOnsetUs = 1'000'000;
+inline constexpr int64_t kBaselineUs = 1'000'000;  // Measured before the first burst.
 inline constexpr int64_t kReliefWindowUs = 50'000;
 inline constexpr int64_t kReliefLatencyUs = 10'000;
 inline constexpr size_t kReliefWindowCount = 10;
 inline constexpr size_t kMaxSlowestCount = 100;
 
-struct ReliefWindow {
-  uint64_t fast_count = 0;  // Writes with a latency below kReliefLatencyUs.
-  uint64_t slow_count = 0;
+struct CallLatencies {
+  LatencyHistogram reads;
+  LatencyHistogram writes;
+
+  void add_value(TraceCall call, int64_t latency_us) {
+    (is_write(call) ? writes : reads).add_value(latency_us);
+  }
+  void merge_from(const CallLatencies& other) {
+    reads.merge_from(other.reads);
+    writes.merge_from(other.writes);
+  }
 };
-CANOPY_FIELDS(ReliefWindow, fast_count, slow_count)
+CANOPY_FIELDS(CallLatencies, reads, writes)
 
 // Operations belong to the window or interval of their scheduled time.
 struct BurstSummary {
@@ -29,10 +38,10 @@ struct BurstSummary {
   int64_t end_us = 0;
   LatencyHistogram onset_writes;
   LatencyHistogram writes;
-  std::vector<ReliefWindow> windows;  // From `begin_us`.
+  std::vector<LatencyHistogram> windows;  // Of writes, from `begin_us`.
 
   // Windows without a write are skipped. Empty if the burst ends before it is relieved.
-  std::optional<int64_t> get_relief_us() const;
+  std::optional<int64_t> get_relief_us(int64_t threshold_us) const;
 };
 CANOPY_FIELDS(BurstSummary, tag, begin_us, end_us, onset_writes, writes, windows)
 
@@ -63,7 +72,9 @@ struct ReplaySummary {
   std::vector<uint64_t> result_counts;  // Indexed by result.
   uint64_t wrong_count = 0;             // Known results that were not expected.
   LatencyHistogram operations;
-  LatencyHistogram writes;
+  CallLatencies calls;
+  CallLatencies before_bursts;   // In the kBaselineUs before the first burst.
+  CallLatencies between_bursts;  // Those, and the later ones outside of all bursts.
   LatencyHistogram lateness;  // From when an operation was due and its client idle, to its start.
   std::vector<BurstSummary> bursts;
   int64_t interval_us = 0;
@@ -81,6 +92,8 @@ struct ReplaySummary {
   ClusterLoad load;
 
   uint64_t get_unknown_count() const;
+  // INT64_MAX if no burst has a write.
+  int64_t get_first_burst_us() const;
   // One class of traffic over the intervals of `timeline` that overlap [from_us, to_us).
   LatencyHistogram merge_intervals(LatencyHistogram TimelineInterval::*traffic, int64_t from_us,
                                    int64_t to_us) const;
@@ -88,9 +101,10 @@ struct ReplaySummary {
   void merge_from(const ReplaySummary& other);
 };
 CANOPY_FIELDS(ReplaySummary, trace_checksum, recorded_checksum, client_count, end_us, result_counts,
-              wrong_count, operations, writes, lateness, bursts, interval_us, timeline, slowest,
-              unexpected, process_count, connection_count, forward_count, max_forward_count,
-              retransmission_count, client_cpu_ns, peak_busy_permille, load)
+              wrong_count, operations, calls, before_bursts, between_bursts, lateness, bursts,
+              interval_us, timeline, slowest, unexpected, process_count, connection_count,
+              forward_count, max_forward_count, retransmission_count, client_cpu_ns,
+              peak_busy_permille, load)
 
 class SummaryRecorder {
  public:
@@ -107,6 +121,7 @@ class SummaryRecorder {
 
   const OperationTrace& trace_;
   ReplaySummary summary_;
+  int64_t first_burst_us_ = 0;
   absl::flat_hash_map<uint32_t, int64_t> end_times_by_client_;
 };
 

@@ -23,15 +23,32 @@ Report make_server_figures(const ClusterLoad& load, int64_t begin_us, int64_t en
       {"migrations", sum_series(load.migrations)}};
 }
 
+Report make_relief_time(const BurstSummary& burst, int64_t threshold_us) {
+  const std::optional<int64_t> relief_us = burst.get_relief_us(threshold_us);
+  return relief_us ? Report(*relief_us / 1000) : Report();
+}
+
+Report make_call_section(const CallLatencies& calls) {
+  if (calls.reads.count + calls.writes.count == 0) return Report::object();
+  return {{"median_read_ms", make_quantile(calls.reads, 500)},
+          {"read_p999_ms", make_quantile(calls.reads, 999)},
+          {"median_write_ms", make_quantile(calls.writes, 500)},
+          {"write_p999_ms", make_quantile(calls.writes, 999)},
+          {"longest_write_ms", make_quantile(calls.writes, 1000)}};
+}
+
 Report make_burst_row(const ReplaySummary& summary, const BurstSummary& burst) {
-  const std::optional<int64_t> relief_us = burst.get_relief_us();
+  const int64_t relative_threshold_us =
+      std::max(kReliefLatencyUs, summary.before_bursts.writes.get_quantile_us(500) * 3 / 2);
   const LatencyHistogram background =
       summary.merge_intervals(&TimelineInterval::background, burst.begin_us, burst.end_us);
   Report row = {{"tag", burst.tag},
                 {"start_s", make_ratio(burst.begin_us, 1e6)},
+                {"end_s", make_ratio(burst.end_us, 1e6)},
                 {"writes", burst.writes.count},
                 {"onset_p999_ms", make_quantile(burst.onset_writes, 999)},
-                {"relief_ms", relief_us ? Report(*relief_us / 1000) : Report()},
+                {"relief_ms", make_relief_time(burst, kReliefLatencyUs)},
+                {"relative_relief_ms", make_relief_time(burst, relative_threshold_us)},
                 {"longest_write_ms", make_quantile(burst.writes, 1000)},
                 {"median_write_ms", make_quantile(burst.writes, 500)},
                 {"background_p999_ms", make_quantile(background, 999)}};
@@ -45,9 +62,11 @@ Report make_worst_section(const Report& bursts) {
   for (const Report& burst : bursts) {
     for (const auto& [key, value] : burst.items()) worst[key] = std::max(worst[key], value);
   }
-  for (const char* key : {"tag", "start_s", "writes"}) worst.erase(key);
+  for (const char* key : {"tag", "start_s", "end_s", "writes"}) worst.erase(key);
   for (const Report& burst : bursts) {
-    if (burst["relief_ms"].is_null()) worst["relief_ms"] = nullptr;
+    for (const char* key : {"relief_ms", "relative_relief_ms"}) {
+      if (burst[key].is_null()) worst[key] = nullptr;
+    }
   }
   return worst;
 }
@@ -55,16 +74,17 @@ Report make_worst_section(const Report& bursts) {
 Report make_run_section(const ReplaySummary& summary) {
   return {
       {"operations", summary.operations.count},
-      {"writes", summary.writes.count},
+      {"writes", summary.calls.writes.count},
       {"clients", summary.client_count},
       {"duration_s", make_ratio(summary.end_us, 1e6)},
       {"operations_per_s", make_ratio(summary.operations.count * 1e6, summary.end_us)},
       {"wrong_results", summary.wrong_count},
       {"unknown_results", summary.get_unknown_count()},
       {"median_ms", make_quantile(summary.operations, 500)},
-      {"median_write_ms", make_quantile(summary.writes, 500)},
-      {"write_p999_ms", make_quantile(summary.writes, 999)},
-      {"longest_write_ms", make_quantile(summary.writes, 1000)},
+      {"median_read_ms", make_quantile(summary.calls.reads, 500)},
+      {"median_write_ms", make_quantile(summary.calls.writes, 500)},
+      {"write_p999_ms", make_quantile(summary.calls.writes, 999)},
+      {"longest_write_ms", make_quantile(summary.calls.writes, 1000)},
       {"background_p999_ms",
        make_quantile(summary.merge_intervals(&TimelineInterval::background, 0, kEndOfRunUs), 999)}};
 }
@@ -147,6 +167,8 @@ Report make_replay_report(const ReplaySummary& summary, size_t slowest_count) {
           {"results", make_result_section(summary)},
           {"servers", make_server_section(summary.load)},
           {"replayer", make_replayer_section(summary)},
+          {"before_bursts", make_call_section(summary.before_bursts)},
+          {"between_bursts", make_call_section(summary.between_bursts)},
           {"bursts", bursts},
           {"worst_burst", make_worst_section(bursts)},
           {"slowest_operations", make_sample_rows(summary.slowest, slowest_count)},

@@ -11,7 +11,10 @@ constexpr uint64_t kMinLeafDirectoryCount = 64;
 constexpr uint64_t kReferenceFileCount = 4;
 
 std::string get_task_directory(const BurstTree& tree, uint64_t task_index) {
-  return fmt::format("{}/task-{:07}", tree.root, task_index);
+  const std::string parent = tree.parent_count == 0
+                                 ? tree.root
+                                 : get_group_directory(tree, task_index % tree.parent_count);
+  return fmt::format("{}/task-{:07}", parent, task_index);
 }
 
 std::string get_reference_file(const BurstTree& tree, uint64_t index) {
@@ -56,6 +59,13 @@ void write_flat_setup(const BurstTree& tree, WorkloadWriter& writer) {
   }
 }
 
+void write_task_parents(const BurstTree& tree, WorkloadWriter& writer) {
+  write_flat_setup(tree, writer);
+  for (uint32_t index = 0; index < tree.parent_count; ++index) {
+    writer.add_setup_entry('d', get_group_directory(tree, index));
+  }
+}
+
 void write_reference_setup(const BurstTree& tree, WorkloadWriter& writer) {
   write_nested_setup(tree, writer);
   writer.add_setup_entry('d', tree.root + "/reference");
@@ -91,6 +101,17 @@ WorkloadTask make_create_task(const BurstTree& tree, uint64_t task_index, Random
 WorkloadTask make_flat_task(const BurstTree& tree, uint64_t task_index, RandomEngine& random) {
   WorkloadTask task;
   add_output_steps(task, make_output_path(tree.root, task_index), random);
+  return task;
+}
+
+WorkloadTask make_flat_rename_task(const BurstTree& tree, uint64_t task_index,
+                                   RandomEngine& random) {
+  constexpr uint64_t kTasksPerRename = 10;
+  WorkloadTask task = make_flat_task(tree, task_index, random);
+  if (task_index % kTasksPerRename == 0 && task_index / kTasksPerRename < tree.file_count) {
+    const std::string input = make_input_path(tree.root, task_index / kTasksPerRename);
+    task.steps.push_back({kRename, input, input + ".done"});
+  }
   return task;
 }
 
@@ -158,14 +179,20 @@ std::string get_input_file(const BurstTree& tree, uint64_t file_index) {
   return make_input_path(get_leaf_directory(tree, file_index / kFilesPerDirectory), file_index);
 }
 
-const BurstPattern kTaskDirectoriesPattern{write_flat_setup, make_directory_task};
+const BurstPattern kTaskDirectoriesPattern{.write_setup = write_task_parents,
+                                           .make_task = make_directory_task,
+                                           .has_task_directories = true};
 const BurstPattern kPopulatedTreePattern{write_nested_setup, make_populated_task};
 const BurstPattern kFlatDirectoryPattern{write_flat_setup, make_flat_task};
+const BurstPattern kFlatRenamePattern{write_flat_setup, make_flat_rename_task};
 const BurstPattern kWriteRenamePattern{write_nested_setup, make_write_rename_task};
 const BurstPattern kHardLinksPattern{write_reference_setup, make_hard_link_task, {kCreate, kLink}};
 const BurstPattern kAncestorRenamePattern{
     .write_setup = write_nested_setup, .make_task = make_populated_task, .has_renamed_root = true};
-const BurstPattern kPurgePattern{write_flat_setup, make_purge_task, {kUnlink}};
+const BurstPattern kPurgePattern{.write_setup = write_task_parents,
+                                 .make_task = make_purge_task,
+                                 .rated_calls = {kUnlink},
+                                 .has_task_directories = true};
 const BurstPattern kCreatesPattern{write_nested_setup, make_create_task};
 
 }  // namespace canopy

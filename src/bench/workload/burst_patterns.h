@@ -7,7 +7,8 @@ namespace canopy {
 
 struct BurstTree {
   std::string root;
-  uint64_t file_count = 0;  // Before the run.
+  uint64_t file_count = 0;    // Before the run.
+  uint32_t parent_count = 0;  // See WorkloadOptions::burst_parent_count.
 };
 
 struct BurstPattern {
@@ -16,11 +17,14 @@ struct BurstPattern {
   WorkloadTask (*make_task)(const BurstTree& tree, uint64_t task_index, RandomEngine& random);
   std::vector<TraceCall> rated_calls = {TraceCall::kCreate};  // What the burst's rate counts.
   bool has_renamed_root = false;  // Another client keeps renaming `tree.root`.
+  bool has_task_directories = false;
 };
 
 extern const BurstPattern kTaskDirectoriesPattern;
 extern const BurstPattern kPopulatedTreePattern;
 extern const BurstPattern kFlatDirectoryPattern;
+// Like kFlatDirectoryPattern, and tasks rename the files that existed before.
+extern const BurstPattern kFlatRenamePattern;
 extern const BurstPattern kWriteRenamePattern;
 extern const BurstPattern kHardLinksPattern;
 extern const BurstPattern kAncestorRenamePattern;

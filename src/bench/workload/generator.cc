@@ -56,12 +56,19 @@ void validate_options(const WorkloadKind& kind, const WorkloadOptions& options) 
   if (kind.burst_pattern == nullptr && options.burst_count > 0) {
     throw std::invalid_argument(fmt::format("the workload {} has no bursts", kind.name));
   }
+  if (options.burst_parent_count > 0 &&
+      (kind.burst_pattern == nullptr || !kind.burst_pattern->has_task_directories)) {
+    throw std::invalid_argument(
+        fmt::format("the workload {} has no task directories to put below parents", kind.name));
+  }
   const double seconds = get_duration_seconds(options);
   if (options.ramp_seconds > seconds) {
     throw std::invalid_argument(fmt::format("the ramp lasts {:g} s, but the workload only {:g} s",
                                             options.ramp_seconds, seconds));
   }
-  const double burst_size = options.burst_rate * options.burst_seconds + options.burst_file_count;
+  const double burst_size =
+      (options.burst_rate + options.burst_listing_rate) * options.burst_seconds +
+      options.burst_file_count + options.burst_parent_count;
   const double size =
       options.background_rate * seconds + options.file_count + options.burst_count * burst_size;
   if (!(size <= kMaxWorkloadSize && seconds * 1e6 <= kMaxTraceTimeUs)) {
@@ -115,7 +122,10 @@ Stream make_stage_renames(const std::string& tag, const std::string& root, int64
 class WorkloadGenerator {
  public:
   WorkloadGenerator(const WorkloadOptions& options, const std::filesystem::path& directory)
-      : options_(options), seeds_(options.seed), writer_(directory) {
+      : options_(options),
+        seeds_(options.seed),
+        writer_(directory),
+        next_new_client_(options.client_count) {
     writer_.add_setup_entry('d', options.root);
   }
 
@@ -132,9 +142,13 @@ class WorkloadGenerator {
   }
 
   void add_burst(const BurstPattern& pattern, uint32_t burst_index) {
-    const std::string root = get_burst_root(options_, burst_index);
-    BurstTree tree{root, options_.burst_file_count};
+    std::string root = get_burst_root(options_, burst_index);
     writer_.add_setup_entry('d', root);
+    for (uint32_t depth = kMinBurstDepth + 1; depth <= options_.burst_depth; ++depth) {
+      root += fmt::format("/level-{:02}", depth);
+      writer_.add_setup_entry('d', root);
+    }
+    BurstTree tree{root, options_.burst_file_count, options_.burst_parent_count};
     if (pattern.has_renamed_root) {
       tree.root = get_stage_directory(root, 0);
       writer_.add_setup_entry('d', tree.root);
@@ -148,6 +162,7 @@ class WorkloadGenerator {
       streams_.push_back(make_stage_renames(writers.tag, root, start_us,
                                             convert_to_microseconds(options_.burst_seconds)));
     }
+    streams_.push_back(make_listings(writers.tag, root, start_us));
     streams_.push_back(std::move(writers));
   }
 
@@ -185,6 +200,25 @@ class WorkloadGenerator {
                         [pool](int64_t) mutable { return pool.draw_step(); }});
   }
 
+  // A long listing would delay the later writes of its client, so each has a client of its own.
+  Stream make_listings(const std::string& tag, const std::string& root, int64_t start_us) {
+    const double rate = options_.burst_listing_rate;
+    const auto count = static_cast<uint32_t>(std::llround(rate * options_.burst_seconds));
+    return {tag, count,
+            [=, index = 0]() mutable { return start_us + convert_to_microseconds(index++ / rate); },
+            [root, client = allocate_clients(count)](int64_t) mutable {
+              return ClientStep{.client = client++, .step = {TraceCall::kReaddir, root}};
+            }};
+  }
+
+  // Returns the first of `count` client numbers that no other stream uses.
+  uint32_t allocate_clients(uint64_t count) {
+    if (next_new_client_ + count > UINT32_MAX) {
+      throw std::invalid_argument(fmt::format("the workload has over {} clients", UINT32_MAX));
+    }
+    return std::exchange(next_new_client_, next_new_client_ + count);
+  }
+
   Stream make_burst_stream(const BurstPattern& pattern, const BurstTree& tree, uint32_t burst_index,
                            int64_t start_us) {
     const int64_t duration_us = convert_to_microseconds(options_.burst_seconds);
@@ -197,7 +231,9 @@ class WorkloadGenerator {
     const uint32_t writer_count = options_.burst_client_count == 0
                                       ? client_count
                                       : std::min(options_.burst_client_count, client_count);
-    const uint64_t first_writer = uint64_t{burst_index} * writer_count;
+    const bool has_new_clients = options_.has_new_burst_clients;
+    const uint64_t first_writer =
+        has_new_clients ? allocate_clients(writer_count) : uint64_t{burst_index} * writer_count;
     TaskPool pool(seeds_(), writer_count, std::bind_front(pattern.make_task, tree));
     const uint64_t count =
         count_burst_steps(pool, pattern, std::llround(options_.burst_rate * active_us / 1e6));
@@ -208,7 +244,8 @@ class WorkloadGenerator {
             },
             [=](int64_t) mutable {
               ClientStep next = pool.draw_step();
-              next.client = (first_writer + next.client) % client_count;
+              const uint64_t client = first_writer + next.client;
+              next.client = has_new_clients ? client : client % client_count;
               return next;
             }};
   }
@@ -216,6 +253,7 @@ class WorkloadGenerator {
   const WorkloadOptions& options_;
   RandomEngine seeds_;
   WorkloadWriter writer_;
+  uint32_t next_new_client_;
   std::vector<Stream> streams_;
 };
 
@@ -233,6 +271,10 @@ std::span<const WorkloadKind> list_workload_kinds() {
        "each burst writes into one directory of a million files",
        &kFlatDirectoryPattern,
        {.burst_file_count = 1'000'000}},
+      {"flat-listed",
+       "creates, renames and listings in one directory of 100,000 files",
+       &kFlatRenamePattern,
+       {.burst_file_count = 100'000, .burst_listing_rate = 2}},
       {"write-rename", "files and directories are published by rename", &kWriteRenamePattern, {}},
       {"hard-links", "tasks link four shared inodes", &kHardLinksPattern, {}},
       {"ancestor-rename",

@@ -9,6 +9,8 @@
 
 namespace canopy {
 
+inline constexpr uint32_t kMinBurstDepth = 3;
+
 struct WorkloadOptions {
   uint64_t seed = 1;
   std::string root = "/projects";  // A child of "/" that holds the whole workload.
@@ -27,8 +29,13 @@ struct WorkloadOptions {
   double burst_interval_seconds = 4;  // Between the starts of consecutive bursts.
   double warmup_seconds = 3;          // Before the first burst.
   double pulse_seconds = 0;  // If positive, a burst alternates between on and off for this long.
-  uint32_t burst_client_count = 0;  // 0: all clients.
-  uint64_t burst_file_count = 0;    // In each burst's tree before the run.
+  uint32_t burst_client_count = 0;     // 0: all clients.
+  uint64_t burst_file_count = 0;       // In each burst's tree before the run.
+  bool has_new_burst_clients = false;  // Each burst's clients have sent nothing before it.
+  uint32_t burst_parent_count =
+      0;  // If positive, task directories are below this many directories.
+  uint32_t burst_depth = kMinBurstDepth;  // Components of the path of a burst's tree.
+  double burst_listing_rate = 0;  // Listings of a burst's tree per second, each by a new client.
 };
 
 struct BurstPattern;

@@ -154,6 +154,33 @@ TEST_F(GeneratorTest, PulsingBurstsHaveTheRequestedRateAndPauses) {
   EXPECT_THAT(create_counts, testing::Each(150));
 }
 
+TEST_F(GeneratorTest, BurstsCanHaveNewClientsParentsDeepPathsAndListings) {
+  WorkloadOptions options = make_small_options("task-directories");
+  options.has_new_burst_clients = true;
+  options.burst_parent_count = 5;
+  options.burst_depth = 12;
+  options.burst_listing_rate = 2;
+  const OperationTrace trace = generate_trace("task-directories", options);
+  expect_kernel_agrees(trace);
+  std::map<uint32_t, uint32_t> tags_by_client;
+  std::set<std::string_view> parents;
+  int root_listing_count = 0;
+  for (const TraceOperation& operation : trace.operations) {
+    EXPECT_EQ(tags_by_client.emplace(operation.client, operation.tag_index).first->second,
+              operation.tag_index);
+    if (operation.tag_index != 1) continue;
+    const std::string_view path = operation.path;
+    const auto depth = std::count(path.begin(), path.end(), '/');
+    if (operation.call == TraceCall::kCreate) {
+      EXPECT_EQ(depth, 15);
+    }
+    if (operation.call == TraceCall::kMkdir) parents.insert(path.substr(0, path.rfind('/')));
+    root_listing_count += operation.call == TraceCall::kReaddir && depth == 12;
+  }
+  EXPECT_EQ(parents.size(), 5);
+  EXPECT_EQ(root_listing_count, 6);
+}
+
 TEST_F(GeneratorTest, BackgroundIsSkewedAndMostlyReads) {
   WorkloadOptions options = make_small_options("steady");
   options.zipf_exponent = 1;
@@ -193,6 +220,7 @@ TEST_F(GeneratorTest, RejectsInvalidOptionsBeforeWritingAnything) {
   EXPECT_THROW(generate_trace("purge", {.background_rate = 1e12}), std::invalid_argument);
   EXPECT_THROW(generate_trace("races", {.burst_count = 1}), std::invalid_argument);
   EXPECT_THROW(generate_trace("purge", {.ramp_seconds = 100}), std::invalid_argument);
+  EXPECT_THROW(generate_trace("creates", {.burst_parent_count = 1}), std::invalid_argument);
   EXPECT_TRUE(is_empty(get_directory()));
 }
 

@@ -27,13 +27,16 @@ TEST(LatencyHistogramTest, QuantilesAreNeverLowAndLessThanOnePercentHigh) {
   EXPECT_EQ(histogram.get_quantile_us(1000), values.back());
 }
 
-// 'f' is a fast window, 's' a slow one, '=' one with as many fast as slow writes, ' ' an empty one.
+// 'f' is a fast window, 's' a slow one, '=' one with a fast and two slow writes, ' ' an empty one.
 std::optional<int64_t> compute_relief_us(std::string_view windows) {
   BurstSummary burst;
   for (const char kind : windows) {
-    burst.windows.push_back({kind == 'f' || kind == '=', kind == 's' || kind == '='});
+    LatencyHistogram& window = burst.windows.emplace_back();
+    if (kind == 'f' || kind == '=') window.add_value(kReliefLatencyUs - 1);
+    if (kind == 's' || kind == '=') window.add_value(kReliefLatencyUs);
+    if (kind == '=') window.add_value(kReliefLatencyUs);
   }
-  return burst.get_relief_us();
+  return burst.get_relief_us(kReliefLatencyUs);
 }
 
 TEST(ReliefTimeTest, IsTheStartOfTenConsecutiveFastWindows) {
@@ -100,6 +103,18 @@ TEST_F(ReplayReportTest, ComputesTheDefinedMeasures) {
   EXPECT_EQ(report["replayer"]["max_lateness_ms"], 0.03);
   EXPECT_EQ(report["slowest_operations"][0]["index"], 15'001);
   EXPECT_THAT(format_report_text(report), testing::ContainsRegex("relief ms +100\n"));
+}
+
+TEST_F(ReplayReportTest, ReportsCallsOutsideOfBurstsAndReliefRelativeToThem) {
+  add_operation({.time_us = 900'000, .call = TraceCall::kCreate, .path = "/before"}, 14'000);
+  add_operation({.time_us = 2'000'000, .call = TraceCall::kCreate, .path = "/during"}, 70'000);
+  add_operation({.time_us = 3'500'000, .call = TraceCall::kCreate, .path = "/after"}, 30'000);
+  const Report report = make_replay_report(summarize_part(0, 1), 0);
+  EXPECT_EQ(report["before_bursts"]["median_read_ms"], 0.25);
+  EXPECT_EQ(report["before_bursts"]["longest_write_ms"], 14);
+  EXPECT_EQ(report["between_bursts"]["longest_write_ms"], 30);
+  EXPECT_EQ(report["worst_burst"]["relief_ms"], 100);
+  EXPECT_EQ(report["worst_burst"]["relative_relief_ms"], 0);  // 20 ms is below 1.5 * 14 ms.
 }
 
 TEST_F(ReplayReportTest, WaitingForTheSameClientIsLatencyButNotLateness) {

@@ -1,0 +1,201 @@
+#include "simulation/simulated_replay.h"
+
+#include <absl/algorithm/container.h>
+
+namespace canopy::simulation {
+namespace {
+
+constexpr size_t kSetupBatchSize = 4096;
+
+void require_result(bool is_expected, std::string_view path, int error) {
+  if (!is_expected) throw SimulationFailure(fmt::format("{}: unexpected error {}", path, error));
+}
+
+ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
+  return {.server_count = options.server_count,
+          .seed = options.seed,
+          .records_history = false,
+          .server = {.log = {.segment_bytes = 1 << 20}},  // A simulated segment occupies memory.
+          .server_cpu = options.profile.server_cpu,
+          .network = options.profile.network};
+}
+
+}  // namespace
+
+SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
+                                 const std::filesystem::path& workload)
+    : options_(options),
+      cluster_(make_cluster_options(options)),
+      trace_(read_operations_file(workload / "ops.tsv")),
+      recorder_(trace_) {
+  for (ServerId server = 0; server < options.server_count; ++server) {
+    cluster_.get_host(make_server_node(server))
+        .get_network()
+        .set_packet_queue(std::make_shared<PacketQueue>(options.profile.packet_ns));
+  }
+  load_tree(read_setup_file(workload / "setup.tsv").entries);
+  add_client_processes();
+  cluster_.run_for(kSecond);
+}
+
+void SimulatedReplay::add_client_processes() {
+  if (options_.process_count == 0) {
+    for (const TraceOperation& operation : trace_.operations) {
+      options_.process_count = std::max(options_.process_count, operation.client + 1);
+    }
+  }
+  std::vector<std::shared_ptr<PacketQueue>> machines(
+      options_.client_machine_count > 0 ? options_.client_machine_count : options_.process_count);
+  for (auto& machine : machines)
+    machine = std::make_shared<PacketQueue>(options_.profile.packet_ns);
+  for (uint32_t index = 0; index < options_.process_count; ++index) {
+    SimulatedClient& client = cluster_.add_client();
+    client.share_range_catalog(cluster_.get_client());
+    SimulatedHost& host = client.get_host();
+    host.get_network().set_packet_queue(machines[index % machines.size()]);
+    if (!options_.opens_connections) continue;
+    host.post_task(0, [&host, server_count = options_.server_count] {
+      for (ServerId server = 0; server < server_count; ++server) {
+        host.get_network().open_connection(make_server_node(server), TrafficClass::kClient);
+      }
+    });
+  }
+}
+
+// One depth at a time, so that each parent exists.
+void SimulatedReplay::load_tree(std::vector<TreeEntry> entries) {
+  const auto get_depth = [](const TreeEntry& entry) { return absl::c_count(entry.path, '/'); };
+  std::ranges::stable_sort(entries, {}, get_depth);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const TreeEntry& entry = entries[index];
+    if (index > 0 &&
+        (index % kSetupBatchSize == 0 || get_depth(entry) > get_depth(entries[index - 1]))) {
+      wait_for_replies();
+    }
+    ++outstanding_count_;
+    const TraceCall call = entry.type == 'd' ? TraceCall::kMkdir : TraceCall::kCreate;
+    const auto handle_response = [this, &entry](const Response& response) {
+      require_result(response.error == 0, entry.path, response.error);
+      --outstanding_count_;
+    };
+    cluster_.get_client().submit_request(make_trace_request({.call = call, .path = entry.path}),
+                                         handle_response);
+  }
+  wait_for_replies();
+}
+
+void SimulatedReplay::wait_for_replies() {
+  if (!cluster_.run_until([&] { return outstanding_count_ == 0; })) {
+    throw SimulationFailure(fmt::format("{} requests got no reply", outstanding_count_));
+  }
+}
+
+void SimulatedReplay::schedule_fault(const std::string& name, int64_t time_ms,
+                                     const std::function<void(SimulatedCluster&)>& inject_fault) {
+  cluster_.get_scheduler().schedule_after(time_ms * kMillisecond, [=, this] {
+    writes_by_fault_.emplace_back(name, LatencyHistogram());
+    inject_fault(cluster_);
+  });
+}
+
+void SimulatedReplay::run_operations(const std::function<void(int64_t second)>& report_second) {
+  start_ns_ = cluster_.get_now_ns();
+  sample_counters();
+  int64_t second = 0;
+  for (const TraceOperation& operation : trace_.operations) {
+    if (operation.time_us > options_.max_seconds * 1e6) break;
+    cluster_.run_for(start_ns_ + operation.time_us * kMicrosecond - cluster_.get_now_ns());
+    if (operation.time_us / 1'000'000 > second) report_second(second++);
+    ++outstanding_count_;
+    auto& queue = queues_[operation.client];
+    queue.push_back(&operation);
+    if (queue.size() == 1) submit_request(operation, operation.time_us);
+  }
+  wait_for_replies();
+}
+
+void SimulatedReplay::submit_request(const TraceOperation& operation, int64_t start_us,
+                                     uint64_t cookie) {
+  Request request = make_trace_request(operation);
+  request.cookie = cookie;
+  const auto handle_response = [this, &operation, start_us](const Response& response) {
+    if (response.next_cookie != 0) return submit_request(operation, start_us, response.next_cookie);
+    finish_operation(operation, start_us, response.error);
+  };
+  cluster_.get_client(1 + operation.client % options_.process_count)
+      .submit_request(std::move(request), handle_response,
+                      operation.client / options_.process_count);
+}
+
+void SimulatedReplay::finish_operation(const TraceOperation& operation, int64_t start_us,
+                                       int result) {
+  require_result(trace_.is_expected(operation, result), operation.path, result);
+  const int64_t end_us = get_time_us();
+  const auto index = static_cast<uint64_t>(&operation - trace_.operations.data());
+  recorder_.record_row({index, start_us, end_us, result});
+  if (is_write(operation.call) && !writes_by_fault_.empty()) {
+    writes_by_fault_.back().second.add_value(end_us - operation.time_us);
+  }
+  --outstanding_count_;
+  ++finished_count_;
+  auto& queue = queues_[operation.client];
+  queue.erase(queue.begin());
+  if (!queue.empty()) submit_request(*queue.front(), end_us);
+}
+
+void SimulatedReplay::sample_counters() {
+  std::map<std::string, uint64_t> totals = {{"operations", finished_count_}};
+  for (uint32_t index = 1; index <= options_.process_count; ++index) {
+    totals["forwards"] += cluster_.get_client(index).get_counters().forward_count;
+  }
+  for (ServerId server = 0; server < options_.server_count; ++server) {
+    SimulatedHost& host = cluster_.get_host(make_server_node(server));
+    totals["packets"] += host.get_network().get_packet_queue().get_packet_count();
+    totals["loop_us"] += host.get_busy_ns() / kMicrosecond;
+  }
+  for (const auto& [name, total] : totals) {
+    SampledCounter& counter = counters_[name];
+    // A crash resets a host's busy time.
+    if (get_time_us() > 0) counter.series.push_back(total - std::min(total, counter.total));
+    counter.total = total;
+  }
+  cluster_.get_scheduler().schedule_after(recorder_.get_summary().interval_us * kMicrosecond,
+                                          [this] { sample_counters(); });
+}
+
+Report SimulatedReplay::make_cost_figures(int64_t begin_us, int64_t end_us) const {
+  const ClusterLoad load{.interval_us = recorder_.get_summary().interval_us};
+  const auto sum_counter = [&](const std::string& name) {
+    return load.sum_amounts(counters_.at(name).series, begin_us, end_us);
+  };
+  Report figures;
+  for (const std::string name : {"forwards", "packets", "loop_us"}) {
+    figures[name + "_per_op"] = make_ratio(sum_counter(name), sum_counter("operations"));
+  }
+  return figures;
+}
+
+Report SimulatedReplay::make_report(size_t slowest_count) const {
+  const ReplaySummary& summary = recorder_.get_summary();
+  Report report = make_replay_report(summary, slowest_count);
+  report.erase("replayer");
+  report["servers"] = make_cost_figures(0, summary.end_us);
+  for (Report& row : report["bursts"]) {
+    const auto burst =
+        std::ranges::find(summary.bursts, row["tag"].get<std::string>(), &BurstSummary::tag);
+    row.update(make_cost_figures(burst->begin_us, burst->end_us));
+  }
+  if (const int64_t end_us = summary.get_first_burst_us(); !report["before_bursts"].empty()) {
+    report["before_bursts"].update(
+        make_cost_figures(std::max<int64_t>(end_us - kBaselineUs, 0), end_us));
+  }
+  for (const auto& [name, writes] : writes_by_fault_) {
+    report["faults"].push_back({{"fault", name},
+                                {"median_write_ms", make_quantile(writes, 500)},
+                                {"write_p999_ms", make_quantile(writes, 999)},
+                                {"longest_write_ms", make_quantile(writes, 1000)}});
+  }
+  return report;
+}
+
+}  // namespace canopy::simulation

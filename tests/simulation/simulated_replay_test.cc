@@ -1,0 +1,45 @@
+#include "simulation/simulated_replay.h"
+
+#include <gtest/gtest.h>
+
+#include "bench/workload/generator.h"
+#include "unit/bench/temporary_directory.h"
+
+namespace canopy::simulation {
+namespace {
+
+class SimulatedReplayTest : public TemporaryDirectoryTest {
+ protected:
+  // Three servers receive 600 requests/s from 200 clients, so every connection is sparse.
+  Report replay_workload(const MachineProfile& profile) {
+    generate_workload(find_workload_kind("steady"),
+                      {.client_count = 200,
+                       .background_rate = 600,
+                       .minimum_seconds = 2,
+                       .project_count = 2,
+                       .file_count = 100,
+                       .burst_count = 0},
+                      get_directory());
+    SimulatedReplay replay({.profile = profile}, get_directory());
+    replay.run_operations([](int64_t) {});
+    return replay.make_report(0);
+  }
+
+  MachineProfile profile_ = list_machine_profiles().at("data-center");
+};
+
+TEST_F(SimulatedReplayTest, CountsTheRequestTheReplyAndItsAck) {
+  const Report report = replay_workload(profile_);
+  EXPECT_EQ(report["run"]["operations"], 1200);
+  EXPECT_EQ(report["run"]["clients"], 200);
+  EXPECT_GT(report["servers"]["packets_per_op"], 3);
+  EXPECT_LT(report["run"]["median_read_ms"], 1);
+}
+
+TEST_F(SimulatedReplayTest, RequestsQueueBeyondThePacketRateOfAMachine) {
+  profile_.packet_ns = 600 * kMicrosecond;  // 555 requests/s, without any replication.
+  EXPECT_GT(replay_workload(profile_)["run"]["median_read_ms"], 50);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

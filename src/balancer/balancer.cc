@@ -99,6 +99,8 @@ Balancer::Balancer(const ShardContext& context, const BalancerSettings& settings
 
 Balancer::~Balancer() = default;
 
+void Balancer::set_paused(bool is_paused) { state_->context.is_paused = is_paused; }
+
 void Balancer::record_access(std::string_view key) {
   if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
 }

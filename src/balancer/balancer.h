@@ -18,6 +18,8 @@ class Balancer {
   Balancer(const ShardContext& context, const BalancerSettings& settings, BalancerHost& host);
   ~Balancer();
 
+  // While it is paused, the balancer starts no export and admits no offer.
+  void set_paused(bool is_paused);
   // Counts one unit of work (a request, a transaction step or a remote read) on an owned slot or
   // record key. On the critical path.
   void record_access(std::string_view key);

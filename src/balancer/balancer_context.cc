@@ -14,7 +14,6 @@ BalancerContext::BalancerContext(const ShardContext& shard_context,
                                  BalancerHost& balancer_host)
     : shard(shard_context.shard),
       settings(balancer_settings),
-      is_paused(shard_context.is_balancer_paused),
       clock(shard_context.clock),
       state(shard_context.get_state()),
       capacity_level(shard_context.capacity_level),

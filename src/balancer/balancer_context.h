@@ -34,11 +34,11 @@ struct BalancerContext {
 
   const ShardId shard;
   const BalancerSettings settings;
-  const bool& is_paused;
   const Clock& clock;
   const StateStore& state;
   const CapacityLevel& capacity_level;
   BalancerHost& host;
+  bool is_paused = false;
   uint64_t client_arrival_count = 0;
   AccessSampler sampler;
   LoadMeter meter;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -9,15 +10,43 @@ namespace {
 
 constexpr Nanoseconds kHoldTimeoutNs = 2 * kSecond;
 
+enum class Delivery : uint8_t {
+  kExactlyOnce,  // Through a redo channel.
+  kAfterCommit,  // At most once.
+  // The message asserts nothing about its sender's state, so it skips output commit. If the handoff
+  // that it follows is undone, it expires like a client's request with a wrong hint.
+  kWithoutCommit,
+  kForward,  // The same, on the connection for forwarded requests.
+};
+
+Delivery get_delivery(KeyedType type) {
+  switch (type) {
+    case KeyedType::kTransaction:
+    case KeyedType::kUnlock:
+    case KeyedType::kCompletion:
+    case KeyedType::kDirectoryRemoval:
+      return Delivery::kExactlyOnce;
+    case KeyedType::kGrantRelease:
+      return Delivery::kAfterCommit;
+    case KeyedType::kReadTransaction:
+    case KeyedType::kGrantRequest:
+    case KeyedType::kProbe:
+      return Delivery::kWithoutCommit;
+    case KeyedType::kClientRequest:
+      return Delivery::kForward;
+  }
+  throw DecodeError("unknown keyed message type");
+}
+
+bool is_durable(const KeyedMessage& message) {
+  return get_delivery(message.type) == Delivery::kExactlyOnce;
+}
+
 }  // namespace
 
 KeyRouter::KeyRouter(ShardContext& context, const RangeOwnership& ownership,
-                     PeerMessenger& messenger, RedoChannels& channels, Handler handler)
-    : context_(context),
-      ownership_(ownership),
-      messenger_(messenger),
-      channels_(channels),
-      handler_(std::move(handler)) {
+                     PeerMessenger& messenger, RedoChannels& channels)
+    : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels) {
   const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
   context.get_state().scan_range(
       Table::kParked, parked.begin, parked.end, [&](std::string_view key, std::string_view value) {
@@ -27,11 +56,12 @@ KeyRouter::KeyRouter(ShardContext& context, const RangeOwnership& ownership,
       });
 }
 
-void KeyRouter::route_message(const KeyedMessage& message) {
-  if (ownership_.owns_key(message.key)) {
-    handler_(message);
-  } else if (ownership_.get_map().find_owner(message.key).generation > message.generation) {
-    mark_trace_point(message.is_durable() ? "router.forwarded_durable" : "router.forwarded");
+void KeyRouter::forward_message(const KeyedMessage& message) {
+  const Ownership owner = ownership_.get_map().find_owner(message.key);
+  CHECK_INVARIANT(owner.shard != context_.shard, "shard={} forwards its own key={}", owner.shard,
+                  format_key(message.key));
+  if (owner.generation > message.generation) {
+    mark_trace_point(is_durable(message) ? "router.forwarded_durable" : "router.forwarded");
     if (message.type == KeyedType::kClientRequest) ++context_.counters.forward_count;
     send_message({message.type, 0, message.forward_count + 1, message.key, message.body});
   } else {
@@ -39,16 +69,22 @@ void KeyRouter::route_message(const KeyedMessage& message) {
   }
 }
 
-void KeyRouter::route_held_messages() {
+void KeyRouter::release_held_messages() {
   for (HeldMessage& held : std::exchange(held_messages_, {})) {
     const auto message = decode<KeyedMessage>(held.encoded);
     if (!ownership_.owns_key(message.key)) {
       held_messages_.push_back(std::move(held));
       continue;
     }
-    if (message.is_durable()) context_.store.erase_record(Table::kParked, held.parked_key);
-    handler_(message);
+    if (is_durable(message)) context_.store.erase_record(Table::kParked, held.parked_key);
+    queue_local_message(std::move(held.encoded));
   }
+}
+
+std::string KeyRouter::take_local_message() {
+  std::string encoded = std::move(local_messages_.front());
+  local_messages_.pop_front();
+  return encoded;
 }
 
 void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
@@ -58,23 +94,23 @@ void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
 void KeyRouter::send_message(KeyedMessage message) {
   const Ownership owner = ownership_.get_map().find_owner(message.key);
   message.generation = owner.generation;
-  if (message.type == KeyedType::kClientRequest) {
-    messenger_.forward_request(owner.shard, message);
-  } else if (message.is_request()) {
-    messenger_.send_without_commit(owner.shard, message);
-  } else if (!message.is_durable()) {
-    messenger_.send_message(owner.shard, message);
-  } else if (owner.shard == context_.shard) {
-    handler_(message);
-  } else {
-    channels_.send_message(owner.shard, message);
+  switch (get_delivery(message.type)) {
+    case Delivery::kExactlyOnce:
+      if (owner.shard == context_.shard) return queue_local_message(encode(message));
+      return channels_.send_message(owner.shard, message);
+    case Delivery::kAfterCommit:
+      return messenger_.send_message(owner.shard, message);
+    case Delivery::kWithoutCommit:
+      return messenger_.send_without_commit(owner.shard, message);
+    case Delivery::kForward:
+      return messenger_.forward_request(owner.shard, message);
   }
 }
 
 void KeyRouter::hold_message(const KeyedMessage& message) {
-  mark_trace_point(message.is_durable() ? "router.held_durable" : "router.held");
+  mark_trace_point(is_durable(message) ? "router.held_durable" : "router.held");
   HeldMessage held{encode(message), {}, context_.clock.get_monotonic_ns() + kHoldTimeoutNs};
-  if (message.is_durable()) {
+  if (is_durable(message)) {
     held.parked_key = std::string(kParkedMessagePrefix) + encode(context_.epoch, ++parked_count_);
     held.expiry_ns = kNoDeadline;
     context_.store.put_record(Table::kParked, held.parked_key, held.encoded);

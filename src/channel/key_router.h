@@ -1,7 +1,7 @@
 // Delivers messages to whichever shard owns a key.
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -32,33 +32,33 @@ struct KeyedMessage {
   uint32_t forward_count = 0;
   std::string_view key;
   std::string_view body;
-
-  bool is_durable() const { return type < KeyedType::kClientRequest; }
-  // A request asserts nothing about its sender's state, so it is exempt from output commit. If the
-  // handoff that it follows is undone, it expires like a client's request with a wrong hint.
-  bool is_request() const { return !is_durable() && type != KeyedType::kGrantRelease; }
 };
 CANOPY_FIELDS(KeyedMessage, type, generation, forward_count, key, body)
 
 // Each forward names a strictly higher generation, so a message cannot loop. Two messages to one
-// key can overtake each other when the key moves.
+// key can overtake each other when the key moves. No method handles a message: those for this shard
+// enter a local queue.
 class KeyRouter {
  public:
-  using Handler = std::function<void(const KeyedMessage&)>;
-
-  // `handler` receives the messages whose key this shard owns.
   KeyRouter(ShardContext& context, const RangeOwnership& ownership, PeerMessenger& messenger,
-            RedoChannels& channels, Handler handler);
+            RedoChannels& channels);
 
-  // An exactly-once message to an owned key is handled before this returns; all others later.
   template <typename Body>
   void send_to_key(std::string_view key, const Body& body, KeyedType type = Body::kType) {
     send_message({type, 0, 0, key, encode(body)});
   }
-  // Handles `message`, forwards it, or holds it until the handoff of its key arrives.
-  void route_message(const KeyedMessage& message);
-  // Call after an import.
-  void route_held_messages();
+  // Forwards `message`, or holds it until the handoff of its key arrives. Requires that this shard
+  // does not own the key.
+  void forward_message(const KeyedMessage& message);
+  // Queues the held messages whose key this shard now owns. Call after an import.
+  void release_held_messages();
+
+  // The local queue holds encoded KeyedMessages. It is volatile but may hold exactly-once messages,
+  // so the shard must empty it before it exports a range, takes a snapshot or ends its turn.
+  void queue_local_message(std::string encoded) { local_messages_.push_back(std::move(encoded)); }
+  bool has_local_messages() const { return !local_messages_.empty(); }
+  std::string take_local_message();
+
   // Drops at-most-once messages that have been held for long; their senders retransmit.
   void expire_held_messages(Nanoseconds now_ns);
   size_t get_held_count() const { return held_messages_.size(); }
@@ -77,7 +77,7 @@ class KeyRouter {
   const RangeOwnership& ownership_;
   PeerMessenger& messenger_;
   RedoChannels& channels_;
-  Handler handler_;
+  std::deque<std::string> local_messages_;
   std::vector<HeldMessage> held_messages_;
   uint64_t parked_count_ = 0;
 };

@@ -12,20 +12,24 @@ namespace canopy {
 // failover by assigning a new timer, which is due at once, and a connection reset by
 // `restart_backoff`.
 struct RetransmitTimer {
+  static constexpr uint32_t kMaxDoublingCount = 6;
+
   Nanoseconds deadline_ns = 0;
   uint32_t send_count = 0;
 
   // The interval doubles with every second transmission, up to 64 times its initial value.
   void record_send(const ShardContext& context) {
     deadline_ns = context.clock.get_monotonic_ns() +
-                  (context.settings.retransmit_interval_ns << std::min(send_count++ / 2, 6U));
+                  (context.retransmit_interval_ns << std::min(send_count++ / 2, kMaxDoublingCount));
   }
+
+  bool has_max_interval() const { return send_count / 2 > kMaxDoublingCount; }
 
   // Does not make the timer due at once, because a refused connection would then cause a busy loop.
   void restart_backoff(const ShardContext& context) {
     send_count = 0;
-    deadline_ns = std::min(
-        deadline_ns, context.clock.get_monotonic_ns() + context.settings.retransmit_interval_ns);
+    deadline_ns =
+        std::min(deadline_ns, context.clock.get_monotonic_ns() + context.retransmit_interval_ns);
   }
 };
 

@@ -49,39 +49,20 @@ class ShardOutput {
   virtual void disconnect_client(NodeId /*client*/, const std::string& /*cause*/) {}
 };
 
-// The simulator randomizes these; any positive values are safe.
-struct ShardSettings {
-  uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
-  uint32_t root_gid = 0;
-  uint32_t handoff_record_count = 512;        // Records per handoff.
-  uint32_t handoff_window_bytes = 512 << 10;  // Unacknowledged bytes over all importers.
-  uint32_t grant_cache_capacity = 200'000;
-  uint32_t optimistic_read_count = 3;  // Failed validations before a read takes locks.
-  Nanoseconds retransmit_interval_ns = 40 * kMillisecond;
-  Nanoseconds revocation_timeout_ns = 100 * kMillisecond;
-  Nanoseconds retry_retention_ns = 660 * kSecond;
-  Nanoseconds forwarding_retention_ns = 120 * kSecond;
-  uint32_t snapshot_page_record_count = 4096;
-  uint64_t snapshot_memory_bytes = 1 << 30;        // Before-images of one snapshot.
-  Nanoseconds snapshot_timeout_ns = 60 * kSecond;  // Since its last page was read.
-  // Beyond these, requests are refused with ReplyStatus::kOverLimit.
-  uint64_t max_client_waiting_bytes = 64 << 20;  // Of one client's waiting requests.
-  uint64_t max_client_lane_count = 256 << 10;    // Retry records added per `retry_retention_ns`.
-  uint64_t max_outbox_bytes = 32 << 20;          // For one shard, which the mutation has to visit.
-};
+// The first interval of a RetransmitTimer.
+inline constexpr Nanoseconds kRetransmitIntervalNs = 40 * kMillisecond;
 
 struct ShardContext {
   ShardId shard = 0;
   Epoch epoch = 0;
   uint32_t shard_count = 0;
   uint64_t random_seed = 0;
-  ShardSettings settings;
+  Nanoseconds retransmit_interval_ns = kRetransmitIntervalNs;
   const Clock& clock;
   LoggedStore& store;
   ShardOutput& output;
   ShardCounters counters;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  bool is_balancer_paused = false;
 
   const StateStore& get_state() const { return store.get_state(); }
 };

@@ -1,17 +1,13 @@
 // The components of this layer, wired together.
 #pragma once
 
-#include <utility>
-
 #include "channel/key_router.h"
 #include "channel/range_gossip.h"
 
 namespace canopy {
 
 struct ShardTransport {
-  ShardTransport(const ShardContext& shard_context, KeyRouter::Handler handler)
-      : context(shard_context),
-        router(context, ownership, messenger, channels, std::move(handler)) {}
+  explicit ShardTransport(const ShardContext& shard_context) : context(shard_context) {}
 
   ShardContext context;
   ShardClocks clocks{context};
@@ -20,7 +16,7 @@ struct ShardTransport {
   RangeOwnership ownership{context};
   HintPublisher hint_publisher{context};
   RangeGossip gossip{context, clocks, ownership, messenger, hint_publisher};
-  KeyRouter router;
+  KeyRouter router{context, ownership, messenger, channels};
 };
 
 }  // namespace canopy

@@ -12,7 +12,7 @@ constexpr uint64_t kMaxPriorityHandoffCount = 96;
 // A long export fills its window with a standing queue at the importer.
 constexpr uint64_t kLongExportRecordCount = 50'000;
 
-// In multiples of ShardSettings::handoff_window_bytes and handoff_record_count.
+// In multiples of MigrationSettings::handoff_window_bytes and handoff_record_count.
 struct ExportLimits {
   double shared_window_factor;  // Divided among the importers.
   double max_importer_window_factor;
@@ -57,7 +57,7 @@ ExportOrder sort_exports(const StateStore& state, std::span<const Export> export
 }  // namespace
 
 std::vector<ScheduledExport> schedule_exports(const StateStore& state,
-                                              const ShardSettings& settings,
+                                              const MigrationSettings& settings,
                                               std::span<const Export> exports) {
   std::vector<ScheduledExport> schedule;
   absl::InlinedVector<ShardId, kMaxImporterCount> importers;

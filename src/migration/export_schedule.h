@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "channel/shard_context.h"
+#include "migration/migration_settings.h"
 
 namespace canopy {
 
@@ -23,7 +24,7 @@ inline bool is_background_move(MoveReason reason) {
 // Exports by heat come first, the smallest before the others, because clients learn of a move only
 // at its end. The rest follow newest first. An unavailable importer delays only its own exports.
 std::vector<ScheduledExport> schedule_exports(const StateStore& state,
-                                              const ShardSettings& settings,
+                                              const MigrationSettings& settings,
                                               std::span<const Export> exports);
 
 }  // namespace canopy

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "migration/slice.h"
 #include "runtime/trace_point.h"
 
@@ -13,8 +14,18 @@ constexpr uint64_t kHandoffOverheadRecordCount = 32;
 
 }  // namespace
 
-Exporter::Exporter(Participant& participant)
-    : participant_(participant), transport_(participant.transport), context_(transport_.context) {
+Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
+                   Scheduler& scheduler, ChangeTracker& changes, const OwnedRecords& records,
+                   GrantIssuer& grant_issuer, GrantCache& grant_cache, RetryTable& retries)
+    : transport_(transport),
+      context_(transport.context),
+      settings_(settings),
+      scheduler_(scheduler),
+      changes_(changes),
+      records_(records),
+      grant_issuer_(grant_issuer),
+      grant_cache_(grant_cache),
+      retries_(retries) {
   context_.get_state().scan_table(Table::kExport, {},
                                   [&](std::string_view, std::string_view value) {
                                     mark_trace_point("migration.recovered");
@@ -50,7 +61,7 @@ bool Exporter::send_handoffs() {
   uint64_t turn_record_count = 0;
   bool has_reached_limit = false;
   for (const ScheduledExport& scheduled :
-       schedule_exports(context_.get_state(), context_.settings, exports_)) {
+       schedule_exports(context_.get_state(), settings_, exports_)) {
     advance_export(scheduled, turn_record_count);
     has_reached_limit = turn_record_count >= scheduled.turn_record_limit;
     if (has_reached_limit) break;
@@ -122,19 +133,22 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   const auto add_sharers = [&](const KeyRange& range) {
     if (!is_background_move(job.reason)) retain_ancestor_grants(range);
   };
-  Slice slice = extract_slice(context_.store, owned_part.range,
-                              context_.settings.handoff_record_count, add_sharers);
+  Slice slice =
+      extract_slice(context_.store, owned_part.range, settings_.handoff_record_count, add_sharers);
+  CHECK_INVARIANT(job.cursor <= slice.range.begin && slice.range.end <= job.range.end,
+                  "the handoff [{}, {}) is outside the export [{}, {})",
+                  format_key(slice.range.begin), format_key(slice.range.end),
+                  format_key(job.cursor), format_key(job.range.end));
   const RangeRow row{slice.range, {job.importer, owned_part.ownership.generation + 1}};
   transport_.channels.send_message(
       job.importer,
       Handoff{row, job.reason, slice.record_count, slice.records, std::move(slice.directory_times),
-              participant_.retries.export_records(row.range),
-              transport_.clocks.get_retry_watermark_ms(),
+              retries_.export_records(row.range), transport_.clocks.get_retry_watermark_ms(),
               transport_.clocks.get_allocated_inode_count()});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
-  participant_.changes.record_export();
-  participant_.scheduler.notify_export(row.range);
+  changes_.record_export();
+  scheduler_.notify_export(row.range);
 
   job.cursor = row.range.end;
   job.record_count += slice.record_count;
@@ -173,10 +187,10 @@ void Exporter::send_grant_prefetches(const KeyRange& range, ShardId importer) {
 // subtree would wait for the importer, behind all handoffs in flight.
 void Exporter::retain_ancestor_grants(const KeyRange& exported) {
   for (const auto& [key, value] : list_ancestors(exported.end, exported)) {
-    if (participant_.records.find_lock_holder(key)) continue;
-    if (const auto ticket = participant_.grant_cache.add_local_grant(key, value)) {
+    if (records_.find_lock_holder(key)) continue;
+    if (const auto ticket = grant_cache_.add_local_grant(key, value)) {
       mark_trace_point("migration.retained_grant");
-      participant_.grant_issuer.add_sharer(key, {context_.shard, *ticket});
+      grant_issuer_.add_sharer(key, {context_.shard, *ticket});
     }
   }
 }
@@ -205,7 +219,7 @@ void Exporter::update_retry_index() {
   std::vector<KeyRange> ranges;
   ranges.reserve(exports_.size());
   for (const Export& job : exports_) ranges.push_back({job.cursor, job.range.end});
-  participant_.retries.index_ranges(std::move(ranges));
+  retries_.index_ranges(std::move(ranges));
   is_retry_index_stale_ = false;
 }
 

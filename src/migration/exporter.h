@@ -6,7 +6,9 @@
 
 #include "migration/export_history.h"
 #include "migration/export_schedule.h"
-#include "transaction/participant.h"
+#include "transaction/grant_cache.h"
+#include "transaction/grant_issuer.h"
+#include "transaction/retry_table.h"
 
 namespace canopy {
 
@@ -15,7 +17,9 @@ namespace canopy {
 class Exporter {
  public:
   // Resumes the exports in Table::kExport.
-  explicit Exporter(Participant& participant);
+  Exporter(ShardTransport& transport, const MigrationSettings& settings, Scheduler& scheduler,
+           ChangeTracker& changes, const OwnedRecords& records, GrantIssuer& grant_issuer,
+           GrantCache& grant_cache, RetryTable& retries);
 
   // Makes `importer` fetch grants of the ancestors of `range` that this shard owns. Otherwise its
   // first requests would wait for another commit of this shard, after that of the handoff.
@@ -47,9 +51,15 @@ class Exporter {
   void finish_export(Export& job);
   void update_retry_index();
 
-  Participant& participant_;
   ShardTransport& transport_;
   ShardContext& context_;
+  const MigrationSettings& settings_;
+  Scheduler& scheduler_;
+  ChangeTracker& changes_;
+  const OwnedRecords& records_;
+  GrantIssuer& grant_issuer_;
+  GrantCache& grant_cache_;
+  RetryTable& retries_;
   std::vector<Export> exports_;
   ExportHistory history_{context_};
   bool is_retry_index_stale_ = true;

@@ -6,20 +6,19 @@
 
 namespace canopy {
 
-void import_handoff(Participant& participant, const Handoff& handoff) {
+void import_handoff(ShardTransport& transport, RetryTable& retries, const Handoff& handoff) {
   mark_trace_point("migration.imported");
-  ShardTransport& transport = participant.transport;
   ShardContext& context = transport.context;
   context.store.apply_batch(handoff.records, make_erasing_batch(handoff.row.range));
   for (const auto& [placement, time_ns] : handoff.directory_times) {
     raise_directory_time(context.store, placement, time_ns);
   }
-  participant.retries.import_records(handoff.retry_records);
+  retries.import_records(handoff.retry_records);
   transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
   transport.ownership.record_import(handoff.row);
   context.counters.imported_record_count += handoff.record_count;
-  transport.router.route_held_messages();
+  transport.router.release_held_messages();
 }
 
 }  // namespace canopy

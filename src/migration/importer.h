@@ -2,11 +2,11 @@
 #pragma once
 
 #include "migration/handoff.h"
-#include "transaction/participant.h"
+#include "transaction/retry_table.h"
 
 namespace canopy {
 
-// Takes ownership of the range, and handles the messages that arrived ahead of it.
-void import_handoff(Participant& participant, const Handoff& handoff);
+// Takes ownership of the range, and queues the messages that arrived ahead of it.
+void import_handoff(ShardTransport& transport, RetryTable& retries, const Handoff& handoff);
 
 }  // namespace canopy

@@ -52,19 +52,21 @@ Status execute_operation(OperationContext& context) {
 
 }  // namespace
 
-Namespace::Namespace(Participant& participant)
-    : participant_(participant),
-      inode_sweeper_(participant.transport.context.store, Table::kInode) {
-  ShardTransport& transport = participant.transport;
+Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
+                     OwnedRecords& records, const GrantIssuer& grant_issuer)
+    : clocks_(transport.clocks),
+      settings_(settings),
+      records_(records),
+      grant_issuer_(grant_issuer),
+      inode_sweeper_(transport.context.store, Table::kInode) {
   const std::string& key = get_root_inode_key();
-  if (!transport.ownership.owns_key(key) || !participant.records.find_value(key).empty()) return;
-  const ShardSettings& settings = transport.context.settings;
+  if (!transport.ownership.owns_key(key) || !records.find_value(key).empty()) return;
   const Nanoseconds now_ns = transport.clocks.issue_hybrid_time();
   const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings.root_uid,
                                   settings.root_gid, 0, 0, now_ns, now_ns, now_ns},
                    .parent = {kRootInodeNumber, key},
                    .mtime_set_ns = now_ns};
-  participant.records.write_record(key, {encode_record(root)});
+  records.write_record(key, {encode_record(root)});
 }
 
 Status Namespace::execute_request(const Request& request, Execution& execution,
@@ -90,17 +92,15 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
 }
 
 Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {
-  const ShardTransport& transport = participant_.transport;
-  const Nanoseconds retention_ns = transport.context.settings.forwarding_retention_ns;
+  const Nanoseconds retention_ns = settings_.forwarding_retention_ns;
   return inode_sweeper_.sweep_table(
       now_ns, retention_ns / 4, [&](std::string_view key, std::string_view value) {
         const Record record = decode_record(value);
         const auto* forwarding = std::get_if<Forwarding>(&record);
         if (forwarding == nullptr ||
             forwarding->logical_time_ms + retention_ns / kMillisecond >=
-                transport.clocks.get_logical_time_ms() ||
-            participant_.records.find_lock_holder(key) ||
-            participant_.grant_issuer.has_sharers(key)) {
+                clocks_.get_logical_time_ms() ||
+            records_.find_lock_holder(key) || grant_issuer_.has_sharers(key)) {
           return false;
         }
         mark_trace_point("namespace.expired_forwarding");

@@ -1,8 +1,10 @@
 // The file system semantics of a shard.
 #pragma once
 
+#include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
 #include "transaction/execution.h"
+#include "transaction/grant_issuer.h"
 #include "transaction/table_sweeper.h"
 
 namespace canopy {
@@ -10,7 +12,8 @@ namespace canopy {
 class Namespace {
  public:
   // Creates the root directory in a new cluster.
-  explicit Namespace(Participant& participant);
+  Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
+            const GrantIssuer& grant_issuer);
 
   // The OperationFunction for every request.
   Status execute_request(const Request& request, Execution& execution, Response& response);
@@ -19,7 +22,10 @@ class Namespace {
   const PathCache& get_path_cache() const { return path_cache_; }
 
  private:
-  Participant& participant_;
+  const ShardClocks& clocks_;
+  const NamespaceSettings& settings_;
+  const OwnedRecords& records_;
+  const GrantIssuer& grant_issuer_;
   PathCache path_cache_;
   TableSweeper inode_sweeper_;
 };

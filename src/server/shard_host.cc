@@ -20,11 +20,11 @@ struct ShardHost::Execution {
                .epoch = replica.get_epoch(),
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
                .random_seed = context.settings.random_seed ^ (replica.get_epoch() << 32 | shard_id),
-               .settings = context.settings.shard,
+               .retransmit_interval_ns = context.settings.shard.retransmit_interval_ns,
                .clock = context.process.clock,
                .store = store,
                .output = output},
-              context.settings.balancer) {}
+              context.settings.shard, context.settings.balancer) {}
 
   LoggedStore store;
   OutputQueue output;

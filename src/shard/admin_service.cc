@@ -106,8 +106,7 @@ AdminReply AdminService::execute_request(const DumpRecords& request) const {
 
 AdminReply AdminService::execute_request(const DumpOwnedRecords& request) const {
   DumpRecords query = request.query;
-  const auto owned_part =
-      participant_.transport.ownership.find_owned_part(query.range.begin, query.range.end);
+  const auto owned_part = transport_.ownership.find_owned_part(query.range.begin, query.range.end);
   if (!owned_part) return OwnedRecordPage{{query.range.end, query.range.end}};
   query.range = owned_part->range;
   AdminReply reply = execute_request(query);
@@ -146,6 +145,7 @@ AdminReply AdminService::execute_request(const GetBlockedRequests& /*request*/) 
 
 AdminReply AdminService::execute_request(const SetBalancerPaused& request) {
   controls_.set_balancer_paused(request.is_paused);
+  balancer_.set_paused(request.is_paused);
   return describe_counters();
 }
 
@@ -160,12 +160,13 @@ ShardMetrics AdminService::get_metrics() const {
 }
 
 ShardStatus AdminService::describe_counters() const {
-  ShardStatus status{
-      .epoch = context_.epoch,
-      .waiting_count = driver_.get_waiting_count() + participant_.transport.router.get_held_count(),
-      .cached_grant_count = participant_.grant_cache.get_grant_count(),
-      .counters = context_.counters,
-      .is_balancer_paused = context_.is_balancer_paused};
+  ShardStatus status{.epoch = context_.epoch,
+                     .waiting_count = driver_.get_waiting_count() +
+                                      scheduler_.count_blocked_queries() +
+                                      transport_.router.get_held_count(),
+                     .cached_grant_count = grant_cache_.get_grant_count(),
+                     .counters = context_.counters,
+                     .is_balancer_paused = controls_.is_balancer_paused()};
   for (size_t table = 0; table < kTableCount; ++table) {
     status.record_counts.push_back(
         context_.get_state().get_record_count(static_cast<Table>(table)));
@@ -175,11 +176,10 @@ ShardStatus AdminService::describe_counters() const {
 
 ShardStatus AdminService::describe_range(const KeyRange& range) const {
   ShardStatus status = describe_counters();
-  participant_.transport.ownership.get_map().visit_rows(
-      range.begin, range.end, [&](const RangeRowView& row) {
-        if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
-        return true;
-      });
+  transport_.ownership.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
+    if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
+    return true;
+  });
   for (const Export& job : exporter_.get_exports()) {
     if (job.range.overlaps(range)) status.exports.push_back(job);
   }

@@ -12,10 +12,13 @@ namespace canopy {
 
 class AdminService {
  public:
-  AdminService(Participant& participant, const TransactionDriver& driver, Exporter& exporter,
-               Balancer& balancer, ShardControls& controls, const RequestSampler& sampler)
-      : participant_(participant),
-        context_(participant.transport.context),
+  AdminService(ShardTransport& transport, const Scheduler& scheduler, const GrantCache& grant_cache,
+               const TransactionDriver& driver, Exporter& exporter, Balancer& balancer,
+               ShardControls& controls, const RequestSampler& sampler)
+      : transport_(transport),
+        context_(transport.context),
+        scheduler_(scheduler),
+        grant_cache_(grant_cache),
         driver_(driver),
         exporter_(exporter),
         balancer_(balancer),
@@ -40,8 +43,10 @@ class AdminService {
   ShardStatus describe_counters() const;
   ShardStatus describe_range(const KeyRange& range) const;
 
-  Participant& participant_;
+  const ShardTransport& transport_;
   ShardContext& context_;
+  const Scheduler& scheduler_;
+  const GrantCache& grant_cache_;
   const TransactionDriver& driver_;
   Exporter& exporter_;
   Balancer& balancer_;

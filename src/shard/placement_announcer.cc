@@ -17,7 +17,7 @@ constexpr size_t kMinSharerCount = 4;
 void PlacementAnnouncer::record_misprediction(const ClientRequest& request,
                                               const PlacementHint& hint) {
   if (++misprediction_count_ % kSampleInterval != 0) return;
-  const Nanoseconds now_ns = participant_.transport.context.clock.get_monotonic_ns();
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (now_ns >= window_end_ns_) {
     window_end_ns_ = now_ns + kWindowNs;
     sample_counts_.clear();
@@ -36,7 +36,7 @@ void PlacementAnnouncer::record_rename(Execution& execution) {
   const auto& accesses = execution.get_accesses();
   const auto is_widely_shared = [&](const Access& access) {
     return access.write && !access.is_locked && access.was_traversable &&
-           participant_.grant_issuer.load_sharers(access.key).size() >= kMinSharerCount;
+           grant_issuer_.load_sharers(access.key).size() >= kMinSharerCount;
   };
   if (std::ranges::none_of(accesses, is_widely_shared)) return;
   for (const Access& access : accesses) {
@@ -56,11 +56,11 @@ void PlacementAnnouncer::announce_placement(const ClientRequest& request, std::s
   const uint64_t path_hash =
       hash_path(get_handle_placement(request.root), path, [](std::string_view, uint64_t) {});
   // The requests that were sent before the push mispredict too.
-  const Nanoseconds now_ns = participant_.transport.context.clock.get_monotonic_ns();
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (path_hash == announced_path_hash_ && now_ns < announcement_ns_ + kWindowNs) return;
   announced_path_hash_ = path_hash;
   announcement_ns_ = now_ns;
-  participant_.transport.gossip.announce_placement({path_hash, std::string(placement)});
+  gossip_.announce_placement({path_hash, std::string(placement)});
 }
 
 }  // namespace canopy

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "transaction/execution.h"
+#include "transaction/grant_issuer.h"
 
 namespace canopy {
 
@@ -11,7 +12,8 @@ namespace canopy {
 // can relieve. See journal/hint-push.md.
 class PlacementAnnouncer {
  public:
-  explicit PlacementAnnouncer(Participant& participant) : participant_(participant) {}
+  PlacementAnnouncer(const Clock& clock, RangeGossip& gossip, const GrantIssuer& grant_issuer)
+      : clock_(clock), gossip_(gossip), grant_issuer_(grant_issuer) {}
 
   // Call after each run of an operation.
   void record_run(Execution& execution, Status status) {
@@ -31,7 +33,9 @@ class PlacementAnnouncer {
   void announce_placement(const ClientRequest& request, std::string_view path,
                           std::string_view placement);
 
-  Participant& participant_;
+  const Clock& clock_;
+  RangeGossip& gossip_;
+  const GrantIssuer& grant_issuer_;
   uint64_t misprediction_count_ = 0;
   absl::flat_hash_map<uint64_t, uint32_t> sample_counts_;  // By path hash, in the current window.
   Nanoseconds window_end_ns_ = 0;

@@ -24,9 +24,11 @@ void validate_record(const StoreMutation& record) {
 
 }  // namespace
 
-RestoreService::RestoreService(Participant& participant)
-    : participant_(participant),
-      transport_(participant.transport),
+RestoreService::RestoreService(ShardTransport& transport, OwnedRecords& records,
+                               ChangeTracker& changes)
+    : transport_(transport),
+      records_(records),
+      changes_(changes),
       store_(transport_.context.store) {
   if (const auto value = store_.get_state().find_value(Table::kCounters, kStateKey)) {
     state_ = decode<RestoreState>(*value);
@@ -66,8 +68,8 @@ AdminReply RestoreService::execute_request(const RestoreRecords& request) {
     } else if (table == Table::kDirectoryTime) {
       raise_directory_time(store_, key, decode_directory_time(value));
     } else {
-      participant_.changes.record_change(key);
-      participant_.records.write_record(key, {std::string(value)});
+      changes_.record_change(key);
+      records_.write_record(key, {std::string(value)});
     }
   }
   return RestoreRecords{request.backup_id, unowned.take_bytes()};

@@ -1,14 +1,16 @@
 // One shard's part of the restore of a backup. See docs/backup.md.
 #pragma once
 
-#include "transaction/participant.h"
+#include "channel/shard_transport.h"
+#include "transaction/change_tracker.h"
+#include "transaction/owned_records.h"
 
 namespace canopy {
 
 class RestoreService {
  public:
   // Recovers the state of an unfinished restore.
-  explicit RestoreService(Participant& participant);
+  RestoreService(ShardTransport& transport, OwnedRecords& records, ChangeTracker& changes);
 
   // Whether the namespace may be incomplete, so that no operation may execute.
   bool is_fenced() const {
@@ -20,8 +22,9 @@ class RestoreService {
   AdminReply execute_request(const RestoreRecords& request);
 
  private:
-  Participant& participant_;
   ShardTransport& transport_;
+  OwnedRecords& records_;
+  ChangeTracker& changes_;
   LoggedStore& store_;
   RestoreState state_;
 };

@@ -1,5 +1,6 @@
 #include "shard/shard.h"
 
+#include "base/check.h"
 #include "migration/importer.h"
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
@@ -8,8 +9,7 @@
 #include "shard/placement_announcer.h"
 #include "shard/restore_service.h"
 #include "shard/snapshot_service.h"
-#include "shard/task_batch.h"
-#include "transaction/directory_removal.h"
+#include "shard/task_dispatcher.h"
 
 namespace canopy {
 namespace {
@@ -32,9 +32,13 @@ struct ImportRefusal {
 // Owns the layers, and dispatches each message to the one that handles it.
 class Shard::Components : public BalancerHost {
  public:
-  Components(const ShardContext& context, const BalancerSettings& balancer_settings)
-      : transport_(context, [this](const KeyedMessage& message) { handle_keyed_message(message); }),
-        balancer_(transport_.context, balancer_settings, *this) {}
+  Components(const ShardContext& context, const ShardSettings& settings,
+             const BalancerSettings& balancer_settings)
+      : settings_(settings),
+        transport_(context),
+        balancer_(transport_.context, balancer_settings, *this) {
+    balancer_.set_paused(controls_.is_balancer_paused());
+  }
 
   void handle_client_request(const ClientRoute& route, const Peer& sender,
                              std::string_view payload) {
@@ -57,7 +61,7 @@ class Shard::Components : public BalancerHost {
     } else if (transport_.ownership.owns_key(request.anchor)) {
       task->transaction.route = route;
       task->transaction.needs_range_hints = generation == 0;
-      start_task(std::move(task));
+      dispatcher_.start_task(std::move(task));
     } else {
       gate_.send_region_hints(route, request);
       forward_buffer_.clear();
@@ -65,11 +69,11 @@ class Shard::Components : public BalancerHost {
       // A generation above ours makes the router hold the request; with 0, it is forwarded.
       const bool may_hold =
           transport_.router.get_held_count() * forward_buffer_.size() < kMaxHeldRequestBytes;
-      transport_.router.route_message({KeyedType::kClientRequest, may_hold ? generation : 0, 0,
-                                       request.anchor, forward_buffer_});
+      transport_.router.forward_message({KeyedType::kClientRequest, may_hold ? generation : 0, 0,
+                                         request.anchor, forward_buffer_});
       driver_.release_task(std::move(task));
     }
-    if (batch_.is_full()) batch_.run_tasks();
+    dispatcher_.run_due_work();
   }
 
   void handle_admin_request(const ClientRoute& route, std::string_view payload) {
@@ -98,55 +102,37 @@ class Shard::Components : public BalancerHost {
     transport_.context.shard_count = std::max(transport_.context.shard_count, shard + 1);
     transport_.channels.handle_epoch_change(shard);
     transport_.gossip.handle_epoch_change(shard);
-    participant_.grant_cache.handle_epoch_change();
-    participant_.gatherer.handle_epoch_change();
-    participant_.grant_issuer.handle_epoch_change(shard);
+    grant_cache_.handle_epoch_change();
+    gatherer_.handle_epoch_change();
+    grant_issuer_.handle_epoch_change(shard);
   }
 
   void handle_disconnect(ShardId shard) {
     transport_.channels.handle_disconnect(shard);
     transport_.gossip.handle_disconnect(shard);
-    participant_.grant_issuer.handle_disconnect(shard);
+    grant_issuer_.handle_disconnect(shard);
   }
 
   void handle_cluster_map(const ClusterMap& map) {
     balancer_.handle_cluster_map(map);
-    participant_.grant_issuer.handle_cluster_map(map);
+    grant_issuer_.handle_cluster_map(map);
   }
 
   void set_capacity_level(CapacityLevel level) { transport_.context.capacity_level = level; }
 
+  // Each phase may create work for the later ones, and none for an earlier one.
   Nanoseconds finish_turn() {
-    batch_.run_tasks();
     const Nanoseconds now_ns = transport_.context.clock.get_monotonic_ns();
-    Nanoseconds deadline_ns = kNoDeadline;
-    const auto lower_deadline = [&](Nanoseconds time_ns) {
-      deadline_ns = std::min(deadline_ns, time_ns);
-    };
-
     transport_.clocks.advance_logical_time(now_ns);
-    sampler_.finish_turn(now_ns);
-    lower_deadline(balancer_.finish_turn(now_ns));
-    if (exporter_.send_handoffs()) lower_deadline(now_ns);
-    participant_.scheduler.run_timers(now_ns);
-    lower_deadline(participant_.scheduler.get_next_deadline());
-    lower_deadline(participant_.retries.expire_records(now_ns));
-    lower_deadline(namespace_.expire_forwarding_records(now_ns));
-    lower_deadline(participant_.grant_issuer.finish_turn(now_ns));
-    driver_.expire_waiting_tasks(now_ns);
-    transport_.router.expire_held_messages(now_ns);
-    lower_deadline(snapshots_.finish_turn(now_ns));
-    participant_.limiter.finish_turn(now_ns);
-
-    // These emit what the steps above have queued.
-    lower_deadline(participant_.grant_cache.finish_turn(now_ns));
-    lower_deadline(participant_.gatherer.finish_turn(now_ns));
-    lower_deadline(transport_.gossip.finish_turn(now_ns));
-    lower_deadline(transport_.hint_publisher.finish_turn(now_ns));
-    lower_deadline(transport_.channels.finish_turn(now_ns));
-    transport_.messenger.flush_messages();
+    Nanoseconds deadline_ns = run_tasks(now_ns);
+    deadline_ns = std::min(deadline_ns, move_ranges(now_ns));
+    deadline_ns = std::min(deadline_ns, expire_state(now_ns));
+    deadline_ns = std::min(deadline_ns, send_messages(now_ns));
+    // Last, because the clocks are logged only with a turn that has other mutations.
     transport_.clocks.log_values(now_ns);
-    return deadline_ns;
+    CHECK_INVARIANT(!transport_.router.has_local_messages() && batch_.is_empty(),
+                    "shard={} ends a turn with queued work", transport_.context.shard);
+    return std::min(deadline_ns, scheduler_.get_next_deadline());
   }
 
   ShardMetrics get_metrics() const { return admin_service_.get_metrics(); }
@@ -166,6 +152,44 @@ class Shard::Components : public BalancerHost {
   }
 
  private:
+  // Runs the tasks that have arrived, and those whose timer is due.
+  Nanoseconds run_tasks(Nanoseconds now_ns) {
+    scheduler_.notify_time(now_ns);
+    const Nanoseconds deadline_ns = write_pauses_.expire_pauses(now_ns);
+    dispatcher_.run_all_work();
+    return deadline_ns;
+  }
+
+  // The balancer starts exports, whose first handoffs leave in the same turn. The tasks and queries
+  // that waited for an exported key then follow it.
+  Nanoseconds move_ranges(Nanoseconds now_ns) {
+    const Nanoseconds deadline_ns = balancer_.finish_turn(now_ns);
+    const bool has_more_handoffs = exporter_.send_handoffs();
+    dispatcher_.run_all_work();
+    return has_more_handoffs ? now_ns : deadline_ns;
+  }
+
+  // These steps are independent of each other.
+  Nanoseconds expire_state(Nanoseconds now_ns) {
+    sampler_.finish_turn(now_ns);
+    limiter_.finish_turn(now_ns);
+    driver_.expire_waiting_tasks(now_ns);
+    transport_.router.expire_held_messages(now_ns);
+    return std::min({retries_.expire_records(now_ns), namespace_.expire_forwarding_records(now_ns),
+                     snapshots_.finish_turn(now_ns)});
+  }
+
+  // Emits new messages and retransmissions. Gossip feeds the publisher. The channels follow every
+  // other mutation, because they erase acknowledged batches only in a turn that is logged anyway.
+  Nanoseconds send_messages(Nanoseconds now_ns) {
+    const Nanoseconds deadline_ns = std::min(
+        {grant_issuer_.finish_turn(now_ns), grant_cache_.finish_turn(now_ns),
+         gatherer_.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
+         transport_.hint_publisher.finish_turn(now_ns), transport_.channels.finish_turn(now_ns)});
+    transport_.messenger.flush_messages();
+    return deadline_ns;
+  }
+
   template <typename Request>
   AdminReply execute_admin_request(const Request& request) {
     if constexpr (requires(SnapshotService & service) { service.execute_request(request); }) {
@@ -194,25 +218,9 @@ class Shard::Components : public BalancerHost {
       if (access.was_present && !access.is_locked &&
           get_record_table(access.key) == Table::kInode &&
           !access.key.starts_with(round_down_to_boundary(accesses.front().key))) {
-        record_access(access.key, execution.get_client_request());
+        dispatcher_.record_access(access.key, execution.get_client_request());
       }
     }
-  }
-
-  void record_access(std::string_view key, const ClientRequest& request) {
-    balancer_.record_access(key);
-    if (request.accepts_hints()) balancer_.record_client_arrival();
-  }
-
-  void start_task(std::unique_ptr<Task> task) {
-    Transaction& transaction = task->transaction;
-    transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
-    if (batch_.is_empty()) transport_.clocks.observe_wall_time();
-    transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.context.shard,
-                      transport_.context.epoch};
-    record_access(transaction.client_request.anchor, transaction.client_request);
-    sampler_.record_request(transaction);
-    batch_.add_task(std::move(task), transaction.client_request.anchor);
   }
 
   void handle_peer_messages(ShardId sender, std::string_view messages) {
@@ -223,18 +231,17 @@ class Shard::Components : public BalancerHost {
             prefetch_keyed_messages(transport_.context.get_state(), decoder.get_remainder());
       }
       handle_peer_message(sender, decoder);
-      participant_.scheduler.run_ready_waiters();
-      if (batch_.is_full()) batch_.run_tasks();
+      dispatcher_.run_due_work();
     }
   }
 
   void handle_peer_message(ShardId sender, Decoder& decoder) {
     switch (decoder.read<PeerMessageType>()) {
       case PeerMessageType::kKeyed:
-        return transport_.router.route_message(decoder.read<KeyedMessage>());
+        return dispatcher_.route_message(decoder.read<KeyedMessage>());
       case PeerMessageType::kHandoff: {
         const auto handoff = decoder.read<Handoff>();
-        import_handoff(participant_, handoff);
+        import_handoff(transport_, retries_, handoff);
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
         }
@@ -257,78 +264,63 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kRangeHintsAck:
         return transport_.gossip.handle_ack(sender, decoder.read<RangeHintsAck>());
       case PeerMessageType::kGrantReply:
-        return participant_.grant_cache.handle_reply(decoder.read<GrantReply>());
+        return grant_cache_.handle_reply(decoder.read<GrantReply>());
       case PeerMessageType::kGrantPrefetch:
-        return participant_.grant_cache.prefetch_grant(decoder.read<GrantPrefetch>().key);
+        return grant_cache_.prefetch_grant(decoder.read<GrantPrefetch>().key);
       case PeerMessageType::kRevocation:
-        return participant_.grant_cache.handle_revocation(decoder.read<Revocation>().key);
+        return grant_cache_.handle_revocation(decoder.read<Revocation>().key);
       case PeerMessageType::kProbeReply:
-        return participant_.gatherer.handle_reply(decoder.read<ProbeReply>());
+        return gatherer_.handle_reply(decoder.read<ProbeReply>());
       case PeerMessageType::kBalancer:
         return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
     throw DecodeError("unknown shard message type");
   }
 
-  void handle_keyed_message(const KeyedMessage& message) {
-    const std::string_view key = message.key;
-    switch (message.type) {
-      case KeyedType::kClientRequest: {
-        std::unique_ptr<Task> task = driver_.allocate_task();
-        Decoder decoder(message.body);
-        decoder.read_into(task->transaction.route);
-        decoder.read_into(task->transaction.client_request);
-        task->transaction.forward_count = message.forward_count;
-        task->transaction.needs_range_hints = true;
-        return start_task(std::move(task));
-      }
-      case KeyedType::kTransaction:
-      case KeyedType::kReadTransaction: {
-        std::unique_ptr<Task> task = driver_.allocate_task();
-        decode_into(message.body, task->transaction);
-        record_access(key, task->transaction.client_request);
-        return batch_.add_task(std::move(task), key);
-      }
-      case KeyedType::kUnlock:
-        return participant_.records.handle_unlock(key, decode<Unlock>(message.body));
-      case KeyedType::kCompletion:
-        return gate_.handle_completion(key, decode<Completion>(message.body));
-      case KeyedType::kDirectoryRemoval:
-        return handle_directory_removal(transport_, key, decode<DirectoryRemoval>(message.body));
-      case KeyedType::kGrantRequest:
-        return participant_.grant_issuer.handle_request(key, decode<GrantRequest>(message.body));
-      case KeyedType::kGrantRelease:
-        return participant_.grant_issuer.handle_release(key, decode<GrantRelease>(message.body));
-      case KeyedType::kProbe: {
-        auto probe = decode<Probe>(message.body);
-        // Exporting the first slot of a segment would shed none of its probes.
-        if (probe.query.kind == QueryKind::kRecord) balancer_.record_access(key);
-        return participant_.probe_responder.handle_probe(std::move(probe));
-      }
-    }
-    throw DecodeError("unknown keyed message type");
-  }
-
+  const ShardSettings settings_;
   ShardTransport transport_;
-  Participant participant_{transport_};
-  Namespace namespace_{participant_};
-  RequestGate gate_{participant_};
-  TransactionDriver driver_{participant_, gate_,
-                            std::bind_front(&Components::execute_operation, this)};
-  TaskBatch batch_{participant_, driver_, namespace_};
-  Exporter exporter_{participant_};
+
+  Scheduler scheduler_{transport_.context, transport_.router};
+  ChangeTracker changes_;
+  OwnedRecords records_{transport_.context, transport_.ownership, scheduler_};
+  GrantIssuer grant_issuer_{transport_, scheduler_, records_};
+  GrantCache grant_cache_{transport_, scheduler_, changes_,
+                          settings_.transaction.grant_cache_capacity};
+  WritePauses write_pauses_{transport_.context, scheduler_};
+  ProbeResponder probe_responder_{transport_, scheduler_, records_, write_pauses_};
+  Gatherer gatherer_{transport_, scheduler_};
+  RetryTable retries_{transport_.context, transport_.clocks,
+                      settings_.transaction.retry_retention_ns};
+  ClientLimiter limiter_{transport_.context, settings_.transaction};
+  RequestGate gate_{transport_, scheduler_, retries_, limiter_};
+  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_};
+  TransactionDriver driver_{
+      transport_,    settings_.transaction,
+      scheduler_,    {records_, write_pauses_, grant_cache_, gatherer_, changes_},
+      grant_issuer_, limiter_,
+      gate_,         std::bind_front(&Components::execute_operation, this)};
+
+  Exporter exporter_{transport_, settings_.migration, scheduler_,   changes_,
+                     records_,   grant_issuer_,       grant_cache_, retries_};
   Balancer balancer_;
-  SnapshotService snapshots_{transport_, batch_};
-  RestoreService restore_{participant_};
-  ShardControls controls_{transport_.context};
+
   RequestSampler sampler_{transport_.context.clock.get_monotonic_ns()};
-  AdminService admin_service_{participant_, driver_, exporter_, balancer_, controls_, sampler_};
-  PlacementAnnouncer placement_announcer_{participant_};
+  TaskBatch batch_{transport_, changes_, namespace_.get_path_cache()};
+  TaskDispatcher dispatcher_{transport_, scheduler_, records_, grant_issuer_, probe_responder_,
+                             gate_,      driver_,    batch_,   balancer_,     sampler_};
+  SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
+  RestoreService restore_{transport_, records_, changes_};
+  ShardControls controls_{transport_.context};
+  AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
+                              exporter_,  balancer_,  controls_,    sampler_};
+  PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.gossip,
+                                          grant_issuer_};
   std::string forward_buffer_;
 };
 
-Shard::Shard(const ShardContext& context, const BalancerSettings& balancer_settings)
-    : components_(std::make_unique<Components>(context, balancer_settings)) {}
+Shard::Shard(const ShardContext& context, const ShardSettings& settings,
+             const BalancerSettings& balancer_settings)
+    : components_(std::make_unique<Components>(context, settings, balancer_settings)) {}
 
 Shard::~Shard() = default;
 

@@ -7,6 +7,7 @@
 #include "balancer/balancer.h"
 #include "channel/shard_context.h"
 #include "model/cluster_map.h"
+#include "shard/shard_settings.h"
 
 namespace canopy {
 
@@ -21,7 +22,8 @@ struct ShardMetrics {
 // initializes an empty one. Performs no I/O. Not thread-safe.
 class Shard {
  public:
-  Shard(const ShardContext& context, const BalancerSettings& balancer_settings);
+  Shard(const ShardContext& context, const ShardSettings& settings,
+        const BalancerSettings& balancer_settings);
   ~Shard();
 
   // `payload` is a kClientRequest message after its ShardId. Throws DecodeError, with no effect.

@@ -9,13 +9,15 @@ constexpr std::string_view kEvictionsKey = "evictions";
 }  // namespace
 
 ShardControls::ShardControls(ShardContext& context) : context_(context) {
-  const auto is_paused = context.get_state().find_value(Table::kAdministration, kPausedKey);
-  context.is_balancer_paused = is_paused && decode<bool>(*is_paused);
   for (const uint64_t client : load_evictions()) evicted_.insert(client);
 }
 
+bool ShardControls::is_balancer_paused() const {
+  const auto is_paused = context_.get_state().find_value(Table::kAdministration, kPausedKey);
+  return is_paused && decode<bool>(*is_paused);
+}
+
 void ShardControls::set_balancer_paused(bool is_paused) {
-  context_.is_balancer_paused = is_paused;
   context_.store.put_record(Table::kAdministration, kPausedKey, encode(is_paused));
 }
 

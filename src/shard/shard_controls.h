@@ -13,6 +13,7 @@ class ShardControls {
 
   explicit ShardControls(ShardContext& context);
 
+  bool is_balancer_paused() const;
   void set_balancer_paused(bool is_paused);
   void evict_client(uint64_t client);
   // On the critical path.

@@ -17,7 +17,7 @@ void SnapshotService::take_cut(uint64_t number) {
   if (cuts_.size() == kMaxCutCount) return;
   mark_trace_point("snapshot.cut");
   // After these, every durable transaction and message of this shard is a record.
-  batch_.run_tasks();
+  dispatcher_.run_all_work();
   transport_.channels.seal_batches();
 
   cuts_.push_back({number, compute_expiry(), BeforeImages(context_.get_state())});
@@ -37,7 +37,7 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
   Nanoseconds deadline_ns = kNoDeadline;
   for (auto next = cuts_.begin(); next != cuts_.end();) {
     const auto cut = next++;
-    if (cut->images.get_byte_count() > context_.settings.snapshot_memory_bytes) {
+    if (cut->images.get_byte_count() > settings_.memory_bytes) {
       oversized_number_ = cut->number;
       drop_cut(cut);
     } else if (cut->expiry_ns <= now_ns) {
@@ -68,15 +68,15 @@ AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
   // The cut of a later primary may include messages that were sent after their sender's cut.
   if (request.epoch != context_.epoch) return SnapshotLost{"its primary changed"};
   if (request.number == oversized_number_) {
-    return SnapshotLost{fmt::format("more than {} bytes of unread records were modified",
-                                    context_.settings.snapshot_memory_bytes)};
+    return SnapshotLost{
+        fmt::format("more than {} bytes of unread records were modified", settings_.memory_bytes)};
   }
   const auto cut = find_cut(request.number);
   if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
     return SnapshotLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
   }
   cut->expiry_ns = compute_expiry();
-  return cut->images.read_page(cursor, context_.settings.snapshot_page_record_count);
+  return cut->images.read_page(cursor, settings_.page_record_count);
 }
 
 AdminReply SnapshotService::execute_request(const CloseSnapshot& request) {
@@ -90,7 +90,7 @@ SnapshotService::Cuts::iterator SnapshotService::find_cut(uint64_t number) {
 }
 
 Nanoseconds SnapshotService::compute_expiry() const {
-  return context_.clock.get_monotonic_ns() + context_.settings.snapshot_timeout_ns;
+  return context_.clock.get_monotonic_ns() + settings_.timeout_ns;
 }
 
 SnapshotStatus SnapshotService::get_status() const {

@@ -5,7 +5,8 @@
 
 #include "channel/shard_transport.h"
 #include "shard/before_images.h"
-#include "shard/task_batch.h"
+#include "shard/shard_settings.h"
+#include "shard/task_dispatcher.h"
 
 namespace canopy {
 
@@ -13,8 +14,12 @@ namespace canopy {
 // its own cut before it handles the message (Lai-Yang). Cuts are volatile.
 class SnapshotService {
  public:
-  SnapshotService(ShardTransport& transport, TaskBatch& batch)
-      : transport_(transport), context_(transport.context), batch_(batch) {}
+  SnapshotService(ShardTransport& transport, const SnapshotSettings& settings,
+                  TaskDispatcher& dispatcher)
+      : transport_(transport),
+        context_(transport.context),
+        settings_(settings),
+        dispatcher_(dispatcher) {}
   ~SnapshotService() { context_.store.set_observer(nullptr); }
 
   // Call before handling the messages that carry `number`.
@@ -44,7 +49,8 @@ class SnapshotService {
 
   ShardTransport& transport_;
   ShardContext& context_;
-  TaskBatch& batch_;
+  const SnapshotSettings& settings_;
+  TaskDispatcher& dispatcher_;
   uint64_t highest_number_ = 0;
   uint64_t oversized_number_ = 0;  // Of the last cut that exceeded the memory limit.
   Cuts cuts_;                      // Oldest first.

@@ -1,6 +1,7 @@
 #include "shard/task_batch.h"
 
 #include "namespace/path_resolver.h"
+#include "transaction/retry_table.h"
 
 namespace canopy {
 
@@ -10,31 +11,33 @@ void TaskBatch::add_task(std::unique_ptr<Task> task, std::string_view key) {
   tasks_.push_back(std::move(task));
 }
 
-void TaskBatch::run_tasks() {
-  if (tasks_.empty()) return;
+std::unique_ptr<Task> TaskBatch::take_task() {
+  if (taken_count_ == tasks_.size()) {
+    tasks_.clear();
+    taken_count_ = prefetched_count_ = 0;
+    return nullptr;
+  }
+  if (taken_count_ == prefetched_count_) prefetch_records();
+  return std::move(tasks_[taken_count_++]);
+}
+
+void TaskBatch::prefetch_records() {
   prefetch_paths();
   table_keys_.clear();
-  for (size_t index = 0; index < tasks_.size(); ++index) {
-    add_table_keys(tasks_[index]->transaction, footprints_[index]);
+  for (; prefetched_count_ < tasks_.size(); ++prefetched_count_) {
+    add_table_keys(tasks_[prefetched_count_]->transaction, footprints_[prefetched_count_]);
   }
-  participant_.transport.context.get_state().prefetch_records(table_keys_);
-
-  for (std::unique_ptr<Task>& task : tasks_) {
-    driver_.run_task(std::move(task));
-    participant_.scheduler.run_ready_waiters();
-  }
-  tasks_.clear();
+  transport_.context.get_state().prefetch_records(table_keys_);
 }
 
 void TaskBatch::prefetch_paths() {
-  const PathCache& paths = namespace_.get_path_cache();
   path_hashes_.clear();
-  for (size_t index = 0; index < tasks_.size(); ++index) {
+  for (size_t index = prefetched_count_; index < tasks_.size(); ++index) {
     const Transaction& transaction = tasks_[index]->transaction;
     const Request& request = transaction.client_request.request;
     const auto add_path = [&](const Location& location) {
       path_hashes_.push_back(make_parent_key(location, request.credentials).compute_hash());
-      paths.prefetch_set(path_hashes_.back());
+      paths_.prefetch_set(path_hashes_.back());
       return path_hashes_.back();
     };
     Footprint& footprint = footprints_[index];
@@ -47,23 +50,22 @@ void TaskBatch::prefetch_paths() {
         footprint.path_hash = *std::exchange(footprint.other_path_hash, {});
     }
   }
-  for (const uint64_t hash : path_hashes_) paths.prefetch_resolution(hash);
-  for (const uint64_t hash : path_hashes_) paths.prefetch_members(hash, participant_.changes);
+  for (const uint64_t hash : path_hashes_) paths_.prefetch_resolution(hash);
+  for (const uint64_t hash : path_hashes_) paths_.prefetch_members(hash, changes_);
 }
 
 void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footprint) {
-  const PathCache& paths = namespace_.get_path_cache();
   const Request& request = transaction.client_request.request;
   const std::string_view placement = get_placement(footprint.key);
   const bool is_listing = request.operation == Operation::kReaddir;
   table_keys_.push_back({Table::kEntry, footprint.key});
   if (!placement.empty() &&
-      (is_listing || paths.predict_directory(footprint.path_hash) == nullptr)) {
+      (is_listing || paths_.predict_directory(footprint.path_hash) == nullptr)) {
     footprint.directory_slot = placement;
     convert_to_entry_slot(footprint.directory_slot);
     table_keys_.push_back({Table::kEntry, footprint.directory_slot});
   }
-  if (participant_.transport.context.get_state().get_record_count(Table::kLock) > 0) {
+  if (transport_.context.get_state().get_record_count(Table::kLock) > 0) {
     table_keys_.push_back({Table::kLock, footprint.key});
   }
   if (is_listing) table_keys_.push_back({Table::kDirectoryTime, placement});
@@ -84,14 +86,14 @@ void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footpr
 }
 
 void TaskBatch::add_other_slot(const Request& request, Footprint& footprint) {
-  const Node* directory = namespace_.get_path_cache().predict_directory(*footprint.other_path_hash);
+  const Node* directory = paths_.predict_directory(*footprint.other_path_hash);
   if (directory == nullptr && footprint.other_path_hash != footprint.path_hash) return;
   const std::string_view path =
       (request.operation == Operation::kLink ? request.location : request.destination).path;
   footprint.other_slot =
       make_slot(directory ? directory->inode.placement : get_placement(footprint.key),
                 get_hash32(hash_name(get_final_name(path))));
-  if (!participant_.transport.ownership.owns_key(footprint.other_slot)) return;
+  if (!transport_.ownership.owns_key(footprint.other_slot)) return;
   table_keys_.push_back({Table::kEntry, footprint.other_slot});
   table_keys_.push_back({Table::kInode, footprint.other_slot});
 }

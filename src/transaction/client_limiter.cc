@@ -36,7 +36,7 @@ bool is_first_in_page_gather(const Task& task) {
 
 bool ClientLimiter::may_run(const Transaction& transaction) const {
   const NodeId client = transaction.route.client;
-  if (const uint64_t limit = context_.settings.max_client_waiting_bytes;
+  if (const uint64_t limit = settings_.max_client_waiting_bytes;
       total_waiting_bytes_ > limit &&
       get_usage(waiting_bytes_, client) > (total_waiting_bytes_ > 4 * limit ? 0 : limit)) {
     return false;
@@ -66,15 +66,15 @@ void ClientLimiter::remove_waiting_task(const Task& task) {
 Nanoseconds ClientLimiter::compute_next_refill_time(NodeId client) const {
   const bool is_full =
       context_.get_state().get_record_count(Table::kRetry) >= kFullRetryTableRecordCount;
-  const auto bucket_size = static_cast<int64_t>(is_full ? kMaxAddedLaneCountIfFull
-                                                        : context_.settings.max_client_lane_count);
+  const auto bucket_size =
+      static_cast<int64_t>(is_full ? kMaxAddedLaneCountIfFull : settings_.max_client_lane_count);
   const auto entry = lane_refill_times_ns_.find(client);
   return std::max(turn_time_ns_, entry == lane_refill_times_ns_.end() ? 0 : entry->second) +
-         context_.settings.retry_retention_ns / bucket_size;
+         settings_.retry_retention_ns / bucket_size;
 }
 
 bool ClientLimiter::may_add_lane(NodeId client) const {
-  return compute_next_refill_time(client) <= turn_time_ns_ + context_.settings.retry_retention_ns;
+  return compute_next_refill_time(client) <= turn_time_ns_ + settings_.retry_retention_ns;
 }
 
 void ClientLimiter::record_added_lane(NodeId client) {
@@ -85,7 +85,7 @@ void ClientLimiter::finish_turn(Nanoseconds now_ns) {
   long_walk_read_counts_.clear();
   turn_time_ns_ = now_ns;
   if (now_ns < next_cleanup_ns_) return;
-  next_cleanup_ns_ = now_ns + context_.settings.retry_retention_ns;
+  next_cleanup_ns_ = now_ns + settings_.retry_retention_ns;
   absl::erase_if(lane_refill_times_ns_, [&](const auto& entry) { return entry.second <= now_ns; });
 }
 

@@ -4,13 +4,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "transaction/task.h"
+#include "transaction/transaction_settings.h"
 
 namespace canopy {
 
 // All of its state is volatile. While no client is near a limit, no request causes a lookup.
 class ClientLimiter {
  public:
-  explicit ClientLimiter(const ShardContext& context) : context_(context) {}
+  ClientLimiter(const ShardContext& context, const TransactionSettings& settings)
+      : context_(context), settings_(settings) {}
 
   // Whether a transaction that is not durable may run; otherwise it is refused.
   bool may_run(const Transaction& transaction) const;
@@ -40,6 +42,7 @@ class ClientLimiter {
   Nanoseconds compute_next_refill_time(NodeId client) const;
 
   const ShardContext& context_;
+  const TransactionSettings& settings_;
   Usage waiting_bytes_;
   uint64_t total_waiting_bytes_ = 0;
   Usage page_gather_counts_;

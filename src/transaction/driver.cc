@@ -18,11 +18,17 @@ bool has_unrevoked_grants(const Transaction& transaction) {
 
 }  // namespace
 
-TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate,
-                                     OperationFunction execute)
-    : participant_(participant),
-      transport_(participant.transport),
-      context_(transport_.context),
+TransactionDriver::TransactionDriver(ShardTransport& transport, const TransactionSettings& settings,
+                                     Scheduler& scheduler, const RecordSources& sources,
+                                     GrantIssuer& grant_issuer, ClientLimiter& limiter,
+                                     RequestGate& gate, OperationFunction execute)
+    : transport_(transport),
+      context_(transport.context),
+      settings_(settings),
+      scheduler_(scheduler),
+      sources_(sources),
+      grant_issuer_(grant_issuer),
+      limiter_(limiter),
       gate_(gate),
       execute_(std::move(execute)) {
   const KeyRange parked = get_prefix_range(kParkedTransactionPrefix);
@@ -30,8 +36,7 @@ TransactionDriver::TransactionDriver(Participant& participant, RequestGate& gate
       Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
         mark_trace_point("transaction.recovered");
         auto task = std::make_unique<Task>(Task{decode<Transaction>(value), /*is_parked=*/true});
-        record_wait(*task, WaitCause::kRecovery, {});
-        participant_.scheduler.make_ready(make_waiter(*task));
+        scheduler_.make_ready(begin_wait(*task, WaitCause::kRecovery, {}));
         suspend_task(std::move(task));
         return true;
       });
@@ -59,9 +64,8 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
       while (step == Step::kContinue) step = run_step(*task);
       break;
     case Admission::kWaitForCompletion:
-      record_wait(*task, WaitCause::kEarlierAttempt, {});
-      participant_.scheduler.wait_for_event(
-          KeyEvent::kCompleted, task->transaction.client_request.anchor, make_waiter(*task));
+      scheduler_.wait_for_event(KeyEvent::kCompleted, task->transaction.client_request.anchor,
+                                begin_wait(*task, WaitCause::kEarlierAttempt, {}));
       step = Step::kWait;
       break;
     case Admission::kHandled:
@@ -76,6 +80,14 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
   }
 }
 
+void TransactionDriver::resume_task(WaitId wait_id) {
+  auto node = waiting_tasks_.extract(wait_id);
+  if (!node) return;
+  limiter_.remove_waiting_task(*node.mapped());
+  is_wall_time_stale_ = true;
+  run_task(std::move(node.mapped()));
+}
+
 void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
   if (now_ns < next_expiry_scan_ns_) return;
   next_expiry_scan_ns_ = now_ns + kExpiryScanIntervalNs;
@@ -85,7 +97,7 @@ void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
     if (task.expiry_ns == 0) task.expiry_ns = now_ns + kWaitTimeoutNs;
     has_overdue_task |= task.expiry_ns <= now_ns;
     if (task.expiry_ns > now_ns || task.transaction.is_durable()) return false;
-    participant_.limiter.remove_waiting_task(task);
+    limiter_.remove_waiting_task(task);
     return true;
   });
   if (has_overdue_task) erase_stale_waiters();
@@ -94,22 +106,21 @@ void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
 // Erases the waiters of tasks that have expired, or that another waiter has resumed.
 void TransactionDriver::erase_stale_waiters() {
   const auto is_stale = [this](const Waiter& waiter) {
-    if (!waiter.task_wait_id || waiting_tasks_.contains(*waiter.task_wait_id)) return false;
+    if (waiting_tasks_.contains(waiter.wait_id)) return false;
     mark_trace_point("transaction.erased_stale_waiter");
     return true;
   };
-  participant_.scheduler.erase_waiters(is_stale);
-  participant_.grant_cache.erase_waiters(is_stale);
-  participant_.gatherer.erase_waiters(is_stale);
+  scheduler_.erase_waiters(is_stale);
+  sources_.grant_cache.erase_waiters(is_stale);
 }
 
 TransactionDriver::Step TransactionDriver::run_step(Task& task) {
   if (const std::optional<Step> step = revoke_grants(task)) return *step;
 
-  Execution execution(participant_, task);
+  Execution execution(transport_, settings_, sources_, task);
   Response response;
   const Status status = execute_(task.transaction.client_request.request, execution, response);
-  participant_.limiter.record_run(task.transaction.route.client, execution.get_read_count());
+  limiter_.record_run(task.transaction.route.client, execution.get_read_count());
   const Blocker& blocker = execution.get_blocker();
   CHECK_INVARIANT((status.error == kBlocked) == (blocker.kind != Blocker::Kind::kNone),
                   "operation={} returned error={} with blocker kind={}",
@@ -120,11 +131,9 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
       if (!status.is_ok()) response = {.error = status.error};
       return decide_transaction(task, execution, response);
     case Blocker::Kind::kLocked:
-      record_wait(task, WaitCause::kLock, blocker.key);
       return wait_for_lock(task, blocker);
     case Blocker::Kind::kRemoteReply:
-      record_wait(task, WaitCause::kRemoteRead, blocker.key);
-      return wait_for_reply(task, *blocker.wait);
+      return wait_for_reply(task, blocker);
     case Blocker::Kind::kNeedsLocks:
       return lock_accesses(task, execution);
     case Blocker::Kind::kRemoteRecord:
@@ -161,9 +170,9 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
   for (HeldLock& lock : transaction.locks) {
     if (!lock.has_sharers) continue;
     if (!transport_.ownership.owns_key(lock.key)) return move_transaction(task, lock.key);
-    lock.has_sharers = participant_.grant_issuer.has_sharers(lock.key);
+    lock.has_sharers = grant_issuer_.has_sharers(lock.key);
     if (!lock.has_sharers) continue;
-    participant_.grant_issuer.revoke_grants(lock.key);
+    grant_issuer_.revoke_grants(lock.key);
     awaited_key = lock.key;
   }
   if (awaited_key.empty()) {
@@ -172,10 +181,10 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
   }
   if (task.revocation_deadline_ns == 0) {
     // The timeout doubles, so that a sharer that is always slow cannot starve the transaction.
-    task.revocation_deadline_ns = now_ns + (context_.settings.revocation_timeout_ns
+    task.revocation_deadline_ns = now_ns + (settings_.revocation_timeout_ns
                                             << std::min(transaction.revocation_timeout_count, 12U));
   } else if (task.revocation_deadline_ns <= now_ns) {
-    participant_.grant_issuer.record_revocation_timeout(awaited_key);
+    grant_issuer_.record_revocation_timeout(awaited_key);
     ++transaction.revocation_timeout_count;
     release_locks(task);
     return Step::kContinue;
@@ -186,21 +195,24 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
 TransactionDriver::Step TransactionDriver::wait_for_lock(Task& task, const Blocker& blocker) {
   mark_trace_point("transaction.met_lock");
   apply_wait_die(task, blocker.holder);
-  participant_.scheduler.wait_for_event(KeyEvent::kUnlocked, blocker.key, make_waiter(task));
+  scheduler_.wait_for_event(KeyEvent::kUnlocked, blocker.key,
+                            begin_wait(task, WaitCause::kLock, blocker.key));
   return Step::kWait;
 }
 
-TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, RemoteWait& wait) {
+TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, const Blocker& blocker) {
+  RemoteWait& wait = *blocker.wait;
   if (wait.blocker) apply_wait_die(task, *wait.blocker);
-  (task.transaction.locks.empty() ? wait.others : wait.lock_holders).push_back(make_waiter(task));
+  (task.transaction.locks.empty() ? wait.others : wait.lock_holders)
+      .push_back(begin_wait(task, WaitCause::kRemoteRead, blocker.key));
   return Step::kWait;
 }
 
 TransactionDriver::Step TransactionDriver::wait_for_release(Task& task, std::string_view key,
                                                             Nanoseconds deadline_ns) {
-  record_wait(task, WaitCause::kGrantRelease, key);
-  participant_.scheduler.wait_for_event(KeyEvent::kGrantReleased, key, make_waiter(task));
-  participant_.scheduler.wait_until(deadline_ns, make_waiter(task));
+  const Waiter waiter = begin_wait(task, WaitCause::kGrantRelease, key);
+  scheduler_.wait_for_event(KeyEvent::kGrantReleased, key, waiter);
+  scheduler_.wait_until(deadline_ns, waiter);
   return Step::kWait;
 }
 
@@ -226,22 +238,20 @@ TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& 
   Transaction& transaction = task.transaction;
   for (const Access& access : execution.get_accesses()) {
     // The lock would stall the record's other users until that sharer has failed over.
-    if (!access.is_locked && participant_.grant_issuer.revoke_unresponsive_grants(access.key)) {
+    if (!access.is_locked && grant_issuer_.revoke_unresponsive_grants(access.key)) {
       mark_trace_point("transaction.awaited_sharer");
       release_locks(task);
-      return wait_for_release(
-          task, access.key,
-          context_.clock.get_monotonic_ns() + context_.settings.retransmit_interval_ns);
+      return wait_for_release(task, access.key,
+                              context_.clock.get_monotonic_ns() + context_.retransmit_interval_ns);
     }
   }
   gate_.register_transaction(transaction);
   for (const Access& access : execution.get_accesses()) {
     if (access.is_locked) continue;
-    participant_.records.lock_record(access.key, transaction.id);
-    if (access.was_traversable) participant_.changes.record_change(access.key);
-    transaction.locks.push_back({access.key,
-                                 std::string(participant_.records.find_value(access.key)),
-                                 participant_.grant_issuer.has_sharers(access.key)});
+    sources_.records.lock_record(access.key, transaction.id);
+    if (access.was_traversable) sources_.changes.record_change(access.key);
+    transaction.locks.push_back({access.key, std::string(sources_.records.find_value(access.key)),
+                                 grant_issuer_.has_sharers(access.key)});
   }
   return Step::kContinue;
 }
@@ -249,6 +259,8 @@ TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& 
 TransactionDriver::Step TransactionDriver::move_transaction(Task& task, std::string_view key) {
   Transaction& transaction = task.transaction;
   mark_trace_point(transaction.is_durable() ? "transaction.moved" : "transaction.moved_read");
+  CHECK_INVARIANT(!transport_.ownership.owns_key(key), "a transaction moves to the local key={}",
+                  format_key(key));
   transaction.has_travelled = true;
   transport_.router.send_to_key(
       key, transaction,
@@ -264,7 +276,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   for (Access& access : accesses) {
     if (response.error != 0) access.write.reset();
     if (!access.write) continue;
-    if (!access.is_locked && participant_.grant_issuer.has_sharers(access.key)) {
+    if (!access.is_locked && grant_issuer_.has_sharers(access.key)) {
       return lock_accesses(task, execution);
     }
     has_writes = true;
@@ -274,10 +286,12 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   if (transaction.has_travelled) mark_trace_point("transaction.decided");
   for (const Access& access : accesses) {
     if (access.is_locked || !access.write) continue;
-    if (access.was_traversable) participant_.changes.record_change(access.key);
-    participant_.records.write_record(access.key, *access.write);
+    if (access.was_traversable) sources_.changes.record_change(access.key);
+    sources_.records.write_record(access.key, *access.write);
   }
   for (const HeldLock& lock : transaction.locks) {
+    CHECK_INVARIANT(!lock.has_sharers, "decision before the grants of key={} were revoked",
+                    format_key(lock.key));
     Unlock unlock{transaction.id};
     for (Access& access : accesses) {
       if (access.key == lock.key) unlock.write = std::move(access.write);
@@ -298,25 +312,23 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
 }
 
 void TransactionDriver::suspend_task(std::unique_ptr<Task> task) {
-  participant_.limiter.add_waiting_task(*task);
-  waiting_tasks_.emplace(next_wait_id_++, std::move(task));
+  limiter_.add_waiting_task(*task);
+  const WaitId wait_id = task->wait_id;
+  CHECK_INVARIANT(wait_id == last_wait_id_, "wait_id={} last_wait_id={}", wait_id, last_wait_id_);
+  waiting_tasks_.emplace(wait_id, std::move(task));
 }
 
 bool TransactionDriver::is_outbox_full(std::string_view key) const {
   const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
-  return transport_.channels.get_unacknowledged_bytes(owner) > context_.settings.max_outbox_bytes;
+  return transport_.channels.get_unacknowledged_bytes(owner) > settings_.max_outbox_bytes;
 }
 
-Waiter TransactionDriver::make_waiter(const Task& task) {
-  return {task.transaction.id,
-          [this, wait_id = next_wait_id_] {
-            auto node = waiting_tasks_.extract(wait_id);
-            if (!node) return;
-            participant_.limiter.remove_waiting_task(*node.mapped());
-            is_wall_time_stale_ = true;
-            run_task(std::move(node.mapped()));
-          },
-          next_wait_id_};
+Waiter TransactionDriver::begin_wait(Task& task, WaitCause cause, std::string_view key) {
+  if (task.first_wait_ns == 0) task.first_wait_ns = context_.clock.get_monotonic_ns();
+  task.wait_cause = cause;
+  task.awaited_key = key;
+  task.wait_id = ++last_wait_id_;
+  return {task.transaction.id, task.wait_id};
 }
 
 void TransactionDriver::update_parked_record(Task& task, bool is_parked) {

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "transaction/execution.h"
+#include "transaction/grant_issuer.h"
 #include "transaction/request_gate.h"
 
 namespace canopy {
@@ -20,13 +21,18 @@ using OperationFunction = std::function<Status(const Request&, Execution&, Respo
 class TransactionDriver {
  public:
   // Makes the parked transactions ready to resume.
-  TransactionDriver(Participant& participant, RequestGate& gate, OperationFunction execute);
+  TransactionDriver(ShardTransport& transport, const TransactionSettings& settings,
+                    Scheduler& scheduler, const RecordSources& sources, GrantIssuer& grant_issuer,
+                    ClientLimiter& limiter, RequestGate& gate, OperationFunction execute);
 
   // Returns a task in its initial state, except that its ClientRequest is unspecified.
   std::unique_ptr<Task> allocate_task();
   void release_task(std::unique_ptr<Task> task);
-  // Runs a new, arriving or resumed task until it finishes, waits or leaves the shard.
+  // Runs a new or arriving task until it finishes, waits or leaves the shard. Its unlocks and its
+  // completion take effect when the shard handles them from the router's local queue.
   void run_task(std::unique_ptr<Task> task);
+  // The same for the task that is suspended under `wait_id`, if there still is one.
+  void resume_task(WaitId wait_id);
   // Drops the tasks that are not durable and have waited for so long that their clients have sent
   // another attempt or given up. They would accumulate while another shard is unavailable.
   void expire_waiting_tasks(Nanoseconds now_ns);
@@ -40,7 +46,7 @@ class TransactionDriver {
   Step run_step(Task& task);
   std::optional<Step> revoke_grants(Task& task);
   Step wait_for_lock(Task& task, const Blocker& blocker);
-  Step wait_for_reply(Task& task, RemoteWait& wait);
+  Step wait_for_reply(Task& task, const Blocker& blocker);
   Step wait_for_release(Task& task, std::string_view key, Nanoseconds deadline_ns);
   void apply_wait_die(Task& task, const TransactionId& holder);
   void release_locks(Task& task);
@@ -52,19 +58,22 @@ class TransactionDriver {
   void suspend_task(std::unique_ptr<Task> task);
   void erase_stale_waiters();
   bool is_outbox_full(std::string_view key) const;
-  // Resumes the running task once it waits, unless another waiter has resumed it first.
-  Waiter make_waiter(const Task& task);
-  void record_wait(Task& task, WaitCause cause, std::string_view key) const;
+  // Gives `task` a new WaitId. The caller registers the result for the events that end the wait.
+  Waiter begin_wait(Task& task, WaitCause cause, std::string_view key);
   std::vector<ShardId> list_awaited_shards(const Task& task) const;
   void update_parked_record(Task& task, bool is_parked);
 
-  Participant& participant_;
   ShardTransport& transport_;
   ShardContext& context_;
+  const TransactionSettings& settings_;
+  Scheduler& scheduler_;
+  const RecordSources sources_;
+  GrantIssuer& grant_issuer_;
+  ClientLimiter& limiter_;
   RequestGate& gate_;
   OperationFunction execute_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Task>> waiting_tasks_;
-  uint64_t next_wait_id_ = 0;
+  absl::flat_hash_map<WaitId, std::unique_ptr<Task>> waiting_tasks_;
+  WaitId last_wait_id_ = 0;
   Nanoseconds next_expiry_scan_ns_ = 0;
   // A task has arrived or resumed since the last reading of the wall clock. A batch shares one.
   bool is_wall_time_stale_ = true;

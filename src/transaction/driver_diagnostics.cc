@@ -10,21 +10,15 @@ constexpr size_t kMaxVisitedTaskCount = 2048;  // Each costs a cache miss.
 
 }  // namespace
 
-void TransactionDriver::record_wait(Task& task, WaitCause cause, std::string_view key) const {
-  if (task.first_wait_ns == 0) task.first_wait_ns = context_.clock.get_monotonic_ns();
-  task.wait_cause = cause;
-  task.awaited_key = key;
-}
-
 std::vector<ShardId> TransactionDriver::list_awaited_shards(const Task& task) const {
   const std::string& key = task.awaited_key;
   std::vector<ShardId> shards;
   if (task.wait_cause == WaitCause::kGrantRelease) {
-    for (const Sharer& sharer : participant_.grant_issuer.load_sharers(key)) {
+    for (const Sharer& sharer : grant_issuer_.load_sharers(key)) {
       shards.push_back(sharer.shard);
     }
   } else if (task.wait_cause == WaitCause::kLock) {
-    if (const auto holder = participant_.records.find_lock_holder(key)) {
+    if (const auto holder = sources_.records.find_lock_holder(key)) {
       shards.push_back(holder->shard);
     }
   } else if (!key.empty()) {

@@ -14,9 +14,11 @@ constexpr uint32_t kMismatchesPerFailure = 4;
 
 }  // namespace
 
-Execution::Execution(Participant& participant, Task& task)
-    : participant_(participant),
-      transport_(participant.transport),
+Execution::Execution(ShardTransport& transport, const TransactionSettings& settings,
+                     const RecordSources& sources, Task& task)
+    : transport_(transport),
+      settings_(settings),
+      sources_(sources),
       task_(task),
       transaction_(task.transaction),
       is_read_only_(!transaction_.is_mutation()) {}
@@ -26,7 +28,7 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
   const HeldLock* lock = transaction_.find_lock(key);
   if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
   // The holder of a lock in the same directory is not paused, because the listing waits for it.
-  if (RemoteWait* pause = participant_.write_pauses.find_pause(key);
+  if (RemoteWait* pause = sources_.write_pauses.find_pause(key);
       pause != nullptr && !is_read_only_ && !transaction_.has_lock_in(get_placement(key))) {
     return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
   }
@@ -45,12 +47,12 @@ Result<std::string_view> Execution::read_shared_record(std::string_view key) {
   }
   RETURN_IF_ERROR(check_no_earlier_probe());
   if (transport_.ownership.owns_key(key)) return read_local_record(key);
-  if (const auto value = participant_.grant_cache.find_value(key)) return record_read(key, *value);
+  if (const auto value = sources_.grant_cache.find_value(key)) return record_read(key, *value);
   return wait_for_grant(key);
 }
 
 void Execution::prefetch_shared_record(std::string_view key) {
-  if (transaction_.find_lock(key) == nullptr) participant_.grant_cache.prefetch_grant(key);
+  if (transaction_.find_lock(key) == nullptr) sources_.grant_cache.prefetch_grant(key);
 }
 
 Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
@@ -103,7 +105,7 @@ Result<std::string> Execution::scan_inode_table(
                                                 end = key;
                                                 return false;
                                               }
-                                              if (!participant_.records.find_lock_holder(key))
+                                              if (!sources_.records.find_lock_holder(key))
                                                 visit(key, value);
                                               return true;
                                             });
@@ -124,13 +126,13 @@ bool Execution::is_slot_vacant(std::string_view key) const {
 }
 
 bool Execution::end_stamp() {
-  std::exchange(stamp_, nullptr)->version = participant_.changes.get_version();
+  std::exchange(stamp_, nullptr)->version = sources_.changes.get_version();
   return are_reads_reusable_;
 }
 
 bool Execution::reuse_reads(const ReadStamp& stamp) {
   if (has_used_probe_ || !transaction_.keys_to_lock.empty() ||
-      !participant_.changes.is_current(stamp)) {
+      !sources_.changes.is_current(stamp)) {
     return false;
   }
   read_digest_ += stamp.digest;
@@ -179,21 +181,20 @@ std::string_view Execution::record_read(std::string_view key, std::string_view v
 Status Execution::check_no_earlier_probe() {
   if (!has_used_probe_) return {};
   mark_trace_point("transaction.read_after_probe");
-  transaction_.failed_read_count = transport_.context.settings.optimistic_read_count;
+  transaction_.failed_read_count = settings_.optimistic_read_count;
   return block_execution({Blocker::Kind::kRunAgain});
 }
 
 Result<std::string_view> Execution::read_local_record(std::string_view key) {
-  if (const auto holder = participant_.records.find_lock_holder(key)) {
+  if (const auto holder = sources_.records.find_lock_holder(key)) {
     return block_execution({Blocker::Kind::kLocked, std::string(key), *holder});
   }
-  return record_read(key, participant_.records.find_value(key));
+  return record_read(key, sources_.records.find_value(key));
 }
 
 Result<std::string_view> Execution::read_remote_record(std::string_view key) {
   if (is_read_only_ && !transaction_.must_lock(key)) {
-    if (const auto value = participant_.grant_cache.find_value(key))
-      return record_read(key, *value);
+    if (const auto value = sources_.grant_cache.find_value(key)) return record_read(key, *value);
     // Before its first access, a read moves to the record instead: that needs no lock either.
     if (!accesses_.empty() && transaction_.locks.empty() && may_read_optimistically()) {
       RETURN_IF_ERROR(complete_gather({QueryKind::kRecord, std::string(key)}, false));
@@ -209,7 +210,7 @@ Status Execution::wait_for_grant(std::string_view key) {
   if (std::count(hashes.begin(), hashes.end(), hashes.back()) > kMaxGrantWaitCount) {
     return require_lock(key);
   }
-  RemoteWait& wait = participant_.grant_cache.fetch_grant(key, /*is_prefetch=*/false);
+  RemoteWait& wait = sources_.grant_cache.fetch_grant(key, /*is_prefetch=*/false);
   return block_execution({Blocker::Kind::kRemoteReply, std::string(key), {}, &wait});
 }
 
@@ -238,7 +239,7 @@ std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
 Status Execution::complete_gather(const Query& query, bool is_under_lock) {
   OptimisticRead& read = task_.optimistic_read;
   if (!read.gather) {
-    read.gather = participant_.gatherer.start_gather(query, transaction_);
+    read.gather = sources_.gatherer.start_gather(query, transaction_);
     read.gather->needs_write_pause |= read.mismatch_count > 0;
     read.read_digest = read_digest_;
     read.is_under_lock = is_under_lock;
@@ -257,7 +258,7 @@ Status Execution::complete_gather(const Query& query, bool is_under_lock) {
 }
 
 bool Execution::may_read_optimistically() const {
-  return transaction_.failed_read_count < transport_.context.settings.optimistic_read_count;
+  return transaction_.failed_read_count < settings_.optimistic_read_count;
 }
 
 void Execution::set_write(std::string_view key, RecordWrite write) {

@@ -8,8 +8,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/result.h"
-#include "transaction/participant.h"
+#include "transaction/grant_cache.h"
 #include "transaction/task.h"
+#include "transaction/transaction_settings.h"
 
 namespace canopy {
 
@@ -41,10 +42,20 @@ struct Access {
   std::optional<RecordWrite> write;
 };
 
+// Where an execution finds records: on this shard, in a grant, or through a probe.
+struct RecordSources {
+  OwnedRecords& records;
+  WritePauses& write_pauses;
+  GrantCache& grant_cache;
+  Gatherer& gatherer;
+  ChangeTracker& changes;
+};
+
 // One run of an operation. Returned views are valid until the run ends; empty means absent.
 class Execution {
  public:
-  Execution(Participant& participant, Task& task);
+  Execution(ShardTransport& transport, const TransactionSettings& settings,
+            const RecordSources& sources, Task& task);
 
   // Reads a record that the operation may write, or that changes too often for a grant.
   Result<std::string_view> read_record(std::string_view key);
@@ -52,8 +63,7 @@ class Execution {
   Result<std::string_view> read_shared_record(std::string_view key);
   // Whether this run is blocked as the first to wait for a reply.
   bool has_started_fetch() const {
-    return blocker_.wait != nullptr && blocker_.wait->others.empty() &&
-           blocker_.wait->lock_holders.empty();
+    return blocker_.wait != nullptr && !blocker_.wait->has_waiters();
   }
   // Starts to fetch a grant that a later run will probably need.
   void prefetch_shared_record(std::string_view key);
@@ -119,8 +129,9 @@ class Execution {
   bool may_read_optimistically() const;
   void set_write(std::string_view key, RecordWrite write);
 
-  Participant& participant_;
   ShardTransport& transport_;
+  const TransactionSettings& settings_;
+  const RecordSources& sources_;
   Task& task_;
   Transaction& transaction_;
   bool is_read_only_;

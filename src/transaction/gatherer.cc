@@ -44,13 +44,6 @@ void Gatherer::finish_shared_gather(const Query& query) {
   }
 }
 
-void Gatherer::erase_waiters(WaiterPredicate is_stale) {
-  for (const auto& [ticket, gather] : sent_gathers_) std::erase_if(gather->wait.others, is_stale);
-  for (const auto& [query, shared] : shared_queries_) {
-    if (shared.next_gather) std::erase_if(shared.next_gather->wait.others, is_stale);
-  }
-}
-
 void Gatherer::handle_reply(ProbeReply reply) {
   const auto found = sent_gathers_.find(reply.ticket);
   if (found == sent_gathers_.end()) return;
@@ -84,6 +77,7 @@ void Gatherer::handle_epoch_change() {
 }
 
 Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
+  if (next_deadline_ns_ <= now_ns) retransmit_probes(now_ns);
   for (const auto& gather : unsent_gathers_) {
     if (!gather->reader) begin_shared_gather(*gather);
     const Ticket ticket{transport_.context.epoch, ++ticket_count_};
@@ -91,17 +85,26 @@ Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
     send_probes(ticket, *gather);
   }
   unsent_gathers_.clear();
-  if (next_deadline_ns_ <= now_ns) {
-    next_deadline_ns_ = kNoDeadline;
-    for (const auto& [ticket, gather] : sent_gathers_) {
-      if (gather->timer.deadline_ns <= now_ns) {
-        mark_trace_point("probe.retransmitted");
-        send_probes(ticket, *gather);
-      }
+  return next_deadline_ns_;
+}
+
+void Gatherer::retransmit_probes(Nanoseconds now_ns) {
+  next_deadline_ns_ = kNoDeadline;
+  for (auto next = sent_gathers_.begin(); next != sent_gathers_.end();) {
+    const auto entry = next++;
+    const auto& [ticket, gather] = *entry;
+    if (gather->timer.deadline_ns > now_ns) {
       next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
+    } else if (gather.use_count() > 1) {
+      mark_trace_point("probe.retransmitted");
+      send_probes(ticket, *gather);
+    } else {
+      mark_trace_point("probe.abandoned");
+      scheduler_.notify_reply(gather->wait);  // A task that released its locks may still wait here.
+      if (!gather->reader) finish_shared_gather(gather->query);
+      sent_gathers_.erase(entry);
     }
   }
-  return next_deadline_ns_;
 }
 
 // All transmissions share `ticket`, so a round trip that exceeds the timeout still completes.

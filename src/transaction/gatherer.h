@@ -31,11 +31,11 @@ class Gatherer {
   // Every segment is read after this call. Readers without locks share one gather of a query,
   // which starts when the previous one has completed, so the cost does not grow with their number.
   std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
-  void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(ProbeReply reply);
   void handle_epoch_change();
-  // Sends new and overdue probes. Returns the time of the next timer.
+  // Sends new and overdue probes, and drops the overdue gathers that no task holds any longer.
+  // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
  private:
@@ -48,6 +48,7 @@ class Gatherer {
   std::shared_ptr<Gather> join_next_gather(const Query& query);
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);
+  void retransmit_probes(Nanoseconds now_ns);
   void send_probes(const Ticket& ticket, Gather& gather);
   // Sends `probe` to each owner of the slots [probe.first_slot, end_slot).
   void probe_slots(Probe& probe, uint64_t end_slot);

@@ -74,14 +74,16 @@ void GrantCache::handle_epoch_change() {
 }
 
 Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns) {
-  const size_t capacity = transport_.context.settings.grant_cache_capacity +
-                          (fetches_.empty() ? 0 : kFetchReserveCount);
+  const size_t capacity = capacity_ + (fetches_.empty() ? 0 : kFetchReserveCount);
   while (grants_.size() > capacity) {
     mark_trace_point("grant.evicted");
     handle_revocation(grants_.front().key);
   }
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;
+    std::erase_if(fetches_, [](const auto& entry) {
+      return entry.second.timer.has_max_interval() && !entry.second.wait.has_waiters();
+    });
     for (auto& [key, fetch] : fetches_) {
       if (fetch.timer.deadline_ns <= now_ns) send_request(key, fetch);
       next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);

@@ -16,8 +16,9 @@ namespace canopy {
 
 class GrantCache {
  public:
-  GrantCache(ShardTransport& transport, Scheduler& scheduler, ChangeTracker& changes)
-      : transport_(transport), scheduler_(scheduler), changes_(changes) {}
+  GrantCache(ShardTransport& transport, Scheduler& scheduler, ChangeTracker& changes,
+             size_t capacity)
+      : transport_(transport), scheduler_(scheduler), changes_(changes), capacity_(capacity) {}
 
   // Returns std::nullopt without a grant.
   std::optional<std::string_view> find_value(std::string_view key) const {
@@ -39,7 +40,8 @@ class GrantCache {
   void handle_reply(const GrantReply& reply);
   void handle_revocation(std::string_view key);
   void handle_epoch_change();
-  // Retransmits and evicts. Returns the time of the next timer.
+  // Retransmits, evicts, and drops old requests that no task waits for. Returns the time of the
+  // next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
  private:
@@ -56,6 +58,7 @@ class GrantCache {
   ShardTransport& transport_;
   Scheduler& scheduler_;
   ChangeTracker& changes_;
+  const size_t capacity_;
   std::list<KeyValue> grants_;  // Oldest first.
   absl::flat_hash_map<std::string_view, std::list<KeyValue>::iterator> grants_by_key_;
   std::map<std::string, Fetch, std::less<>> fetches_;

@@ -1,5 +1,6 @@
 #include "transaction/grant_issuer.h"
 
+#include "base/check.h"
 #include "model/record.h"
 #include "runtime/trace_point.h"
 
@@ -14,10 +15,9 @@ void GrantIssuer::handle_request(std::string_view key, const GrantRequest& reque
   GrantReply reply{request.ticket, key, std::nullopt, records_.find_lock_holder(key)};
   if (reply.blocker) {
     mark_trace_point("grant.blocked");
-    auto route_again = [this, key = std::string(key), request] {
-      transport_.router.route_message({GrantRequest::kType, 0, 0, key, encode(request)});
-    };
-    scheduler_.wait_for_event(KeyEvent::kUnlocked, key, {{}, std::move(route_again)});
+    scheduler_.block_query(key,
+                           {GrantRequest::kType, request.sharer, request.ticket, std::string(key)},
+                           encode(request));
   } else if (const auto value = records_.find_value(key); !value.empty() || !request.is_prefetch) {
     mark_trace_point("grant.issued");
     add_sharer(key, {request.sharer, request.ticket});
@@ -152,6 +152,9 @@ std::vector<Sharer> GrantIssuer::load_sharers(std::string_view key) const {
 }
 
 void GrantIssuer::add_sharer(std::string_view key, const Sharer& sharer) {
+  CHECK_INVARIANT(transport_.ownership.owns_key(key) && !records_.find_lock_holder(key),
+                  "grant to shard={} of key={}, which is locked or not owned", sharer.shard,
+                  format_key(key));
   std::vector<Sharer> sharers = load_sharers(key);
   const auto existing = std::find_if(sharers.begin(), sharers.end(), [&](const Sharer& other) {
     return other.shard == sharer.shard;

@@ -1,11 +1,14 @@
 #include "transaction/owned_records.h"
 
+#include "base/check.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
 
 void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) {
+  CHECK_INVARIANT(ownership_.owns_key(key), "shard={} writes key={}, which it does not own",
+                  context_.shard, format_key(key));
   if (write.directory_time_ns != 0) {
     raise_directory_time(context_.store, get_placement(key), write.directory_time_ns);
   }
@@ -18,6 +21,9 @@ void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) 
 
 void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder) {
   mark_trace_point("transaction.locked");
+  CHECK_INVARIANT(ownership_.owns_key(key) && !find_lock_holder(key),
+                  "shard={} locks key={}, which is already locked or not owned", context_.shard,
+                  format_key(key));
   context_.store.put_record(Table::kLock, key, encode(holder));
 }
 

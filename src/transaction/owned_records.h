@@ -21,8 +21,8 @@ CANOPY_FIELDS(Unlock, holder, write)
 
 class OwnedRecords {
  public:
-  OwnedRecords(ShardContext& context, Scheduler& scheduler)
-      : context_(context), scheduler_(scheduler) {}
+  OwnedRecords(ShardContext& context, const RangeOwnership& ownership, Scheduler& scheduler)
+      : context_(context), ownership_(ownership), scheduler_(scheduler) {}
 
   std::string_view find_value(std::string_view key) const {
     return context_.get_state().find_value(get_record_table(key), key).value_or("");
@@ -39,6 +39,7 @@ class OwnedRecords {
 
  private:
   ShardContext& context_;
+  const RangeOwnership& ownership_;
   Scheduler& scheduler_;
 };
 

@@ -5,7 +5,7 @@
 namespace canopy {
 
 void ProbeResponder::handle_probe(Probe probe) {
-  if (probe.query.kind == QueryKind::kRecord) return answer_record_probe(std::move(probe));
+  if (probe.query.kind == QueryKind::kRecord) return answer_record_probe(probe);
 
   const uint64_t owned_end =
       transport_.ownership.find_segment_end(probe.query.key, probe.first_slot, probe.end_slot);
@@ -30,28 +30,24 @@ void ProbeResponder::handle_probe(Probe probe) {
     transport_.messenger.send_message(probe.requester,
                                       ProbeReply{probe.ticket, std::move(segment)});
   } else {
-    const EntryLock lock = probe.awaited_locks->back();
-    wait_for_lock(std::move(probe), lock);
+    wait_for_lock(probe, probe.awaited_locks->back());
   }
 }
 
-void ProbeResponder::answer_record_probe(Probe probe) {
+void ProbeResponder::answer_record_probe(const Probe& probe) {
   if (const auto holder = records_.find_lock_holder(probe.query.key)) {
-    const EntryLock lock{probe.query.key, *holder};
-    return wait_for_lock(std::move(probe), lock);
+    return wait_for_lock(probe, {probe.query.key, *holder});
   }
   Segment segment;
   segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
   transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, std::move(segment)});
 }
 
-void ProbeResponder::wait_for_lock(Probe probe, const EntryLock& lock) {
+void ProbeResponder::wait_for_lock(const Probe& probe, const EntryLock& lock) {
   mark_trace_point("probe.blocked");
   transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, lock.holder});
-  auto route_again = [this, probe = std::move(probe)] {
-    transport_.router.route_message({Probe::kType, 0, 0, probe.make_key(), encode(probe)});
-  };
-  scheduler_.wait_for_event(KeyEvent::kUnlocked, lock.key, {{}, std::move(route_again)});
+  scheduler_.block_query(lock.key, {Probe::kType, probe.requester, probe.ticket, probe.make_key()},
+                         encode(probe));
 }
 
 }  // namespace canopy

@@ -48,8 +48,8 @@ class ProbeResponder {
   void handle_probe(Probe probe);
 
  private:
-  void answer_record_probe(Probe probe);
-  void wait_for_lock(Probe probe, const EntryLock& lock);
+  void answer_record_probe(const Probe& probe);
+  void wait_for_lock(const Probe& probe, const EntryLock& lock);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

@@ -14,7 +14,7 @@ constexpr size_t kColdHintRadius = 512;
 }  // namespace
 
 Admission RequestGate::admit_transaction(const Transaction& transaction) {
-  if (!transaction.is_durable() && !participant_.limiter.may_run(transaction)) {
+  if (!transaction.is_durable() && !limiter_.may_run(transaction)) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
@@ -22,11 +22,11 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
   const ClientRequest& request = transaction.client_request;
   if (!transport_.ownership.owns_key(request.anchor)) {
     mark_trace_point("retry.anchor_moved");
-    transport_.router.route_message({KeyedType::kClientRequest, 0, transaction.forward_count,
-                                     request.anchor, encode(transaction.route, request)});
+    transport_.router.forward_message({KeyedType::kClientRequest, 0, transaction.forward_count,
+                                       request.anchor, encode(transaction.route, request)});
     return Admission::kHandled;
   }
-  const auto record = participant_.retries.find_record(request.id.request);
+  const auto record = retries_.find_record(request.id.request);
   if (record && record->sequence > request.id.request.sequence) return Admission::kHandled;
   if (record && record->sequence == request.id.request.sequence) {
     if (record->response.empty()) {
@@ -40,12 +40,12 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
                decode_stored_response(record->response, request));
     return Admission::kHandled;
   }
-  if (!participant_.retries.is_in_window(request.logical_time_ms)) {
+  if (!retries_.is_in_window(request.logical_time_ms)) {
     mark_trace_point("retry.refused");
     send_reply(transaction, ReplyStatus::kExpired, {});
     return Admission::kHandled;
   }
-  if (!record && !participant_.limiter.may_add_lane(transaction.route.client)) {
+  if (!record && !limiter_.may_add_lane(transaction.route.client)) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
@@ -111,24 +111,23 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
 
 void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
   mark_trace_point("transaction.completed");
-  const auto record = participant_.retries.find_record(completion.request);
+  const auto record = retries_.find_record(completion.request);
   // The decider replies directly, so the lane's next request may have replaced the record.
   if (record && record->sequence == completion.request.sequence) {
-    participant_.retries.put_record(
-        completion.request,
-        {anchor, record->sequence, record->logical_time_ms, completion.response});
+    retries_.put_record(completion.request,
+                        {anchor, record->sequence, record->logical_time_ms, completion.response});
   }
-  participant_.scheduler.notify_event(KeyEvent::kCompleted, anchor);
+  scheduler_.notify_event(KeyEvent::kCompleted, anchor);
 }
 
 void RequestGate::log_response(const Transaction& transaction, std::string_view response) {
   const ClientRequest& request = transaction.client_request;
   const StateStore& state = transport_.context.get_state();
   const uint64_t record_count = state.get_record_count(Table::kRetry);
-  participant_.retries.put_record(request.id.request, {request.anchor, request.id.request.sequence,
-                                                       request.logical_time_ms, response});
+  retries_.put_record(request.id.request, {request.anchor, request.id.request.sequence,
+                                           request.logical_time_ms, response});
   if (state.get_record_count(Table::kRetry) > record_count) {
-    participant_.limiter.record_added_lane(transaction.route.client);
+    limiter_.record_added_lane(transaction.route.client);
   }
 }
 

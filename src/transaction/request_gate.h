@@ -1,7 +1,8 @@
 // The client-facing end of a transaction: admission at the anchor, retry records and replies.
 #pragma once
 
-#include "transaction/participant.h"
+#include "transaction/client_limiter.h"
+#include "transaction/retry_table.h"
 
 namespace canopy {
 
@@ -21,8 +22,9 @@ enum class Admission : uint8_t {
 
 class RequestGate {
  public:
-  explicit RequestGate(Participant& participant)
-      : participant_(participant), transport_(participant.transport) {}
+  RequestGate(ShardTransport& transport, Scheduler& scheduler, RetryTable& retries,
+              ClientLimiter& limiter)
+      : transport_(transport), scheduler_(scheduler), retries_(retries), limiter_(limiter) {}
 
   // Call before each run of a transaction: while an unregistered mutation waited, its anchor may
   // have moved or another attempt may have executed.
@@ -47,8 +49,10 @@ class RequestGate {
   void send_reply(const Transaction& transaction, ReplyStatus status, const Response& response,
                   const std::optional<PlacementHint>& placement_hint = {});
 
-  Participant& participant_;
   ShardTransport& transport_;
+  Scheduler& scheduler_;
+  RetryTable& retries_;
+  ClientLimiter& limiter_;
   ByteBuffer response_buffer_;
   ByteBuffer reply_buffer_;
 };

@@ -89,12 +89,11 @@ void RetryTable::import_records(const std::vector<KeyValue>& records) {
 }
 
 Nanoseconds RetryTable::expire_records(Nanoseconds now_ns) {
-  const Nanoseconds retention_ns = context_.settings.retry_retention_ns;
   return sweeper_.sweep_table(
-      now_ns, retention_ns / 8, [&](std::string_view, std::string_view value) {
+      now_ns, retention_ns_ / 8, [&](std::string_view, std::string_view value) {
         const auto record = decode<RetryRecord>(value);
-        if (record.response.empty() ||
-            record.logical_time_ms + retention_ns / kMillisecond >= clocks_.get_logical_time_ms()) {
+        if (record.response.empty() || record.logical_time_ms + retention_ns_ / kMillisecond >=
+                                           clocks_.get_logical_time_ms()) {
           return false;
         }
         mark_trace_point("retry.expired");

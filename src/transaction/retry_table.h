@@ -21,8 +21,8 @@ std::string make_lane_key(const RequestId& request);
 
 class RetryTable {
  public:
-  explicit RetryTable(ShardTransport& transport)
-      : context_(transport.context), clocks_(transport.clocks) {}
+  RetryTable(ShardContext& context, ShardClocks& clocks, Nanoseconds retention_ns)
+      : context_(context), clocks_(clocks), retention_ns_(retention_ns) {}
 
   // The record of the lane of `request`, whatever its sequence. Valid until the table changes.
   std::optional<RetryRecord> find_record(const RequestId& request) const;
@@ -49,6 +49,7 @@ class RetryTable {
 
   ShardContext& context_;
   ShardClocks& clocks_;
+  const Nanoseconds retention_ns_;
   AnchorIndex index_;
   ByteBuffer value_buffer_;
   TableSweeper sweeper_{context_.store, Table::kRetry};

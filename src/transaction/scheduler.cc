@@ -3,14 +3,29 @@
 #include <algorithm>
 #include <utility>
 
-namespace canopy {
+#include "channel/retransmit_timer.h"
 
-void Scheduler::wait_for_event(KeyEvent event, std::string_view key, Waiter waiter) {
-  waiters_by_event_[static_cast<size_t>(event)][std::string(key)].push_back(std::move(waiter));
+namespace canopy {
+namespace {
+
+void extract_key(auto& map, std::string_view key, const auto& consume) {
+  const auto entry = map.find(key);
+  if (entry == map.end()) return;
+  consume(entry->second);
+  map.erase(entry);
 }
 
-void Scheduler::wait_until(Nanoseconds deadline_ns, Waiter waiter) {
-  timers_.emplace(deadline_ns, std::move(waiter));
+void extract_range(auto& map, const KeyRange& range, const auto& consume) {
+  auto entry = map.lower_bound(range.begin);
+  for (; entry != map.end() && entry->first < range.end; entry = map.erase(entry)) {
+    consume(entry->second);
+  }
+}
+
+}  // namespace
+
+void Scheduler::wait_for_event(KeyEvent event, std::string_view key, Waiter waiter) {
+  waiters_by_event_[static_cast<size_t>(event)][std::string(key)].push_back(waiter);
 }
 
 void Scheduler::erase_waiters(WaiterPredicate is_stale) {
@@ -20,22 +35,28 @@ void Scheduler::erase_waiters(WaiterPredicate is_stale) {
   }
 }
 
+void Scheduler::block_query(std::string_view locked_key, QueryId id, std::string body) {
+  // The first body is kept, because a probe records in it which locks it has already waited for.
+  BlockedQueries& queries = blocked_queries_[std::string(locked_key)];
+  queries.try_emplace(std::move(id), BlockedQuery{std::move(body)}).first->second.is_retransmitted =
+      true;
+}
+
 void Scheduler::notify_event(KeyEvent event, std::string_view key) {
-  auto& waiters_by_key = waiters_by_event_[static_cast<size_t>(event)];
-  const auto found = waiters_by_key.find(key);
-  if (found == waiters_by_key.end()) return;
-  make_all_ready(found->second);
-  waiters_by_key.erase(found);
+  extract_key(waiters_by_event_[static_cast<size_t>(event)], key,
+              [this](std::vector<Waiter>& waiters) { make_all_ready(waiters); });
+  if (event != KeyEvent::kUnlocked) return;
+  extract_key(blocked_queries_, key,
+              [this](const BlockedQueries& queries) { release_queries(queries); });
 }
 
 void Scheduler::notify_export(const KeyRange& range) {
   for (auto& waiters_by_key : waiters_by_event_) {
-    auto entry = waiters_by_key.lower_bound(range.begin);
-    while (entry != waiters_by_key.end() && entry->first < range.end) {
-      make_all_ready(entry->second);
-      entry = waiters_by_key.erase(entry);
-    }
+    extract_range(waiters_by_key, range,
+                  [this](std::vector<Waiter>& waiters) { make_all_ready(waiters); });
   }
+  extract_range(blocked_queries_, range,
+                [this](const BlockedQueries& queries) { release_queries(queries); });
 }
 
 void Scheduler::notify_reply(RemoteWait& wait) {
@@ -48,27 +69,40 @@ void Scheduler::notify_blocker(RemoteWait& wait, const TransactionId& blocker) {
   make_all_ready(wait.lock_holders);
 }
 
-void Scheduler::run_ready_waiters() {
-  while (!ready_.empty()) {
-    std::vector<Waiter> waiters = std::exchange(ready_, {});
-    std::stable_sort(waiters.begin(), waiters.end(), [](const Waiter& left, const Waiter& right) {
-      return left.priority < right.priority;
-    });
-    for (const Waiter& waiter : waiters) waiter.resume();
+void Scheduler::notify_time(Nanoseconds now_ns) {
+  for (; get_next_deadline() <= now_ns; timers_.erase(timers_.begin())) {
+    make_ready(timers_.begin()->second);
   }
+  if (now_ns >= next_expiry_scan_ns_) expire_queries(now_ns);
 }
 
-void Scheduler::run_timers(Nanoseconds now_ns) {
-  while (get_next_deadline() <= now_ns) {
-    make_ready(std::move(timers_.begin()->second));
-    timers_.erase(timers_.begin());
-  }
-  run_ready_waiters();
+WaitId Scheduler::take_ready_waiter() { return ready_.extract(ready_.begin()).value().wait_id; }
+
+size_t Scheduler::count_blocked_queries() const {
+  size_t query_count = 0;
+  for (const auto& [key, queries] : blocked_queries_) query_count += queries.size();
+  return query_count;
 }
 
 void Scheduler::make_all_ready(std::vector<Waiter>& waiters) {
-  for (Waiter& waiter : waiters) make_ready(std::move(waiter));
+  ready_.insert(waiters.begin(), waiters.end());
   waiters.clear();
+}
+
+void Scheduler::release_queries(const BlockedQueries& queries) {
+  for (const auto& [id, query] : queries) {
+    router_.queue_local_message(encode(KeyedMessage{id.type, 0, 0, id.key, query.body}));
+  }
+}
+
+void Scheduler::expire_queries(Nanoseconds now_ns) {
+  next_expiry_scan_ns_ =
+      now_ns + 2 * (context_.retransmit_interval_ns << RetransmitTimer::kMaxDoublingCount);
+  for (auto& [key, queries] : blocked_queries_) {
+    absl::erase_if(
+        queries, [](auto& entry) { return !std::exchange(entry.second.is_retransmitted, false); });
+  }
+  absl::erase_if(blocked_queries_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace canopy

@@ -1,11 +1,12 @@
-// Suspends and resumes work inside one shard. All of its state is volatile.
+// Records what suspended tasks and blocked queries wait for. It runs nothing itself, and all of its
+// state is volatile.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -13,10 +14,15 @@
 
 namespace canopy {
 
+// Names one suspension of a task. A task can wait for several events under one id. The first one
+// resumes it, which makes the other waiters stale.
+using WaitId = uint64_t;
+
 struct Waiter {
-  TransactionId priority;  // The default value runs first.
-  std::function<void()> resume;
-  std::optional<uint64_t> task_wait_id;  // Set if it resumes a task of the TransactionDriver.
+  TransactionId priority;
+  WaitId wait_id = 0;
+
+  auto operator<=>(const Waiter&) const = default;
 };
 using WaiterPredicate = absl::FunctionRef<bool(const Waiter&)>;
 
@@ -27,36 +33,70 @@ struct RemoteWait {
   std::optional<TransactionId> blocker;  // The oldest lock holder reported to delay the reply.
   std::vector<Waiter> lock_holders;
   std::vector<Waiter> others;
+
+  bool has_waiters() const { return !lock_holders.empty() || !others.empty(); }
+};
+
+// Names a grant request or a probe, across its retransmissions.
+struct QueryId {
+  KeyedType type = KeyedType::kProbe;
+  ShardId requester = 0;
+  Ticket ticket;
+  std::string key;  // That it is addressed to.
+
+  auto operator<=>(const QueryId&) const = default;
 };
 
 class Scheduler {
  public:
-  // Resumes `waiter` at `event`, or when `key` leaves the shard.
+  Scheduler(const ShardContext& context, KeyRouter& router) : context_(context), router_(router) {}
+
+  // Makes `waiter` ready at `event`, or when `key` leaves the shard.
   void wait_for_event(KeyEvent event, std::string_view key, Waiter waiter);
-  void wait_until(Nanoseconds deadline_ns, Waiter waiter);
-  void make_ready(Waiter waiter) { ready_.push_back(std::move(waiter)); }
+  void wait_until(Nanoseconds deadline_ns, Waiter waiter) { timers_.emplace(deadline_ns, waiter); }
+  void make_ready(Waiter waiter) { ready_.insert(waiter); }
   // Considers only the waiters for events.
   void erase_waiters(WaiterPredicate is_stale);
+  // Puts the query into the router's local queue when `locked_key` is unlocked or leaves the shard.
+  // A retransmission adds nothing, and a query that is no longer retransmitted expires.
+  void block_query(std::string_view locked_key, QueryId id, std::string body);
 
   void notify_event(KeyEvent event, std::string_view key);
   void notify_export(const KeyRange& range);
   void notify_reply(RemoteWait& wait);
-  // Lock holders resume, to apply wait-die to `blocker`.
+  // Lock holders become ready, to apply wait-die to `blocker`.
   void notify_blocker(RemoteWait& wait, const TransactionId& blocker);
+  // Makes the waiters ready whose deadline has passed, and expires blocked queries.
+  void notify_time(Nanoseconds now_ns);
 
-  // Resumes the notified waiters, oldest first, until none is left.
-  void run_ready_waiters();
-  void run_timers(Nanoseconds now_ns);
+  bool has_ready_waiters() const { return !ready_.empty(); }
+  // Removes the ready waiter of the oldest transaction.
+  WaitId take_ready_waiter();
   Nanoseconds get_next_deadline() const {
     return timers_.empty() ? kNoDeadline : timers_.begin()->first;
   }
+  size_t count_blocked_queries() const;
 
  private:
-  void make_all_ready(std::vector<Waiter>& waiters);
+  struct BlockedQuery {
+    std::string body;
+    bool is_retransmitted = true;  // Since the last scan for expired queries.
+  };
+  using BlockedQueries = absl::btree_map<QueryId, BlockedQuery>;
+  template <typename Value>
+  using KeyMap = absl::btree_map<std::string, Value, std::less<>>;
 
-  std::array<absl::btree_map<std::string, std::vector<Waiter>, std::less<>>, 3> waiters_by_event_;
+  void make_all_ready(std::vector<Waiter>& waiters);
+  void release_queries(const BlockedQueries& queries);
+  void expire_queries(Nanoseconds now_ns);
+
+  const ShardContext& context_;
+  KeyRouter& router_;
+  std::array<KeyMap<std::vector<Waiter>>, 3> waiters_by_event_;
+  KeyMap<BlockedQueries> blocked_queries_;  // By locked key.
   absl::btree_multimap<Nanoseconds, Waiter> timers_;
-  std::vector<Waiter> ready_;
+  absl::btree_set<Waiter> ready_;
+  Nanoseconds next_expiry_scan_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -35,6 +35,7 @@ struct Task {
   OptimisticRead optimistic_read;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
+  WaitId wait_id = 0;                        // Of the current or last suspension.
   // For diagnostics only.
   Nanoseconds first_wait_ns = 0;
   WaitCause wait_cause = WaitCause::kRecovery;

@@ -18,15 +18,26 @@ class WritePauses {
       : context_(context), scheduler_(scheduler) {}
 
   void apply_command(const std::string& placement, PauseCommand command) {
-    if (command == PauseCommand::kResume) end_pause(placement, kNoDeadline);
-    if (command != PauseCommand::kPause || pauses_.contains(placement)) return;
+    const auto pause = pauses_.find(placement);
+    if (command == PauseCommand::kResume && pause != pauses_.end()) end_pause(pause);
+    if (command != PauseCommand::kPause || pause != pauses_.end()) return;
     mark_trace_point("probe.paused_writes");
-    const Nanoseconds deadline_ns =
-        context_.clock.get_monotonic_ns() +
-        kTimeoutIntervalCount * context_.settings.retransmit_interval_ns;
-    pauses_[placement].deadline_ns = deadline_ns;
-    scheduler_.wait_until(
-        deadline_ns, {{}, [this, placement, deadline_ns] { end_pause(placement, deadline_ns); }});
+    pauses_[placement].deadline_ns =
+        context_.clock.get_monotonic_ns() + kTimeoutIntervalCount * context_.retransmit_interval_ns;
+  }
+
+  // Ends the pauses that have timed out. Returns the time of the next timeout.
+  Nanoseconds expire_pauses(Nanoseconds now_ns) {
+    Nanoseconds deadline_ns = kNoDeadline;
+    for (auto next = pauses_.begin(); next != pauses_.end();) {
+      const auto pause = next++;
+      if (pause->second.deadline_ns <= now_ns) {
+        end_pause(pause);
+      } else {
+        deadline_ns = std::min(deadline_ns, pause->second.deadline_ns);
+      }
+    }
+    return deadline_ns;
   }
 
   // Returns null unless the directory of `record_key` is paused.
@@ -45,16 +56,16 @@ class WritePauses {
     RemoteWait wait;
   };
 
-  void end_pause(const std::string& placement, Nanoseconds max_deadline_ns) {
-    const auto pause = pauses_.find(placement);
-    if (pause == pauses_.end() || pause->second.deadline_ns > max_deadline_ns) return;
+  using Pauses = std::map<std::string, Pause, std::less<>>;  // By placement.
+
+  void end_pause(Pauses::iterator pause) {
     scheduler_.notify_reply(pause->second.wait);
     pauses_.erase(pause);
   }
 
   const ShardContext& context_;
   Scheduler& scheduler_;
-  std::map<std::string, Pause, std::less<>> pauses_;
+  Pauses pauses_;
 };
 
 }  // namespace canopy

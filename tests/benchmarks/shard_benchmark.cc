@@ -34,9 +34,9 @@ class ShardPair : public ShardOutput {
  public:
   ShardPair() {
     for (ShardId id = 0; id < 2; ++id) {
-      shards_.emplace_back(
-          ShardContext{id, 1, 2, 0, {}, clock_, stores_.emplace_back(states_[id]), *this},
-          BalancerSettings{.is_enabled = false});
+      shards_.emplace_back(ShardContext{id, 1, 2, 0, kRetransmitIntervalNs, clock_,
+                                        stores_.emplace_back(states_[id]), *this},
+                           ShardSettings{}, BalancerSettings{.is_enabled = false});
     }
     for (const char* path : {"/projects", "/projects/p", "/projects/p/a", "/projects/p/b"}) {
       add_request(0, Operation::kMkdir, path);

@@ -153,7 +153,7 @@ TEST_F(ClientLimitsTest, ServesOthersWhileManyClientsDoNotRead) {
 }
 
 TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
-  const uint64_t limit = ShardSettings().max_client_lane_count;
+  const uint64_t limit = ShardSettings().transaction.max_client_lane_count;
   const auto node = connect_node();
   const auto start_time = std::chrono::steady_clock::now();
   send_copies(*node, {Operation::kUnlink, {{}, "/absent"}}, limit + limit / 4);
@@ -161,7 +161,7 @@ TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
   // The limiter reads the clock once per turn, and an idle server has ten turns per second.
   const auto duration = std::chrono::steady_clock::now() - start_time + std::chrono::seconds(1);
   const uint64_t refill_count =
-      duration / std::chrono::nanoseconds(ShardSettings().retry_retention_ns / limit);
+      duration / std::chrono::nanoseconds(ShardSettings().transaction.retry_retention_ns / limit);
   EXPECT_GE(reply_counts_[ReplyStatus::kExecuted], limit);
   EXPECT_LE(reply_counts_[ReplyStatus::kExecuted], limit + refill_count);
   EXPECT_GT(reply_counts_[ReplyStatus::kOverLimit], 0);

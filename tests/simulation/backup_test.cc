@@ -70,7 +70,7 @@ TEST_P(RandomBackupTest, SnapshotsAreConsistentAndRestoreReproducesTree) {
     Tree expected_tree;
     {
       ClusterOptions options = draw_cluster_options(random, description);
-      options.server.shard.snapshot_page_record_count = random.draw_element({2, 16, 4096});
+      options.server.shard.snapshot.page_record_count = random.draw_element({2, 16, 4096});
       SimulatedCluster cluster(options);
       BlockingClient client = cluster.add_client().make_blocking_client();
       RandomWorkload workload(cluster, random.draw_seed());
@@ -104,9 +104,9 @@ class BackupTest : public testing::Test {
   static constexpr int kFileCount = 300;
 
   void start_cluster(uint32_t server_count,
-                     const ShardSettings& settings = {.handoff_record_count = 8,
-                                                      .handoff_window_bytes = 1,
-                                                      .snapshot_page_record_count = 16}) {
+                     const ShardSettings& settings = {
+                         .migration = {.handoff_record_count = 8, .handoff_window_bytes = 1},
+                         .snapshot = {.page_record_count = 16}}) {
     client.reset();
     cluster.reset();
     cluster = std::make_unique<SimulatedCluster>(
@@ -196,7 +196,7 @@ TEST_F(BackupTest, SnapshotHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
 }
 
 TEST_F(BackupTest, DropsAbandonedAndOversizedSnapshots) {
-  start_cluster(1, {.snapshot_memory_bytes = 1000, .snapshot_timeout_ns = 10 * kSecond});
+  start_cluster(1, {.snapshot = {.memory_bytes = 1000, .timeout_ns = 10 * kSecond}});
   cluster->get_client().execute_admin_request(0, OpenSnapshot{1});
   EXPECT_EQ(read_loss_cause(1), "");
   cluster->run_for(11 * kSecond);

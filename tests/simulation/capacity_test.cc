@@ -59,8 +59,8 @@ TEST_F(CapacityTest, ShedsOnlyToShardsWithoutLimitedServer) {
 }
 
 TEST_F(CapacityTest, ImporterStopsMoveInProgress) {
-  options.server.shard.handoff_record_count = 2;
-  options.server.shard.handoff_window_bytes = 1;
+  options.server.shard.migration.handoff_record_count = 2;
+  options.server.shard.migration.handoff_window_bytes = 1;
   start_cluster();
   create_files(100);
   set_memory_percent(4, 95);

@@ -87,7 +87,8 @@ TEST_F(OverloadedOwnerTest, RequestThatALaterOneOvertookIsRetransmitted) {
 
 struct LaneLimitTest : ClientRetransmissionTest {
   LaneLimitTest()
-      : ClientRetransmissionTest(make_scripted_options({.max_client_lane_count = kLaneLimit})) {}
+      : ClientRetransmissionTest(
+            make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}})) {}
 };
 
 TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
@@ -116,7 +117,7 @@ TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {
     release_messages();
     ASSERT_NO_FATAL_FAILURE(expect_successes(creates));
     const uint64_t refill_count =
-        (get_now_ns() - start_ns) / (ShardSettings().retry_retention_ns / kLaneLimit);
+        (get_now_ns() - start_ns) / (ShardSettings().transaction.retry_retention_ns / kLaneLimit);
     ASSERT_LE(count_records(kShardA, Table::kRetry), kLaneLimit + refill_count);
   }
   EXPECT_GT(get_trace_point_count("transaction.refused_over_limit"), 0);

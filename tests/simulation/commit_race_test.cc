@@ -151,8 +151,8 @@ TEST_F(ListingRaceTest, PausesWritesAndTakesNoLock) {
 
 struct ExpiringPauseTest : ListingRaceTest {
   ExpiringPauseTest()
-      : ListingRaceTest(make_scripted_options(
-            {.optimistic_read_count = 1, .retransmit_interval_ns = 300 * kMicrosecond})) {}
+      : ListingRaceTest(make_scripted_options({.retransmit_interval_ns = 300 * kMicrosecond,
+                                               .transaction = {.optimistic_read_count = 1}})) {}
 };
 
 TEST_F(ExpiringPauseTest, ListingFallsBackToALock) {

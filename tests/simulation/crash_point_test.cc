@@ -99,7 +99,7 @@ class ProtocolRun {
   }
 
   ScriptedCluster cluster_{
-      make_scripted_options({.handoff_record_count = 1, .handoff_window_bytes = 1})};
+      make_scripted_options({.migration = {.handoff_record_count = 1, .handoff_window_bytes = 1}})};
   std::optional<KeyRange> moved_range_;
   std::vector<Future<Response>> futures_;
 };

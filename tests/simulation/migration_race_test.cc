@@ -7,8 +7,8 @@ namespace {
 
 struct MigrationRaceTest : ScriptedTest {
   MigrationRaceTest()
-      : ScriptedTest(
-            make_scripted_options({.handoff_record_count = 1, .handoff_window_bytes = 1})) {
+      : ScriptedTest(make_scripted_options(
+            {.migration = {.handoff_record_count = 1, .handoff_window_bytes = 1}})) {
     create_files("/a/", 6);
     for (const DirectoryEntry& entry :
          require_success(make_request(Operation::kReaddir, "/a")).entries) {

@@ -223,7 +223,7 @@ TEST_F(PathRaceTest, ListingReportsTheSameDirectoryTimesAsStat) {
 }
 
 TEST(GrantCacheTest, PathWithMoreRemoteRecordsThanTheCapacityNeedsNoLock) {
-  ScriptedCluster cluster(make_scripted_options({.grant_cache_capacity = 1}));
+  ScriptedCluster cluster(make_scripted_options({.transaction = {.grant_cache_capacity = 1}}));
   std::string path = "/a";
   for (ShardId depth = 0; depth < 12; ++depth) {
     cluster.require_success(make_mkdir(path += "/d"));

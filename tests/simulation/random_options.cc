@@ -28,14 +28,14 @@ class SettingRandomizer {
 #define VARY_SETTING(setting, ...) randomizer.vary_setting(#setting, setting, {__VA_ARGS__})
 
 void vary_shard_settings(SettingRandomizer& randomizer, ShardSettings& shard) {
-  VARY_SETTING(shard.handoff_record_count, 1, 1, 2, 8);
-  VARY_SETTING(shard.handoff_window_bytes, 1, 1, 500);
-  VARY_SETTING(shard.grant_cache_capacity, 1, 2, 8);
-  VARY_SETTING(shard.optimistic_read_count, 1);
+  VARY_SETTING(shard.migration.handoff_record_count, 1, 1, 2, 8);
+  VARY_SETTING(shard.migration.handoff_window_bytes, 1, 1, 500);
+  VARY_SETTING(shard.transaction.grant_cache_capacity, 1, 2, 8);
+  VARY_SETTING(shard.transaction.optimistic_read_count, 1);
   VARY_SETTING(shard.retransmit_interval_ns, 2 * kMillisecond, 300 * kMillisecond);
-  VARY_SETTING(shard.revocation_timeout_ns, kMillisecond, 10 * kMillisecond);
-  VARY_SETTING(shard.retry_retention_ns, 500 * kMillisecond, 3 * kSecond);
-  VARY_SETTING(shard.forwarding_retention_ns, 20 * kMillisecond, kSecond);
+  VARY_SETTING(shard.transaction.revocation_timeout_ns, kMillisecond, 10 * kMillisecond);
+  VARY_SETTING(shard.transaction.retry_retention_ns, 500 * kMillisecond, 3 * kSecond);
+  VARY_SETTING(shard.file_system.forwarding_retention_ns, 20 * kMillisecond, kSecond);
 }
 
 void vary_balancer_settings(SettingRandomizer& randomizer, BalancerSettings& balancer) {
@@ -75,8 +75,8 @@ void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server)
   VARY_SETTING(server.log.segment_bytes, 16 << 10, 64 << 10);
   VARY_SETTING(server.hold_timeout_ns, kMillisecond);
   VARY_SETTING(server.max_pending_bytes, 500);
-  VARY_SETTING(server.shard.max_client_waiting_bytes, 3000);
-  VARY_SETTING(server.shard.max_outbox_bytes, 300);
+  VARY_SETTING(server.shard.transaction.max_client_waiting_bytes, 3000);
+  VARY_SETTING(server.shard.transaction.max_outbox_bytes, 300);
 }
 
 void vary_environment(SettingRandomizer& randomizer, ClusterOptions& options) {

@@ -49,8 +49,10 @@ ClusterOptions draw_options(Random& random) {
   ClusterOptions options = draw_cluster_options(random, description);
   options.records_history = false;  // The checker does not model mount calls.
   // An earlier expiry would lose files without the end of a session.
-  options.server.shard.retry_retention_ns = ShardSettings().retry_retention_ns;
-  options.server.shard.forwarding_retention_ns = ShardSettings().forwarding_retention_ns;
+  options.server.shard.transaction.retry_retention_ns =
+      ShardSettings().transaction.retry_retention_ns;
+  options.server.shard.file_system.forwarding_retention_ns =
+      ShardSettings().file_system.forwarding_retention_ns;
   return options;
 }
 

@@ -22,8 +22,8 @@ void wait_for_workload(SimulatedCluster& cluster, const RandomWorkload& workload
 
 // Clients outlast every fault of a run, so only the expiry of a retry record can hide an outcome.
 void check_outcomes(const SimulatedCluster& cluster, TracePointCounts& counts) {
-  const bool can_expire =
-      cluster.get_options().server.shard.retry_retention_ns < ShardSettings().retry_retention_ns;
+  const bool can_expire = cluster.get_options().server.shard.transaction.retry_retention_ns <
+                          ShardSettings().transaction.retry_retention_ns;
   for (const checker::Call& call : cluster.get_history()) {
     if (call.response.error == kOutcomeUnknown) {
       if (!can_expire) throw SimulationFailure("unknown outcome: " + checker::format_call(call));

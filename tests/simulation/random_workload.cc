@@ -21,8 +21,9 @@ KeyRange make_name_range(std::string_view placement, std::string_view name) {
 RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
     : cluster_(cluster),
       random_(seed),
-      generator_(random_.draw_seed(), cluster.get_options().server.shard.forwarding_retention_ns <
-                                          ShardSettings().forwarding_retention_ns),
+      generator_(random_.draw_seed(),
+                 cluster.get_options().server.shard.file_system.forwarding_retention_ns <
+                     ShardSettings().file_system.forwarding_retention_ns),
       max_move_count_(random_.draw_element({1, 4, 4, 12})),
       slot_move_percent_(random_.draw_element({0, 2, 10, 25})),
       scatters_directories_(random_.draw_percent(65)) {

@@ -69,5 +69,39 @@ TEST_F(ResourceBoundsTest, RetransmissionsDoNotAccumulateBehindAnUnreachableShar
   for (const auto& rename : renames) EXPECT_EQ(wait_for_error(rename), 0);
 }
 
+// A rename to an unreachable shard holds its lock for the whole outage.
+TEST_F(ResourceBoundsTest, QueriesDoNotAccumulateBehindALock) {
+  cache_all_paths();
+  require_success(make_mkdir("/a/d"));
+  filter_shard_messages(FilterAction::kDrop, kShardA, kShardB);
+  const Future<Response> rename = start_request(make_rename("/a/d", "/b/d"));
+  ASSERT_TRUE(is_blocked(rename));
+  const Future<Response> grant_user = start_request(make_rename("/c/f", "/a/d/f"));
+  const Future<Response> listing = start_request(Request{Operation::kReaddir, {.path = "/a"}});
+  run_for(100 * kSecond);
+  ASSERT_GT(get_trace_point_count("grant.blocked"), 30);
+  ASSERT_GT(get_trace_point_count("probe.blocked"), 30);
+  // Three attempts each of the rename and the listing, one grant request and three probes.
+  EXPECT_LE(fetch_shard_status(kShardA).waiting_count, 10);
+  release_messages();
+  EXPECT_EQ(wait_for_error(rename), 0);
+  EXPECT_EQ(wait_for_error(grant_user), ENOENT);
+  EXPECT_EQ(wait_for_error(listing), 0);
+}
+
+TEST_F(ResourceBoundsTest, QueriesOfExpiredTasksAreNoLongerRetransmitted) {
+  cache_all_paths();
+  require_success(make_mkdir("/a/d"));
+  split_directory("/a/d", {kShardA, kShardB});
+  refresh_hints("/a/d");
+  filter_shard_messages(FilterAction::kDrop, kShardB, kShardA);
+  get_subject_client().start_request(make_stat("/a/d"));
+  run_for(200 * kSecond);  // The client gives up after 120 s.
+  const uint64_t retransmission_count = get_trace_point_count("probe.retransmitted");
+  ASSERT_GT(retransmission_count, 0);
+  run_for(60 * kSecond);
+  EXPECT_EQ(get_trace_point_count("probe.retransmitted"), retransmission_count);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -111,7 +111,8 @@ TEST_F(RetryRaceTest, ImportedOlderRecordKeepsTheResultOfTheNextRequest) {
 }
 
 struct RetryExpiryTest : ScriptedTest {
-  RetryExpiryTest() : ScriptedTest(make_scripted_options({.retry_retention_ns = 2 * kSecond})) {}
+  RetryExpiryTest()
+      : ScriptedTest(make_scripted_options({.transaction = {.retry_retention_ns = 2 * kSecond}})) {}
 };
 
 TEST_F(RetryExpiryTest, ImporterRefusesARetryWhoseRecordTheExporterDropped) {

@@ -155,8 +155,8 @@ TEST(DuplicateNameScenarioTest, RenameAndRecreationSurviveACrashAtEachHandoff) {
     for (int handoff_count = 1; handoff_count <= kFileCount; ++handoff_count) {
       for (const ServerId victim : {kShardA, kShardB}) {
         SCOPED_TRACE(fmt::format("{} count={} victim={}", trace_point, handoff_count, victim));
-        ScriptedCluster cluster(
-            make_scripted_options({.handoff_record_count = 1, .handoff_window_bytes = 1}));
+        ScriptedCluster cluster(make_scripted_options(
+            {.migration = {.handoff_record_count = 1, .handoff_window_bytes = 1}}));
         cluster.create_files("/a/", kFileCount);
         cluster.start_move(cluster.fetch_subtree_range("/a"), kShardB);
         std::vector<std::string> expected_names;

@@ -16,7 +16,7 @@ constexpr Nanoseconds kSettleTime = 50 * kMillisecond;
 ClusterOptions make_options() {
   ClusterOptions options{.server_count = kStoredServerCount, .records_history = false};
   options.server.balancer.is_enabled = false;
-  options.server.shard = {.handoff_record_count = 2, .handoff_window_bytes = 512};
+  options.server.shard = {.migration = {.handoff_record_count = 2, .handoff_window_bytes = 512}};
   options.server.log = {.checkpoint_log_bytes = 256 << 10, .segment_bytes = 64 << 10};
   return options;
 }

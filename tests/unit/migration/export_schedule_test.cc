@@ -60,7 +60,7 @@ TEST_F(ExportScheduleTest, OnlyASmallHeatSplitHasPriorityOverRequests) {
 TEST_F(ExportScheduleTest, LongOperatorExportHalvesItsWindow) {
   add_export(MoveReason::kOperator, 1, 1);
   exports.front().record_count = 100'000;
-  EXPECT_EQ(make_schedule().front().window_bytes, ShardSettings{}.handoff_window_bytes / 2);
+  EXPECT_EQ(make_schedule().front().window_bytes, MigrationSettings{}.handoff_window_bytes / 2);
 }
 
 TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
@@ -68,7 +68,8 @@ TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
     add_export(MoveReason::kOperator, importer, 1);
   const std::vector<ScheduledExport> schedule = make_schedule();
   ASSERT_EQ(schedule.size(), 32);
-  EXPECT_EQ(schedule.size() * schedule.front().window_bytes, ShardSettings{}.handoff_window_bytes);
+  EXPECT_EQ(schedule.size() * schedule.front().window_bytes,
+            MigrationSettings{}.handoff_window_bytes);
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ class SingleShard : private ShardOutput, private Clock {
 
   // Discards all volatile state, as a failover does.
   void restart_primary() {
-    shard_.emplace(ShardContext{0, ++epoch_, 1, 0, {}, *this, store_, *this}, BalancerSettings{});
+    shard_.emplace(ShardContext{0, ++epoch_, 1, 0, kRetransmitIntervalNs, *this, store_, *this},
+                   ShardSettings{}, BalancerSettings{});
   }
 
   Response execute_request(const Request& request) {

@@ -29,7 +29,7 @@ class RangeGossipTest : public testing::Test, public Clock, public ShardOutput {
   StateStore state;
   LoggedStore store{state};
   ShardTransport transport{
-      {.epoch = 1, .shard_count = 1000, .clock = *this, .store = store, .output = *this}, {}};
+      {.epoch = 1, .shard_count = 1000, .clock = *this, .store = store, .output = *this}};
 };
 
 TEST_F(RangeGossipTest, RoutineSplitsLeaveAllTokensToABurst) {

@@ -59,12 +59,8 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
   StateStore state_;
   LoggedStore store_{state_};
   Shard shard_{
-      {.epoch = 1,
-       .shard_count = 2,
-       .settings = {.max_client_waiting_bytes = kLimitBytes, .max_outbox_bytes = kLimitBytes},
-       .clock = *this,
-       .store = store_,
-       .output = *this},
+      {.epoch = 1, .shard_count = 2, .clock = *this, .store = store_, .output = *this},
+      {.transaction = {.max_client_waiting_bytes = kLimitBytes, .max_outbox_bytes = kLimitBytes}},
       {}};
 };
 

@@ -1,0 +1,14 @@
+// Parameters of the file system semantics.
+#pragma once
+
+#include "base/ids.h"
+
+namespace canopy {
+
+struct NamespaceSettings {
+  uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
+  uint32_t root_gid = 0;
+  Nanoseconds forwarding_retention_ns = 120 * kSecond;
+};
+
+}  // namespace canopy

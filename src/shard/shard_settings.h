@@ -1,0 +1,26 @@
+// The settings of each layer of a shard.
+#pragma once
+
+#include "channel/shard_context.h"
+#include "migration/migration_settings.h"
+#include "namespace/namespace_settings.h"
+#include "transaction/transaction_settings.h"
+
+namespace canopy {
+
+struct SnapshotSettings {
+  uint32_t page_record_count = 4096;
+  uint64_t memory_bytes = 1 << 30;        // Before-images of one snapshot.
+  Nanoseconds timeout_ns = 60 * kSecond;  // Since its last page was read.
+};
+
+// The simulator randomizes these; any positive values are safe.
+struct ShardSettings {
+  Nanoseconds retransmit_interval_ns = kRetransmitIntervalNs;  // For the ShardContext.
+  TransactionSettings transaction;
+  NamespaceSettings file_system;
+  MigrationSettings migration;
+  SnapshotSettings snapshot;
+};
+
+}  // namespace canopy

@@ -1,0 +1,96 @@
+#include "shard/task_dispatcher.h"
+
+#include "transaction/directory_removal.h"
+
+namespace canopy {
+
+void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
+  Transaction& transaction = task->transaction;
+  transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
+  if (batch_.is_empty()) transport_.clocks.observe_wall_time();
+  transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.context.shard,
+                    transport_.context.epoch};
+  record_access(transaction.client_request.anchor, transaction.client_request);
+  sampler_.record_request(transaction);
+  batch_.add_task(std::move(task), transaction.client_request.anchor);
+}
+
+void TaskDispatcher::route_message(const KeyedMessage& message) {
+  if (transport_.ownership.owns_key(message.key)) {
+    handle_message(message);
+  } else {
+    transport_.router.forward_message(message);
+  }
+}
+
+void TaskDispatcher::run_due_work() {
+  run_ready_work();
+  if (batch_.is_full()) run_all_work();
+}
+
+void TaskDispatcher::run_all_work() {
+  run_ready_work();
+  while (std::unique_ptr<Task> task = batch_.take_task()) {
+    driver_.run_task(std::move(task));
+    run_ready_work();
+  }
+}
+
+void TaskDispatcher::run_ready_work() {
+  while (true) {
+    if (transport_.router.has_local_messages()) {
+      const std::string encoded = transport_.router.take_local_message();
+      route_message(decode<KeyedMessage>(encoded));
+    } else if (scheduler_.has_ready_waiters()) {
+      driver_.resume_task(scheduler_.take_ready_waiter());
+    } else {
+      return;
+    }
+  }
+}
+
+void TaskDispatcher::record_access(std::string_view key, const ClientRequest& request) {
+  balancer_.record_access(key);
+  if (request.accepts_hints()) balancer_.record_client_arrival();
+}
+
+void TaskDispatcher::handle_message(const KeyedMessage& message) {
+  const std::string_view key = message.key;
+  switch (message.type) {
+    case KeyedType::kClientRequest: {
+      std::unique_ptr<Task> task = driver_.allocate_task();
+      Decoder decoder(message.body);
+      decoder.read_into(task->transaction.route);
+      decoder.read_into(task->transaction.client_request);
+      task->transaction.forward_count = message.forward_count;
+      task->transaction.needs_range_hints = true;
+      return start_task(std::move(task));
+    }
+    case KeyedType::kTransaction:
+    case KeyedType::kReadTransaction: {
+      std::unique_ptr<Task> task = driver_.allocate_task();
+      decode_into(message.body, task->transaction);
+      record_access(key, task->transaction.client_request);
+      return batch_.add_task(std::move(task), key);
+    }
+    case KeyedType::kUnlock:
+      return records_.handle_unlock(key, decode<Unlock>(message.body));
+    case KeyedType::kCompletion:
+      return gate_.handle_completion(key, decode<Completion>(message.body));
+    case KeyedType::kDirectoryRemoval:
+      return handle_directory_removal(transport_, key, decode<DirectoryRemoval>(message.body));
+    case KeyedType::kGrantRequest:
+      return grant_issuer_.handle_request(key, decode<GrantRequest>(message.body));
+    case KeyedType::kGrantRelease:
+      return grant_issuer_.handle_release(key, decode<GrantRelease>(message.body));
+    case KeyedType::kProbe: {
+      auto probe = decode<Probe>(message.body);
+      // Exporting the first slot of a segment would shed none of its probes.
+      if (probe.query.kind == QueryKind::kRecord) balancer_.record_access(key);
+      return probe_responder_.handle_probe(std::move(probe));
+    }
+  }
+  throw DecodeError("unknown keyed message type");
+}
+
+}  // namespace canopy

@@ -1,0 +1,19 @@
+// Timeouts and limits of the transaction layer.
+#pragma once
+
+#include "base/ids.h"
+
+namespace canopy {
+
+struct TransactionSettings {
+  uint32_t grant_cache_capacity = 200'000;
+  uint32_t optimistic_read_count = 3;  // Failed validations before a read takes locks.
+  Nanoseconds revocation_timeout_ns = 100 * kMillisecond;
+  Nanoseconds retry_retention_ns = 660 * kSecond;
+  // Beyond these, requests are refused with ReplyStatus::kOverLimit.
+  uint64_t max_client_waiting_bytes = 64 << 20;  // Of one client's waiting requests.
+  uint64_t max_client_lane_count = 256 << 10;    // Retry records added per `retry_retention_ns`.
+  uint64_t max_outbox_bytes = 32 << 20;          // For one shard, which the mutation has to visit.
+};
+
+}  // namespace canopy

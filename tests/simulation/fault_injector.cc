@@ -30,6 +30,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
   const std::initializer_list<FaultKind> kinds = {
       {"fault.crash", &FaultInjector::crash_node, 12},
       {"fault.pause", &FaultInjector::pause_node, 4},
+      {"fault.suspension", &FaultInjector::suspend_node, 2},
+      {"fault.clock_rate", &FaultInjector::skew_clock, 2},
       {"fault.isolation", &FaultInjector::isolate_node, 3},
       {"fault.isolation_with_client", &FaultInjector::isolate_with_client, 4},
       {"fault.one_way_partition", &FaultInjector::block_random_links, 3},
@@ -166,6 +168,23 @@ bool FaultInjector::crash_node(NodeId node) {
 bool FaultInjector::pause_node(NodeId node) {
   cluster_.get_host(node).set_paused(true);
   schedule_repair([this, node] { cluster_.get_host(node).set_paused(false); });
+  return true;
+}
+
+// As a suspended virtual machine, whose monotonic clock stops too.
+bool FaultInjector::suspend_node(NodeId node) {
+  cluster_.get_host(node).set_paused(true);
+  cluster_.get_host(node).set_clock_rate(0);
+  schedule_repair([this, node] {
+    cluster_.get_host(node).set_clock_rate(100);
+    cluster_.get_host(node).set_paused(false);
+  });
+  return true;
+}
+
+bool FaultInjector::skew_clock(NodeId node) {
+  cluster_.get_host(node).set_clock_rate(random_.draw_element({5, 50, 200, 1000}));
+  schedule_repair([this, node] { cluster_.get_host(node).set_clock_rate(100); });
   return true;
 }
 

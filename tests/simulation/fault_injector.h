@@ -41,6 +41,8 @@ class FaultInjector {
 
   bool crash_node(NodeId node);
   bool pause_node(NodeId node);
+  bool suspend_node(NodeId node);
+  bool skew_clock(NodeId node);
   bool isolate_node(NodeId node);
   bool isolate_with_client(NodeId node);
   bool block_random_links(NodeId node);

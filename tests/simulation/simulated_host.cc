@@ -19,8 +19,7 @@ SimulatedHost::SimulatedHost(Scheduler& scheduler, NetworkFabric& fabric, const 
     : scheduler_(scheduler),
       cpu_(cpu),
       network_(fabric, identity, [this] { request_turn(); }),
-      uptime_offset_ns_(static_cast<Nanoseconds>(1 + identity.node.index * 7919 % 10007) *
-                        kSecond) {}
+      uptime_ns_(static_cast<Nanoseconds>(1 + identity.node.index * 7919 % 10007) * kSecond) {}
 
 SimulatedHost* SimulatedHost::get_current_host() { return current_host; }
 
@@ -46,6 +45,20 @@ void SimulatedHost::crash_process(CrashKind kind) {
 void SimulatedHost::set_paused(bool is_paused) {
   is_paused_ = is_paused && process_ != nullptr;
   request_turn();
+}
+
+void SimulatedHost::set_clock_rate(int64_t percent) {
+  uptime_ns_ = get_monotonic_ns();
+  rate_change_ns_ = get_simulated_ns();
+  clock_rate_percent_ = percent;
+  request_turn();  // Converts the process's deadline again.
+}
+
+Nanoseconds SimulatedHost::convert_to_simulated_ns(Nanoseconds monotonic_ns) const {
+  if (monotonic_ns <= get_monotonic_ns()) return 0;
+  if (clock_rate_percent_ == 0 || monotonic_ns >= kNoDeadline / 100) return kNoDeadline;
+  return rate_change_ns_ +
+         ((monotonic_ns - uptime_ns_) * 100 + clock_rate_percent_ - 1) / clock_rate_percent_;
 }
 
 void SimulatedHost::post_task(Nanoseconds delay_ns, std::function<void()> task) {
@@ -74,7 +87,7 @@ void SimulatedHost::run_turn() {
     charge_cpu(cpu_.message_ns + cpu_.kibibyte_ns * std::ssize(packet.bytes) / 1024 +
                (packet.starts_segment ? cpu_.receive_ns : 0));
   });
-  deadline_ns_ = std::max<Nanoseconds>(process_->finish_turn(), 0) - uptime_offset_ns_;
+  deadline_ns_ = convert_to_simulated_ns(process_->finish_turn());
   charge_cpu(cpu_.turn_ns);
   if (network_.has_output()) {
     scheduler_.schedule_after(busy_until_ns_ - scheduler_.get_now_ns(),

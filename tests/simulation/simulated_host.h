@@ -36,17 +36,22 @@ class SimulatedHost final : public Clock {
   // As SIGSTOP and SIGCONT: connections stay open, and input accumulates.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
+  // The speed of the monotonic clock from now on, relative to simulated time. 0 stops it.
+  void set_clock_rate(int64_t percent);
   void shift_wall_clock(Nanoseconds offset_ns) { wall_offset_ns_ += offset_ns; }
 
   // Runs `task` at the start of a turn after `delay_ns`, unless the process crashes first.
   void post_task(Nanoseconds delay_ns, std::function<void()> task);
 
-  Nanoseconds get_monotonic_ns() const override { return get_simulated_ns() + uptime_offset_ns_; }
+  Nanoseconds get_monotonic_ns() const override {
+    return uptime_ns_ + (get_simulated_ns() - rate_change_ns_) * clock_rate_percent_ / 100;
+  }
   Nanoseconds get_wall_ns() const override { return get_simulated_ns() + wall_offset_ns_; }
   Nanoseconds get_busy_ns() const override { return busy_ns_; }
 
  private:
   Nanoseconds get_simulated_ns() const { return std::max(scheduler_.get_now_ns(), busy_until_ns_); }
+  Nanoseconds convert_to_simulated_ns(Nanoseconds monotonic_ns) const;
   void request_turn();
   void run_turn();
   void set_timer();
@@ -55,7 +60,9 @@ class SimulatedHost final : public Clock {
   Scheduler& scheduler_;
   CpuSettings cpu_;
   SimulatedNetwork network_;
-  Nanoseconds uptime_offset_ns_;  // Monotonic clocks of different hosts are unrelated.
+  Nanoseconds uptime_ns_;  // At `rate_change_ns_`. The clocks of different hosts are unrelated.
+  Nanoseconds rate_change_ns_ = 0;
+  int64_t clock_rate_percent_ = 100;
   Nanoseconds wall_offset_ns_ = 1'800'000'000 * kSecond;
   uint64_t crash_count_ = 0;  // Invalidates the events of earlier processes.
   bool is_paused_ = false;

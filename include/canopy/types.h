@@ -46,25 +46,26 @@ struct Credentials {
 
 // Each comment lists the fields of Request that the operation reads besides `location`.
 enum class Operation : uint8_t {
-  kStat,          // kFollowSymlink, kSkipDirectoryTimes.
-  kAccess,        // mode (R_OK | W_OK | X_OK), kFollowSymlink.
-  kReadlink,      // Returns the target in `value`.
-  kReaddir,       // cookie, limit, kWithAttributes. Follows a final symlink.
-  kGetXattr,      // name, kFollowSymlink. Returns `value`.
-  kListXattr,     // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
-  kMkdir,         // mode.
-  kCreate,        // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
-  kMknod,         // mode (with the file type), device.
-  kSymlink,       // value (the target).
-  kLink,          // destination (the new name), kFollowSymlink.
-  kUnlink,        //
-  kRmdir,         //
-  kRename,        // destination, kNoReplace, kExchange.
-  kSetattr,       // The fields that the kSet* flags select, kFollowSymlink, kOpenForWriting.
-  kSetXattr,      // name, value, kExclusive (XATTR_CREATE), kMustExist, kFollowSymlink.
-  kRemoveXattr,   // name, kFollowSymlink.
-  kRetainHandle,  // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
-  kMountCall      // value. Sessions, locks and file contents; only for `canopy mount`.
+  kStat = 0,          // kFollowSymlink, kSkipDirectoryTimes.
+  kAccess = 1,        // mode (R_OK | W_OK | X_OK), kFollowSymlink.
+  kReadlink = 2,      // Returns the target in `value`.
+  kReaddir = 3,       // cookie, limit, kWithAttributes. Follows a final symlink.
+  kGetXattr = 4,      // name, kFollowSymlink. Returns `value`.
+  kListXattr = 5,     // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
+  kMkdir = 6,         // mode.
+  kCreate = 7,        // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
+  kMknod = 8,         // mode (with the file type), device.
+  kSymlink = 9,       // value (the target).
+  kLink = 10,         // destination (the new name), kFollowSymlink.
+  kUnlink = 11,       //
+  kRmdir = 12,        //
+  kRename = 13,       // destination, kNoReplace, kExchange.
+  kSetattr = 14,      // The fields that the kSet* flags select, kFollowSymlink, kOpenForWriting.
+  kSetXattr = 15,     // name, value, kExclusive (XATTR_CREATE), kMustExist, kFollowSymlink.
+  kRemoveXattr = 16,  // name, kFollowSymlink.
+  kRetainHandle =
+      17,          // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
+  kMountCall = 18  // value. Sessions, locks and file contents; only for `canopy mount`.
 };
 
 constexpr bool is_mutation(Operation operation) { return operation >= Operation::kMkdir; }

@@ -14,52 +14,54 @@ struct LoadReport {
   uint64_t process_rate = 0;  // Of all shards that the sender's process serves.
   uint64_t record_count = 0;  // Of Table::kEntry.
 };
-CANOPY_FIELDS(LoadReport, shard_rate, process_rate, record_count)
+CANOPY_EXTENSIBLE_FIELDS(LoadReport, shard_rate, process_rate, record_count)
 
 // Admitted if the rate of the receiver's process is at most `max_process_rate`.
 struct HeatOffer {
   uint64_t max_process_rate = 0;
   uint64_t offered_rate = 0;
 };
-CANOPY_FIELDS(HeatOffer, max_process_rate, offered_rate)
+CANOPY_EXTENSIBLE_FIELDS(HeatOffer, max_process_rate, offered_rate)
 
 // The receiver counts the records in its next reports.
 struct SizeOffer {
   uint64_t record_count = 0;
 };
-CANOPY_FIELDS(SizeOffer, record_count)
+CANOPY_EXTENSIBLE_FIELDS(SizeOffer, record_count)
 
 // Admitted if the receiver owns the row that ends at `boundary`.
 struct MergeOffer {
   std::string boundary;
 };
-CANOPY_FIELDS(MergeOffer, boundary)
+CANOPY_EXTENSIBLE_FIELDS(MergeOffer, boundary)
 
 // A receiver above CapacityLevel::kNormal admits none.
-using Offer = std::variant<HeatOffer, SizeOffer, MergeOffer>;
+using Offer = NumberedVariant<Alternative<0, HeatOffer>, Alternative<1, SizeOffer>,
+                              Alternative<2, MergeOffer>>;
 
 struct OfferRequest {
   uint64_t round_id = 0;
   Offer offer;
 };
-CANOPY_FIELDS(OfferRequest, round_id, offer)
+CANOPY_EXTENSIBLE_FIELDS(OfferRequest, round_id, offer)
 
 struct OfferReply {
   uint64_t round_id = 0;
   bool is_admitted = false;
   Nanoseconds sweep_filter_ns = 0;  // How long the sender's SweepFilter stays active.
 };
-CANOPY_FIELDS(OfferReply, round_id, is_admitted, sweep_filter_ns)
+CANOPY_EXTENSIBLE_FIELDS(OfferReply, round_id, is_admitted, sweep_filter_ns)
 
 // Asks for a report that includes the last milliseconds.
 struct LoadQuery {};
 
 struct BalancerMessage {
-  using Body = std::variant<std::monostate, OfferRequest, OfferReply, LoadQuery>;
+  using Body = NumberedVariant<Alternative<0, std::monostate>, Alternative<1, OfferRequest>,
+                               Alternative<2, OfferReply>, Alternative<3, LoadQuery>>;
 
   LoadReport load;  // The sender's. With an OfferReply, it includes earlier reservations.
   Body body;
 };
-CANOPY_FIELDS(BalancerMessage, load, body)
+CANOPY_EXTENSIBLE_FIELDS(BalancerMessage, load, body)
 
 }  // namespace canopy

@@ -2,12 +2,14 @@
 //
 // Integers, enums and booleans are LEB128 varints (signed values as their two's complement).
 // Strings and vectors have a varint length prefix, optionals a presence byte, and variants the
-// index of their alternative. A struct is the concatenation of its fields.
+// number of their alternative. A struct is its fields in order, in one of three layouts; see the
+// macros below, and docs/protocol.md for the rules of a compatible change.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <concepts>
 #include <cstdint>
 #include <cstring>
 #include <optional>
@@ -21,9 +23,12 @@
 #include <vector>
 
 #include "base/byte_buffer.h"
+#include "base/numbered_variant.h"
 
-// Makes the aggregate `Type` encodable. List every field in declaration order, after the struct
-// and in its namespace; a missing field is a compile error.
+// Each of these macros makes the aggregate `Type` encodable. List every field in declaration order,
+// after the struct and in its namespace; a missing field is a compile error.
+
+// For small value types that never change: the fields alone.
 #define CANOPY_FIELDS(Type, ...)                           \
   template <typename Self>                                 \
   requires std::is_same_v<std::remove_const_t<Self>, Type> \
@@ -32,6 +37,21 @@
     return std::tie(__VA_ARGS__);                          \
   }
 
+// For messages: the size of the fields, then the fields. Fields may only be appended. A reader
+// skips those that it does not know, and gives missing ones their default values. An empty struct
+// has this layout without a macro.
+#define CANOPY_EXTENSIBLE_FIELDS(Type, ...) CANOPY_LAYOUT_FIELDS(kExtensible, Type, __VA_ARGS__)
+
+// For a struct that is a whole table value or message body. The same, but the size is written only
+// inside another value; at the top level, the fields extend to the end of the input.
+#define CANOPY_RECORD_FIELDS(Type, ...) CANOPY_LAYOUT_FIELDS(kRecord, Type, __VA_ARGS__)
+
+#define CANOPY_LAYOUT_FIELDS(layout, Type, ...)                                              \
+  CANOPY_FIELDS(Type, __VA_ARGS__)                                                           \
+  template <std::same_as<Type> Self>                                                         \
+  std::integral_constant<::canopy::StructLayout, ::canopy::StructLayout::layout> get_layout( \
+      Self*);
+
 namespace canopy {
 
 // Input that is truncated, out of range or otherwise invalid.
@@ -39,6 +59,21 @@ class DecodeError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+enum class StructLayout : uint8_t { kPositional, kExtensible, kRecord };
+
+template <typename T>
+inline constexpr StructLayout kLayoutOf = [] {
+  if constexpr (requires(T * object) { get_layout(object); }) {
+    return decltype(get_layout(static_cast<T*>(nullptr)))::value;
+  } else {
+    return StructLayout::kPositional;
+  }
+}();
+
+template <typename T>
+using FieldIndexes =
+    std::make_index_sequence<std::tuple_size_v<decltype(tie_fields(std::declval<T&>()))>>;
 
 template <typename T, template <typename...> class Template>
 inline constexpr bool kIsInstanceOf = false;
@@ -92,18 +127,35 @@ constexpr uint64_t gather_varint_bits(uint64_t word) {
   return output + 1;
 }
 
-// Passes the encodings of `values` to `sink`, as varints and byte strings. A sink is passed and
-// returned by value, so that it stays in a register.
-template <typename Sink, typename... Ts>
-[[gnu::always_inline]] inline Sink emit_values(Sink sink, const Ts&... values) {
-  ((sink = emit_value(sink, values)), ...);
-  return sink;
+// Replaces the byte at `prefix` with the size, at least 0x80, of the bytes between it and `end`.
+// Returns the new end.
+[[gnu::noinline]] inline char* insert_long_size(char* prefix, const char* end) {
+  const size_t size = end - prefix - 1;
+  char* const body = prefix + (std::bit_width(size) + 6) / 7;
+  std::memmove(body, prefix + 1, size);
+  write_long_varint(prefix, size);
+  return body + size;
 }
 
 template <typename Sink, typename T, size_t... kIndexes>
 inline Sink emit_fields(Sink sink, const T& object, std::index_sequence<kIndexes...> /*indexes*/) {
   const auto fields = tie_fields(object);
-  return emit_values(sink, std::get<kIndexes>(fields)...);
+  ((sink = emit_value(sink, std::get<kIndexes>(fields))), ...);
+  return sink;
+}
+
+// Passes the encodings of `values` to `sink`, as varints and byte strings. A sink is passed and
+// returned by value, so that it stays in a register.
+template <typename Sink, typename T, typename... Ts>
+[[gnu::always_inline]] inline Sink emit_values(Sink sink, const T& value, const Ts&... values) {
+  if constexpr (sizeof...(Ts) > 0) {
+    static_assert(kLayoutOf<T> != StructLayout::kRecord, "a top-level record must be last");
+    return emit_values(emit_value(sink, value), values...);
+  } else if constexpr (kLayoutOf<T> == StructLayout::kRecord) {
+    return emit_fields(sink, value, FieldIndexes<T>());
+  } else {
+    return emit_value(sink, value);
+  }
 }
 
 template <typename Sink, typename T>
@@ -119,13 +171,19 @@ template <typename Sink, typename T>
   } else if constexpr (kIsInstanceOf<T, std::optional>) {
     sink.add_varint(value.has_value());
     if (value) sink = emit_value(sink, *value);
-  } else if constexpr (kIsInstanceOf<T, std::variant>) {
-    sink.add_varint(value.index());
+  } else if constexpr (kIsInstanceOf<T, NumberedVariant>) {
+    sink.add_varint(value.get_number());
     return std::visit([sink](const auto& alternative) { return emit_value(sink, alternative); },
                       value);
-  } else if constexpr (!std::is_empty_v<T>) {
-    return emit_fields(sink, value,
-                       std::make_index_sequence<std::tuple_size_v<decltype(tie_fields(value))>>());
+  } else if constexpr (std::is_empty_v<T>) {
+    sink.add_varint(0);
+  } else if constexpr (kLayoutOf<T> == StructLayout::kPositional) {
+    return emit_fields(sink, value, FieldIndexes<T>());
+  } else {
+    const Sink prefix = sink;
+    sink.add_varint(0);
+    sink = emit_fields(sink, value, FieldIndexes<T>());
+    sink.set_size(prefix);
   }
   return sink;
 }
@@ -135,6 +193,7 @@ struct SizeBoundSink {
 
   void add_varint(uint64_t /*value*/) { size += kMaxVarintSize; }
   void add_bytes(std::string_view bytes) { size += bytes.size(); }
+  void set_size(SizeBoundSink /*prefix*/) {}
 };
 
 struct MemorySink {
@@ -142,6 +201,14 @@ struct MemorySink {
 
   void add_varint(uint64_t value) { end = write_varint(end, value); }
   void add_bytes(std::string_view bytes) { end = write_bytes(end, bytes); }
+  // Replaces the one-byte varint that was added to `prefix` with the size of what follows it.
+  void set_size(MemorySink prefix) {
+    if (const ptrdiff_t size = end - prefix.end - 1; size < 0x80) {
+      *prefix.end = static_cast<char>(size);
+    } else {
+      end = insert_long_size(prefix.end, end);
+    }
+  }
 };
 
 // Appends the encodings of `values`, which must not point into `output`.
@@ -203,16 +270,30 @@ class Decoder {
     return value;
   }
 
-  template <VarintEncoded T>
+  // Overwrites `value`, reusing the capacity of its strings. A stored type may define
+  // `bool read_earlier_format(Decoder&, T&)`, which returns false for input in the current format.
+  template <typename T>
   [[gnu::always_inline]] void read_into(T& value) {
+    if constexpr (requires { read_earlier_format(*this, value); }) {
+      if (read_earlier_format(*this, value)) return;
+    }
+    if constexpr (kLayoutOf<T> == StructLayout::kRecord) {
+      read_present_fields(std::exchange(input_, {}), value, FieldIndexes<T>());
+    } else {
+      read_value(value);
+    }
+  }
+
+ private:
+  template <VarintEncoded T>
+  [[gnu::always_inline]] void read_value(T& value) {
     const uint64_t raw = read_varint();
     value = static_cast<T>(raw);
     if (static_cast<uint64_t>(value) != raw) reject_input("integer out of range");
   }
 
-  // Overwrites `value`, reusing the capacity of its strings.
   template <typename T>
-  void read_into(T& value) {
+  void read_value(T& value) {
     if constexpr (std::is_same_v<T, std::string_view>) {
       value = read_bytes(read_varint());
     } else if constexpr (std::is_same_v<T, std::string>) {
@@ -221,18 +302,46 @@ class Decoder {
     } else if constexpr (kIsInstanceOf<T, std::vector>) {
       uint64_t count = read_varint();
       if (count > input_.size()) reject_input("element count exceeds the remaining input");
-      for (value.clear(); count > 0; --count) read_into(value.emplace_back());
+      for (value.clear(); count > 0; --count) read_value(value.emplace_back());
     } else if constexpr (kIsInstanceOf<T, std::optional>) {
       value.reset();
-      if (read<bool>()) read_into(value.emplace());
-    } else if constexpr (kIsInstanceOf<T, std::variant>) {
+      if (read<bool>()) read_value(value.emplace());
+    } else if constexpr (kIsInstanceOf<T, NumberedVariant>) {
       read_alternative<0>(value, read_varint());
-    } else if constexpr (!std::is_empty_v<T>) {
-      std::apply([this](auto&... fields) { (this->read_into(fields), ...); }, tie_fields(value));
+    } else if constexpr (std::is_empty_v<T>) {
+      read_bytes(read_varint());
+    } else if constexpr (kLayoutOf<T> == StructLayout::kPositional) {
+      std::apply([this](auto&... fields) { (this->read_value(fields), ...); }, tie_fields(value));
+    } else {
+      read_present_fields(read_bytes(read_varint()), value, FieldIndexes<T>());
     }
   }
 
- private:
+  template <typename T, size_t... kIndexes>
+  static void read_present_fields(std::string_view input, T& object,
+                                  std::index_sequence<kIndexes...> indexes) {
+    Decoder decoder(input);
+    const auto fields = tie_fields(object);
+    size_t field_count = 0;
+    const bool is_complete =
+        ((!decoder.is_at_end() &&
+          (decoder.read_value(std::get<kIndexes>(fields)), ++field_count, true)) &&
+         ...);
+    if (!is_complete) reset_missing_fields(object, field_count, indexes);
+  }
+
+  template <typename T, size_t... kIndexes>
+  [[gnu::cold, gnu::noinline]] static void reset_missing_fields(
+      T& object, size_t field_count, std::index_sequence<kIndexes...> /*indexes*/) {
+    T defaults{};
+    const auto reset_field = [&](size_t index, auto& field, auto& default_value) {
+      if (index >= field_count) field = std::move(default_value);
+    };
+    (reset_field(kIndexes, std::get<kIndexes>(tie_fields(object)),
+                 std::get<kIndexes>(tie_fields(defaults))),
+     ...);
+  }
+
   [[noreturn, gnu::cold, gnu::noinline]] static void reject_input(const char* cause) {
     throw DecodeError(cause);
   }
@@ -261,13 +370,13 @@ class Decoder {
   }
 
   template <size_t kIndex, typename Variant>
-  void read_alternative(Variant& value, uint64_t index) {
-    if constexpr (kIndex == std::variant_size_v<Variant>) {
-      throw DecodeError("unknown message type " + std::to_string(index));
-    } else if (index == kIndex) {
-      read_into(value.template emplace<kIndex>());
+  void read_alternative(Variant& value, uint64_t number) {
+    if constexpr (kIndex == Variant::kNumbers.size()) {
+      throw DecodeError("unknown message type " + std::to_string(number));
+    } else if (number == Variant::kNumbers[kIndex]) {
+      read_value(value.template emplace<kIndex>());
     } else {
-      read_alternative<kIndex + 1>(value, index);
+      read_alternative<kIndex + 1>(value, number);
     }
   }
 

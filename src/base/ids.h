@@ -19,7 +19,7 @@ inline constexpr Nanoseconds kMillisecond = 1000 * kMicrosecond;
 inline constexpr Nanoseconds kSecond = 1000 * kMillisecond;
 inline constexpr Nanoseconds kNoDeadline = INT64_MAX;
 
-enum class NodeKind : uint8_t { kServer, kController, kClient };
+enum class NodeKind : uint8_t { kServer = 0, kController = 1, kClient = 2 };
 
 // A process on the network. A client process picks a random 64-bit `index` when it starts.
 struct NodeId {

@@ -13,18 +13,19 @@ namespace canopy {
 // A body struct names its type in `kType`. The exactly-once numbers are in the disk format.
 enum class KeyedType : uint8_t {
   // Exactly once, through redo channels.
-  kTransaction,
-  kUnlock,
-  kCompletion,
-  kDirectoryRemoval,
+  kTransaction = 0,
+  kUnlock = 1,
+  kCompletion = 2,
+  kDirectoryRemoval = 3,
   // At most once.
-  kClientRequest,    // The body is a ClientRoute and a ClientRequest.
-  kReadTransaction,  // The body is a Transaction that is not durable.
-  kGrantRequest,
-  kGrantRelease,
-  kProbe,
+  kClientRequest = 32,    // The body is a ClientRoute and a ClientRequest.
+  kReadTransaction = 33,  // The body is a Transaction that is not durable.
+  kGrantRequest = 34,
+  kGrantRelease = 35,
+  kProbe = 36,
 };
 
+// Has a fixed layout, and `body` stays encoded, so a shard that forwards it drops no field.
 struct KeyedMessage {
   static constexpr PeerMessageType kType = PeerMessageType::kKeyed;
   KeyedType type = KeyedType::kTransaction;

@@ -9,21 +9,22 @@
 
 namespace canopy {
 
-// A message struct names its type in `kType`. The numbers of the first two are in the disk format.
+// A message struct names its type in `kType`. Outboxes store the numbers of channel messages.
 enum class PeerMessageType : uint8_t {
-  kKeyed,
-  kHandoff,
-  kChannelBatch,
-  kChannelQuery,
-  kChannelAck,
-  kRangeHints,
-  kGrantReply,
-  kRevocation,
-  kProbeReply,
-  kBalancer,
-  kImportRefusal,
-  kRangeHintsAck,
-  kGrantPrefetch,
+  kKeyed = 0,
+  // 1 is kFormat1HandoffType.
+  kChannelBatch = 2,
+  kChannelQuery = 3,
+  kChannelAck = 4,
+  kRangeHints = 5,
+  kGrantReply = 6,
+  kRevocation = 7,
+  kProbeReply = 8,
+  kBalancer = 9,
+  kImportRefusal = 10,
+  kRangeHintsAck = 11,
+  kGrantPrefetch = 12,
+  kHandoff = 13,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.
@@ -33,7 +34,7 @@ struct PeerHeader {
   uint64_t logical_time_ms = 0;
   uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
 };
-CANOPY_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number)
+CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {

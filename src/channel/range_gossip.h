@@ -14,9 +14,9 @@
 namespace canopy {
 
 enum class ChangeKind : uint8_t {
-  kCold,
-  kHot,    // The rows have just moved by heat.
-  kBurst,  // The same, and their exporter may be unable to forward all their requests.
+  kCold = 0,
+  kHot = 1,    // The rows have just moved by heat.
+  kBurst = 2,  // The same, and their exporter may be unable to forward all their requests.
 };
 
 struct RangeHints {
@@ -30,7 +30,8 @@ struct RangeHints {
   uint32_t subtree_size = 0;
   bool is_broadcast = false;  // If false, it relays only the rows that are new to it.
 };
-CANOPY_FIELDS(RangeHints, rows, placements, kind, epoch, sequence, subtree_size, is_broadcast)
+CANOPY_EXTENSIBLE_FIELDS(RangeHints, rows, placements, kind, epoch, sequence, subtree_size,
+                         is_broadcast)
 
 // Output commit delays this message until the receiver has stored the rows durably.
 struct RangeHintsAck {
@@ -38,7 +39,7 @@ struct RangeHintsAck {
   Epoch epoch = 0;
   uint64_t sequence = 0;
 };
-CANOPY_FIELDS(RangeHintsAck, epoch, sequence)
+CANOPY_EXTENSIBLE_FIELDS(RangeHintsAck, epoch, sequence)
 
 // Broadcasts each change over a binomial tree whose edges are the shard offsets 1, 2, 4, ..., so a
 // shard has O(log N) neighbors and receives a change once.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "channel/outbox_messages.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -77,7 +78,7 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
     const auto messages =
         context_.get_state().find_value(Table::kOutbox, make_outbox_key(sender, sequence));
     CHECK_INVARIANT(messages, "the outbox for shard={} lacks sequence={}", sender, sequence);
-    messenger_.send_message(sender, ChannelBatch{sequence, *messages});
+    messenger_.send_message(sender, ChannelBatch{sequence, read_outbox_messages(*messages)});
   }
 }
 

@@ -16,7 +16,7 @@ struct ChannelBatch {
   uint64_t sequence = 0;  // Consecutive from 1.
   std::string_view messages;
 };
-CANOPY_FIELDS(ChannelBatch, sequence, messages)
+CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages)
 
 // Follows the batches up to `sent_sequence` on their connection, so a receiver that lacks one has
 // lost it. A slow receiver therefore causes no retransmission.
@@ -24,21 +24,21 @@ struct ChannelQuery {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelQuery;
   uint64_t sent_sequence = 0;
 };
-CANOPY_FIELDS(ChannelQuery, sent_sequence)
+CANOPY_EXTENSIBLE_FIELDS(ChannelQuery, sent_sequence)
 
 struct ChannelAck {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelAck;
   uint64_t received_sequence = 0;
   bool has_gap = false;
 };
-CANOPY_FIELDS(ChannelAck, received_sequence, has_gap)
+CANOPY_EXTENSIBLE_FIELDS(ChannelAck, received_sequence, has_gap)
 
 // The value of Table::kChannel.
 struct ChannelSequences {
   uint64_t sent = 0;
   uint64_t received = 0;
 };
-CANOPY_FIELDS(ChannelSequences, sent, received)
+CANOPY_RECORD_FIELDS(ChannelSequences, sent, received)
 
 // The destination and the sequence number in a key of Table::kOutbox.
 inline std::pair<ShardId, uint64_t> split_outbox_key(std::string_view key) {

@@ -48,7 +48,7 @@ class ShardClocks {
   Nanoseconds advanced_at_ns_;
   Nanoseconds logged_at_ns_;
 };
-CANOPY_FIELDS(ShardClocks::Values, hybrid_time_ns, logical_time_ms, retry_watermark_ms,
-              allocated_inode_count)
+CANOPY_RECORD_FIELDS(ShardClocks::Values, hybrid_time_ns, logical_time_ms, retry_watermark_ms,
+                     allocated_inode_count)
 
 }  // namespace canopy

@@ -221,7 +221,7 @@ class Controller::Components {
     mark_trace_point("controller.begin_swap");
     is_request_pending_ = true;
     store_.compare_and_swap(
-        key_, stored_.revision, encode(plan.map),
+        key_, stored_.revision, encode_stored_map(plan.map),
         [this, events = std::move(plan.events),
          on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
           handle_swap_result(result, events);

@@ -23,7 +23,7 @@ std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size
 
 ControlFrame decode_control_frame(std::string_view body) {
   Decoder prefix(body);
-  const bool is_hello = prefix.read_varint() == ControlFrame(Hello()).index();
+  const bool is_hello = prefix.read_varint() == ControlFrame(Hello()).get_number();
   if (const uint64_t version = prefix.read_varint(); is_hello && version != kProtocolVersion) {
     throw DecodeError(fmt::format("protocol version mismatch: the sender uses {}, the receiver {}",
                                   version, kProtocolVersion));

@@ -16,7 +16,7 @@
 namespace canopy {
 
 // Raise it with each incompatible change to any message.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 
 using FrameHeader = uint32_t;
 static_assert(std::endian::native == std::endian::little);
@@ -40,7 +40,7 @@ struct CloseNotice {
 };
 CANOPY_FIELDS(CloseNotice, kind, cause)
 
-using ControlFrame = std::variant<Hello, CloseNotice>;
+using ControlFrame = NumberedVariant<Alternative<0, Hello>, Alternative<1, CloseNotice>>;
 
 inline void append_frame(ByteQueue& output, std::string_view body, FrameHeader flags = 0) {
   const FrameHeader header = static_cast<FrameHeader>(body.size()) | flags;

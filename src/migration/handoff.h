@@ -27,7 +27,7 @@ struct Handoff {
   // Keeps a shard that is added after a restore from repeating the old cluster's inode numbers.
   uint64_t allocated_inode_count = 0;
 };
-CANOPY_FIELDS(Handoff, row, reason, record_count, records, directory_times, retry_records,
-              retry_watermark_ms, allocated_inode_count)
+CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_times,
+                         retry_records, retry_watermark_ms, allocated_inode_count)
 
 }  // namespace canopy

@@ -13,17 +13,17 @@
 
 namespace canopy {
 
-enum class MoveReason : uint8_t { kOperator, kHeat, kSize, kMerge, kCapacity };
+enum class MoveReason : uint8_t { kOperator = 0, kHeat = 1, kSize = 2, kMerge = 3, kCapacity = 4 };
 
 // A range that the balancer of the shard holding this record does not export.
 struct Pin {
   KeyRange range;
   std::string path;  // As given by the operator.
 };
-CANOPY_FIELDS(Pin, range, path)
+CANOPY_RECORD_FIELDS(Pin, range, path)
 
 // kReplaced: another export of the range took over, or the importer ran out of capacity.
-enum class ExportState : uint8_t { kRunning, kFinished, kReplaced, kCancelled };
+enum class ExportState : uint8_t { kRunning = 0, kFinished = 1, kReplaced = 2, kCancelled = 3 };
 
 // One migration: everything that the exporter owns in [cursor, range.end) goes to `importer`.
 struct Export {
@@ -37,8 +37,8 @@ struct Export {
   uint64_t move_id = 0;         // MoveRange::move_id, or 0.
   ExportState state = ExportState::kRunning;
 };
-CANOPY_FIELDS(Export, range, cursor, importer, reason, record_count, started_ns, finished_ns,
-              move_id, state)
+CANOPY_RECORD_FIELDS(Export, range, cursor, importer, reason, record_count, started_ns, finished_ns,
+                     move_id, state)
 
 // Counted since this primary's epoch began.
 struct ShardCounters {
@@ -53,9 +53,9 @@ struct ShardCounters {
   uint64_t exported_record_count = 0;
   uint64_t imported_record_count = 0;
 };
-CANOPY_FIELDS(ShardCounters, operation_count, mutation_count, cross_shard_count, forward_count,
-              restart_count, grant_fetch_count, revocation_count, export_count,
-              exported_record_count, imported_record_count)
+CANOPY_EXTENSIBLE_FIELDS(ShardCounters, operation_count, mutation_count, cross_shard_count,
+                         forward_count, restart_count, grant_fetch_count, revocation_count,
+                         export_count, exported_record_count, imported_record_count)
 
 struct GetShardStatus {};  // Returns ShardStatus.
 
@@ -69,13 +69,13 @@ struct MoveRange {
   // id, the request starts nothing, and returns that export.
   uint64_t move_id = 0;
 };
-CANOPY_FIELDS(MoveRange, range, importer, move_id)
+CANOPY_EXTENSIBLE_FIELDS(MoveRange, range, importer, move_id)
 
 // Stops the exports of keys in `range`. Returns a ShardStatus whose exports are the stopped ones.
 struct CancelMoves {
   KeyRange range;
 };
-CANOPY_FIELDS(CancelMoves, range)
+CANOPY_EXTENSIBLE_FIELDS(CancelMoves, range)
 
 struct GetExportHistory {};    // Returns std::vector<Export>, oldest first.
 struct GetShardActivity {};    // Returns ShardActivity.
@@ -85,20 +85,20 @@ struct GetBlockedRequests {};  // Returns std::vector<BlockedRequest>, longest w
 struct SetBalancerPaused {
   bool is_paused = false;
 };
-CANOPY_FIELDS(SetBalancerPaused, is_paused)
+CANOPY_EXTENSIBLE_FIELDS(SetBalancerPaused, is_paused)
 
 // Disconnects a client process, and refuses its later requests. Returns ShardStatus.
 struct EvictClient {
   uint64_t client = 0;  // Its NodeId::index.
 };
-CANOPY_FIELDS(EvictClient, client)
+CANOPY_EXTENSIBLE_FIELDS(EvictClient, client)
 
 // Adds or removes a pin on the addressed shard. Returns what MoveRange does.
 struct SetPin {
   Pin pin;
   bool is_pinned = false;
 };
-CANOPY_FIELDS(SetPin, pin, is_pinned)
+CANOPY_EXTENSIBLE_FIELDS(SetPin, pin, is_pinned)
 
 // Reads a bounded number of records of an ordered table. Returns RecordPage.
 struct DumpRecords {
@@ -107,25 +107,29 @@ struct DumpRecords {
   // Return only references to directories (kEntry) or separate directory inodes (kInode).
   bool only_renamed_directories = false;
 };
-CANOPY_FIELDS(DumpRecords, table, range, only_renamed_directories)
+CANOPY_EXTENSIBLE_FIELDS(DumpRecords, table, range, only_renamed_directories)
 
 // DumpRecords for the first part of the range that the shard owns. Returns OwnedRecordPage.
 struct DumpOwnedRecords {
   DumpRecords query;
 };
-CANOPY_FIELDS(DumpOwnedRecords, query)
+CANOPY_EXTENSIBLE_FIELDS(DumpOwnedRecords, query)
 
 using AdminRequest =
-    std::variant<GetShardStatus, MoveRange, SetPin, DumpRecords, OpenSnapshot, ReadSnapshot,
-                 CloseSnapshot, SwapRestoreState, RestoreRecords, CancelMoves, GetExportHistory,
-                 GetShardActivity, GetBlockedRequests, SetBalancerPaused, EvictClient,
-                 DumpOwnedRecords>;
+    NumberedVariant<Alternative<0, GetShardStatus>, Alternative<1, MoveRange>,
+                    Alternative<2, SetPin>, Alternative<3, DumpRecords>,
+                    Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
+                    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>,
+                    Alternative<8, RestoreRecords>, Alternative<9, CancelMoves>,
+                    Alternative<10, GetExportHistory>, Alternative<11, GetShardActivity>,
+                    Alternative<12, GetBlockedRequests>, Alternative<13, SetBalancerPaused>,
+                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
   std::string message;
 };
-CANOPY_FIELDS(AdminError, is_retryable, message)
+CANOPY_EXTENSIBLE_FIELDS(AdminError, is_retryable, message)
 
 struct ShardStatus {
   Epoch epoch = 0;
@@ -139,8 +143,9 @@ struct ShardStatus {
   bool is_balancer_paused = false;
   std::vector<uint64_t> evicted_clients;  // Oldest first. Only GetShardStatus returns them.
 };
-CANOPY_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts, waiting_count,
-              cached_grant_count, counters, is_balancer_paused, evicted_clients)
+CANOPY_EXTENSIBLE_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts,
+                         waiting_count, cached_grant_count, counters, is_balancer_paused,
+                         evicted_clients)
 
 struct KeyValue {
   std::string key;
@@ -154,16 +159,20 @@ struct RecordPage {
   std::vector<KeyValue> records;
   std::string next_key;  // Where the next page begins; empty after the last page.
 };
-CANOPY_FIELDS(RecordPage, records, next_key)
+CANOPY_EXTENSIBLE_FIELDS(RecordPage, records, next_key)
 
 struct OwnedRecordPage {
   KeyRange range;  // That `records` covers. If no key is owned, both bounds are the query's end.
   std::vector<KeyValue> records;
 };
-CANOPY_FIELDS(OwnedRecordPage, range, records)
+CANOPY_EXTENSIBLE_FIELDS(OwnedRecordPage, range, records)
 
-using AdminReply = std::variant<AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
-                                RestoreState, RestoreRecords, std::vector<Export>, ShardActivity,
-                                std::vector<BlockedRequest>, OwnedRecordPage>;
+using AdminReply =
+    NumberedVariant<Alternative<0, AdminError>, Alternative<1, ShardStatus>,
+                    Alternative<2, RecordPage>, Alternative<3, SnapshotStatus>,
+                    Alternative<4, SnapshotLost>, Alternative<5, RestoreState>,
+                    Alternative<6, RestoreRecords>, Alternative<7, std::vector<Export>>,
+                    Alternative<8, ShardActivity>, Alternative<9, std::vector<BlockedRequest>>,
+                    Alternative<10, OwnedRecordPage>>;
 
 }  // namespace canopy

@@ -10,10 +10,10 @@ namespace canopy {
 // Each level includes the restrictions of the lower ones. A shard has the highest level of its
 // members, because they all store its records.
 enum class CapacityLevel : uint8_t {
-  kNormal,
-  kDeclining,  // From 80% of a limit: receives no range from the balancer and no new replica.
-  kShedding,   // From 90%: exports ranges, and stops the imports in progress.
-  kFull,       // Refuses new entries and xattrs with ENOSPC.
+  kNormal = 0,
+  kDeclining = 1,  // From 80% of a limit: receives no range from the balancer and no new replica.
+  kShedding = 2,   // From 90%: exports ranges, and stops the imports in progress.
+  kFull = 3,       // Refuses new entries and xattrs with ENOSPC.
 };
 
 struct ResourceUsage {
@@ -36,6 +36,6 @@ struct Capacity {
   // The margin above the limit is for a replica's second copy during a snapshot.
   bool has_memory_for_snapshot() const { return memory.used_bytes / 4 * 3 < memory.limit_bytes; }
 };
-CANOPY_FIELDS(Capacity, memory, disk)
+CANOPY_EXTENSIBLE_FIELDS(Capacity, memory, disk)
 
 }  // namespace canopy

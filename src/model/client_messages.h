@@ -14,34 +14,34 @@
 namespace canopy {
 
 enum class MessageType : uint8_t {
-  kClientRequest,  // ShardId, generation of the anchor in the client's cache, ClientRequest.
-  kClientReply,    // ReplyHeader, and a Response if the status is kExecuted.
-  kRelayedReply,   // NodeId of the client, then a whole kClientReply message. Between servers.
-  kShardMessages,  // ShardId, then bytes for Shard::handle_shard_messages. Between servers.
-  kAdminRequest,   // ShardId, call id, AdminRequest.
-  kAdminReply,     // Call id, AdminReply.
+  kClientRequest = 0,  // ShardId, generation of the anchor in the client's cache, ClientRequest.
+  kClientReply = 1,    // ReplyHeader, and a Response if the status is kExecuted.
+  kRelayedReply = 2,   // NodeId of the client, then a whole kClientReply message. Between servers.
+  kShardMessages = 3,  // ShardId, then bytes for Shard::handle_shard_messages. Between servers.
+  kAdminRequest = 4,   // ShardId, call id, AdminRequest.
+  kAdminReply = 5,     // Call id, AdminReply.
   // No fields. A server or controller answers with kClusterMap, then sends kClusterMapUpdate.
-  kSubscribeClusterMap,
-  kClusterMap,           // ClusterMap.
-  kServerStatusRequest,  // Call id, ServerStatusRequest.
-  kServerStatus,         // Call id, ServerStatus.
-  kReplication,          // Between the replicas of a shard; see src/replication.
-  kControl,              // Between servers and controllers.
-  kControllerRequest,    // Call id, ControllerRequest.
-  kControllerReply,      // Call id, std::optional<AdminError>.
-  kClusterMapUpdate,     // MapUpdate.
-  kSubscribeHints,       // ShardId, subscription id. Has no reply.
-  kPushedHints,          // Subscription id, PushedHints.
+  kSubscribeClusterMap = 6,
+  kClusterMap = 7,           // ClusterMap.
+  kServerStatusRequest = 8,  // Call id, ServerStatusRequest.
+  kServerStatus = 9,         // Call id, ServerStatus.
+  kReplication = 10,         // Between the replicas of a shard; see src/replication.
+  kControl = 11,             // Between servers and controllers.
+  kControllerRequest = 12,   // Call id, ControllerRequest.
+  kControllerReply = 13,     // Call id, std::optional<AdminError>.
+  kClusterMapUpdate = 14,    // MapUpdate.
+  kSubscribeHints = 15,      // ShardId, subscription id. Has no reply.
+  kPushedHints = 16,         // Subscription id, PushedHints.
 };
 
 CANOPY_FIELDS(Location, base, path)
-CANOPY_FIELDS(Credentials, uid, gid, groups)
-CANOPY_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size, device,
-              atime_ns, mtime_ns, name, value, cookie, limit, credentials)
-CANOPY_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device, atime_ns,
-              mtime_ns, ctime_ns)
-CANOPY_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
-CANOPY_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
+CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups)
+CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size,
+                         device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
+CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
+                         atime_ns, mtime_ns, ctime_ns)
+CANOPY_EXTENSIBLE_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
+CANOPY_EXTENSIBLE_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
 
 // A lane has one request outstanding at a time, with rising sequence numbers, and a shard keeps one
 // retry record per lane: the next request acknowledges the previous result. A client must never
@@ -87,19 +87,19 @@ struct ClientRequest {
   // pipeline, and never for a request whose anchor has been corrected.
   bool accepts_hints() const { return hints_after_ms != 0; }
 };
-CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, is_region_unknown,
-              hints_after_ms, request, root)
+CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
+                         is_region_unknown, hints_after_ms, request, root)
 
 enum class ReplyStatus : uint8_t {
-  kExecuted,
-  kNotPrimary,  // This attempt was not executed: the shard is failing over.
-  kExpired,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
-  kOverLimit,   // This attempt was not executed: its client is over a limit (docs/security.md).
-  kEvicted,     // This attempt was not executed: an administrator has evicted the client process.
+  kExecuted = 0,
+  kNotPrimary = 1,  // This attempt was not executed: the shard is failing over.
+  kExpired = 2,     // This attempt was not executed: `logical_time_ms` is outside the retry window.
+  kOverLimit = 3,   // This attempt was not executed: its client is over a limit (docs/security.md).
+  kEvicted = 4,  // This attempt was not executed: an administrator has evicted the client process.
   // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
   // identifies. Only answers a first attempt that accepts hints, so at most once per request.
-  kMispredicted,
-  kForwarded,  // Carries only `range_hints`. Another reply will answer the attempt.
+  kMispredicted = 5,
+  kForwarded = 6,  // Carries only `range_hints`. Another reply will answer the attempt.
 };
 
 // The directory named by the first `path_size` bytes of the path that the anchor was predicted
@@ -126,8 +126,8 @@ struct ReplyHeader {
            status != ReplyStatus::kForwarded;
   }
 };
-CANOPY_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms, hybrid_time_ns,
-              range_hints, placement_hint)
+CANOPY_EXTENSIBLE_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms,
+                         hybrid_time_ns, range_hints, placement_hint)
 
 // A shard forgets a subscription that has not been renewed for this long, and on a failover.
 inline constexpr Nanoseconds kHintSubscriptionLeaseNs = 120 * kSecond;
@@ -136,7 +136,7 @@ struct PushedHints {
   PackedRows rows;
   std::vector<PathPlacement> placements;
 };
-CANOPY_FIELDS(PushedHints, rows, placements)
+CANOPY_EXTENSIBLE_FIELDS(PushedHints, rows, placements)
 
 // How a reply reaches a client: directly if it is connected, otherwise through `entry_server`.
 struct ClientRoute {

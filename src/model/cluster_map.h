@@ -12,9 +12,9 @@ namespace canopy {
 
 // Set by an administrator.
 enum class ServerMode : uint8_t {
-  kActive,
-  kRestarting,  // Hands its shards over to their backups. Ends when its next process registers.
-  kDrained,     // Its replicas move to other servers.
+  kActive = 0,
+  kRestarting = 1,  // Hands its shards over to their backups. Ends when its next process registers.
+  kDrained = 2,     // Its replicas move to other servers.
 };
 
 inline const char* get_mode_name(ServerMode mode) {
@@ -32,7 +32,8 @@ struct ServerEntry {
   bool is_drained() const { return mode == ServerMode::kDrained; }
   bool operator==(const ServerEntry&) const = default;
 };
-CANOPY_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version, mode)
+CANOPY_EXTENSIBLE_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version,
+                         mode)
 
 // The addition or replacement of one member of a shard.
 struct MemberChange {
@@ -44,7 +45,7 @@ struct MemberChange {
 
   bool operator==(const MemberChange&) const = default;
 };
-CANOPY_FIELDS(MemberChange, leaving, joining, is_voting)
+CANOPY_EXTENSIBLE_FIELDS(MemberChange, leaving, joining, is_voting)
 
 struct ShardEntry {
   Epoch epoch = 0;  // 0: no primary has been assigned yet.
@@ -60,8 +61,8 @@ struct ShardEntry {
 
   bool operator==(const ShardEntry&) const = default;
 };
-CANOPY_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation, preferred_members, change,
-              changed_version, failover_count)
+CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
+                         preferred_members, change, changed_version, failover_count)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {
@@ -71,6 +72,6 @@ struct ClusterMap {
   uint32_t active_controller = 0;         // The index of the controller that wrote this version.
   std::vector<uint64_t> revoked_key_ids;  // Sorted.
 };
-CANOPY_FIELDS(ClusterMap, version, servers, shards, active_controller, revoked_key_ids)
+CANOPY_EXTENSIBLE_FIELDS(ClusterMap, version, servers, shards, active_controller, revoked_key_ids)
 
 }  // namespace canopy

@@ -12,20 +12,21 @@ struct SetServerMode {
   ServerId server = 0;
   ServerMode mode = ServerMode::kActive;
 };
-CANOPY_FIELDS(SetServerMode, server, mode)
+CANOPY_EXTENSIBLE_FIELDS(SetServerMode, server, mode)
 
 // Rebuilds the cluster map from the servers' disks after etcd has lost it.
 struct RebuildMap {
   uint32_t server_count = 0;
   std::vector<ServerId> absent_servers;  // Permanently stopped. They become drained.
 };
-CANOPY_FIELDS(RebuildMap, server_count, absent_servers)
+CANOPY_EXTENSIBLE_FIELDS(RebuildMap, server_count, absent_servers)
 
 struct RevokeKey {
   uint64_t key_id = 0;
 };
-CANOPY_FIELDS(RevokeKey, key_id)
+CANOPY_EXTENSIBLE_FIELDS(RevokeKey, key_id)
 
-using ControllerRequest = std::variant<SetServerMode, RebuildMap, RevokeKey>;
+using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
+                                          Alternative<2, RevokeKey>>;
 
 }  // namespace canopy

@@ -17,11 +17,11 @@ struct Registration {
 
   auto operator<=>(const Registration&) const = default;
 };
-CANOPY_FIELDS(Registration, session, open_id)
+CANOPY_EXTENSIBLE_FIELDS(Registration, session, open_id)
 
 // flock and fcntl locks do not conflict with each other.
-enum class LockKind : uint8_t { kFcntl, kFlock };
-enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
+enum class LockKind : uint8_t { kFcntl = 0, kFlock = 1 };
+enum class LockType : uint8_t { kUnlocked = 0, kShared = 1, kExclusive = 2 };
 
 struct LockOwner {
   LockKind kind = LockKind::kFcntl;
@@ -47,7 +47,7 @@ struct FileLock {
     return registration == other.registration && owner == other.owner;
   }
 };
-CANOPY_FIELDS(FileLock, registration, owner, type, first_offset, last_offset, pid)
+CANOPY_EXTENSIBLE_FIELDS(FileLock, registration, owner, type, first_offset, last_offset, pid)
 
 // An inode that has this may have an object in the data directory. Removing its last link makes it
 // an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
@@ -56,6 +56,6 @@ struct FileState {
   std::vector<Registration> registrations;
   std::vector<FileLock> locks;  // Each belongs to one of `registrations`.
 };
-CANOPY_FIELDS(FileState, content_version, registrations, locks)
+CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks)
 
 }  // namespace canopy

@@ -28,7 +28,8 @@ struct MapUpdate {
   std::vector<ShardUpdate> shards;
   std::vector<uint64_t> revoked_key_ids;  // All of them.
 };
-CANOPY_FIELDS(MapUpdate, base_version, version, active_controller, servers, shards, revoked_key_ids)
+CANOPY_EXTENSIBLE_FIELDS(MapUpdate, base_version, version, active_controller, servers, shards,
+                         revoked_key_ids)
 
 MapUpdate make_map_update(const ClusterMap& map, uint64_t base_version);
 

@@ -23,7 +23,8 @@ struct RenewSession {
   uint64_t timeout_ms = 0;
   uint64_t data_directory_id = 0;  // The first session fixes it for the cluster.
 };
-CANOPY_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms, data_directory_id)
+CANOPY_EXTENSIBLE_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms,
+                         data_directory_id)
 
 struct SessionStatus {
   SessionId session = 0;  // 0 if `data_directory_id` differs from that of the call.
@@ -32,19 +33,19 @@ struct SessionStatus {
   uint64_t min_acknowledged_sequence = 0;
   bool is_oldest = false;
 };
-CANOPY_FIELDS(SessionStatus, session, data_directory_id, sequence, min_acknowledged_sequence,
-              is_oldest)
+CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
+                         min_acknowledged_sequence, is_oldest)
 
 struct CloseSession {
   SessionId session = 0;
 };
-CANOPY_FIELDS(CloseSession, session)
+CANOPY_EXTENSIBLE_FIELDS(CloseSession, session)
 
 // Fails with ESRCH if `session` has ended, which is permanent. Returns the last sequence number.
 struct CheckSession {
   SessionId session = 0;
 };
-CANOPY_FIELDS(CheckSession, session)
+CANOPY_EXTENSIBLE_FIELDS(CheckSession, session)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
@@ -57,26 +58,26 @@ struct PublishContents {
   uint64_t size = 0;
   bool may_shrink = false;
 };
-CANOPY_FIELDS(PublishContents, size, may_shrink)
+CANOPY_EXTENSIBLE_FIELDS(PublishContents, size, may_shrink)
 
 // Keeps the inode and its handle valid until ReleaseFile or the end of the session.
 struct RegisterFile {
   Registration registration;
   bool must_exist = false;  // Fail with ESTALE unless the registration exists already.
 };
-CANOPY_FIELDS(RegisterFile, registration, must_exist)
+CANOPY_EXTENSIBLE_FIELDS(RegisterFile, registration, must_exist)
 
 // Removes a registration and its locks.
 struct ReleaseFile {
   Registration registration;
 };
-CANOPY_FIELDS(ReleaseFile, registration)
+CANOPY_EXTENSIBLE_FIELDS(ReleaseFile, registration)
 
 // Removes the registrations and locks of `session`. Fails with EBUSY unless it has ended.
 struct EvictSession {
   SessionId session = 0;
 };
-CANOPY_FIELDS(EvictSession, session)
+CANOPY_EXTENSIBLE_FIELDS(EvictSession, session)
 
 // F_SETLK or, with `is_test`, F_GETLK. A granted lock implies RegisterFile. Returns LockResult.
 // Fails with ENOLCK beyond kMaxFileLockCount.
@@ -85,14 +86,14 @@ struct SetFileLock {
   bool must_exist = false;  // As in RegisterFile.
   bool is_test = false;
 };
-CANOPY_FIELDS(SetFileLock, lock, must_exist, is_test)
+CANOPY_EXTENSIBLE_FIELDS(SetFileLock, lock, must_exist, is_test)
 
 struct LockResult {
   std::optional<FileLock> conflict;  // Set if the lock was not granted.
   bool owner_has_locks = false;      // After the call.
   uint64_t content_version = 0;
 };
-CANOPY_FIELDS(LockResult, conflict, owner_has_locks, content_version)
+CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, content_version)
 
 // Fails with EBUSY if the inode has a link or a registration.
 struct EraseOrphan {};
@@ -105,24 +106,26 @@ struct Orphan {
   InodeAddress address;
   std::vector<Registration> registrations;
 };
-CANOPY_FIELDS(Orphan, address, registrations)
+CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations)
 
 struct OrphanPage {
   std::vector<Orphan> orphans;
   Handle next_cursor;  // Empty after the last page.
 };
-CANOPY_FIELDS(OrphanPage, orphans, next_cursor)
+CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor)
 
-using MountCall =
-    std::variant<RenewSession, CloseSession, CheckSession, AttachContents, PublishContents,
-                 RegisterFile, ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans>;
+using MountCall = NumberedVariant<
+    Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
+    Alternative<3, AttachContents>, Alternative<4, PublishContents>, Alternative<5, RegisterFile>,
+    Alternative<6, ReleaseFile>, Alternative<7, EvictSession>, Alternative<8, SetFileLock>,
+    Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {
   int error = 0;               // Of the lookup after the last entry; 0 at the end of the path.
   std::string symlink_target;  // Of the last entry.
 };
-CANOPY_FIELDS(LookupEnd, error, symlink_target)
+CANOPY_EXTENSIBLE_FIELDS(LookupEnd, error, symlink_target)
 
 Request make_mount_request(Handle handle, const MountCall& call);
 

@@ -1,26 +1,31 @@
 #include "model/record.h"
 
+#include "model/format1.h"
 #include "model/key.h"
 
 namespace canopy {
 namespace {
 
-// The first byte of a record is one of these tags, or a set of InodeField bits.
+// A record starts with a varint: one of these tags, or a set of InodeField bits.
 constexpr uint8_t kReferenceTag = 0x40;
 constexpr uint8_t kForwardingTag = 0x41;
 constexpr uint8_t kSessionTag = 0x42;
 
-// Fields that are omitted while they have the value of a new file.
-enum InodeField : uint8_t {
+// Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
+// tags.
+enum InodeField : uint16_t {
   kHasTimes = 1,
   kHasDevice = 2,
   kHasXattrs = 4,
-  kHasFileState = 8,
+  kHasFormat1FileState = 8,
   kHasEntryHint = 16,
-  kAllInodeFields = 31
+  kHasFileState = 32,
+  kAllInodeFields = 63
 };
 
-Record decode_inode(uint8_t fields, Decoder& decoder) {
+bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
+
+Record decode_inode(uint32_t fields, Decoder& decoder) {
   Record record;
   auto& inode = std::get<Inode>(record);
   Attributes& attributes = inode.attributes;
@@ -31,6 +36,7 @@ Record decode_inode(uint8_t fields, Decoder& decoder) {
   if ((fields & kHasTimes) != 0) read_all(attributes.atime_ns, attributes.mtime_ns);
   if ((fields & kHasDevice) != 0) read_all(attributes.device);
   if ((fields & kHasXattrs) != 0) read_all(inode.xattrs);
+  if ((fields & kHasFormat1FileState) != 0) inode.file_state = format1::read_file_state(decoder);
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
@@ -75,10 +81,10 @@ std::string encode_record(const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
-  const int fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
-                     (inode.xattrs.empty() ? 0 : kHasXattrs) |
-                     (inode.file_state ? kHasFileState : 0) |
-                     (inode.entry_hint.empty() ? 0 : kHasEntryHint);
+  const uint32_t fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
+                          (inode.xattrs.empty() ? 0 : kHasXattrs) |
+                          (inode.file_state ? kHasFileState : 0) |
+                          (inode.entry_hint.empty() ? 0 : kHasEntryHint);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -106,8 +112,8 @@ bool is_reference(std::string_view value) { return value.starts_with(kReferenceT
 bool is_traversable(std::string_view value) {
   if (value.empty()) return false;
   Decoder decoder(value);
-  const auto tag = decoder.read<uint8_t>();
-  if (tag > kAllInodeFields && tag != kReferenceTag) return false;
+  const auto tag = decoder.read<uint32_t>();
+  if (!is_inode_tag(tag) && tag != kReferenceTag) return false;
   decoder.read_varint();                                       // The inode number.
   if (tag == kReferenceTag) decoder.read<std::string_view>();  // The inode's key.
   const auto mode = decoder.read<uint32_t>();
@@ -116,8 +122,8 @@ bool is_traversable(std::string_view value) {
 
 Record decode_record(std::string_view value) {
   Decoder decoder(value);
-  const auto tag = decoder.read<uint8_t>();
-  if (tag <= kAllInodeFields) return decode_inode(tag, decoder);
+  const auto tag = decoder.read<uint32_t>();
+  if (is_inode_tag(tag)) return decode_inode(tag, decoder);
   if (tag == kReferenceTag) return decoder.read<Reference>();
   if (tag == kForwardingTag) return decoder.read<Forwarding>();
   if (tag == kSessionTag) return decoder.read<SessionRecord>();

@@ -12,10 +12,10 @@ namespace canopy {
 struct ServerStatusRequest {};
 
 enum class ReplicaState : uint8_t {
-  kCatchingUp,  // A backup that has not caught up since its process started.
-  kBackup,      // A backup that can take over.
-  kRecovering,  // A primary that does not serve yet, or has lost its majority.
-  kServing,
+  kCatchingUp = 0,  // A backup that has not caught up since its process started.
+  kBackup = 1,      // A backup that can take over.
+  kRecovering = 2,  // A primary that does not serve yet, or has lost its majority.
+  kServing = 3,
 };
 
 // StateStore::get_namespace_digest after each of some consecutive, committed log entries.
@@ -23,7 +23,7 @@ struct DigestHistory {
   uint64_t first_index = 0;
   std::vector<uint64_t> digests;
 };
-CANOPY_FIELDS(DigestHistory, first_index, digests)
+CANOPY_EXTENSIBLE_FIELDS(DigestHistory, first_index, digests)
 
 struct ReplicaStatus {
   ShardId shard = 0;
@@ -36,8 +36,8 @@ struct ReplicaStatus {
   std::string problem;             // Why the replica cannot make progress and what to do, or empty.
   DigestHistory executed_digests;  // Of the last entries that the replica executed as primary.
 };
-CANOPY_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index, namespace_digest,
-              entry_count, problem, executed_digests)
+CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
+                         namespace_digest, entry_count, problem, executed_digests)
 
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;
@@ -51,7 +51,7 @@ struct ServerStatus {
   Capacity capacity;
   uint64_t map_version = 0;
 };
-CANOPY_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes, sync_count,
-              commit_latency, problem, capacity, map_version)
+CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
+                         sync_count, commit_latency, problem, capacity, map_version)
 
 }  // namespace canopy

@@ -15,7 +15,7 @@ struct RequestSample {
   std::string anchor;
   std::string directory;  // As the client spelled it. Empty if the request began at a handle.
 };
-CANOPY_FIELDS(RequestSample, client, uid, anchor, directory)
+CANOPY_EXTENSIBLE_FIELDS(RequestSample, client, uid, anchor, directory)
 
 // A uniform sample of the requests that started on a shard during about one second.
 struct RequestWindow {
@@ -27,26 +27,26 @@ struct RequestWindow {
     return duration_ns == 0 ? 0 : static_cast<double>(request_count) * kSecond / duration_ns;
   }
 };
-CANOPY_FIELDS(RequestWindow, duration_ns, request_count, samples)
+CANOPY_EXTENSIBLE_FIELDS(RequestWindow, duration_ns, request_count, samples)
 
 struct ClientAddress {
   uint64_t client = 0;
   std::string address;
 };
-CANOPY_FIELDS(ClientAddress, client, address)
+CANOPY_EXTENSIBLE_FIELDS(ClientAddress, client, address)
 
 struct ShardActivity {
   RequestWindow window;
   std::vector<ClientAddress> addresses;  // Of the sampled clients that are connected.
 };
-CANOPY_FIELDS(ShardActivity, window, addresses)
+CANOPY_EXTENSIBLE_FIELDS(ShardActivity, window, addresses)
 
 enum class WaitCause : uint8_t {
-  kRecovery,        // The transaction was recovered from the log, and has yet to resume.
-  kEarlierAttempt,  // A retransmission waits for the result of the original.
-  kLock,
-  kRemoteRead,  // A grant, a probe, or the end of a listing's write pause.
-  kGrantRelease,
+  kRecovery = 0,        // The transaction was recovered from the log, and has yet to resume.
+  kEarlierAttempt = 1,  // A retransmission waits for the result of the original.
+  kLock = 2,
+  kRemoteRead = 3,  // A grant, a probe, or the end of a listing's write pause.
+  kGrantRelease = 4,
 };
 
 struct BlockedRequest {
@@ -59,6 +59,6 @@ struct BlockedRequest {
   // grant.
   std::vector<ShardId> awaited_shards;
 };
-CANOPY_FIELDS(BlockedRequest, client, operation, path, wait_ns, cause, awaited_shards)
+CANOPY_EXTENSIBLE_FIELDS(BlockedRequest, client, operation, path, wait_ns, cause, awaited_shards)
 
 }  // namespace canopy

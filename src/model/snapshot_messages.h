@@ -29,7 +29,7 @@ CANOPY_FIELDS(SnapshotCursor, table_index, key)
 struct OpenSnapshot {
   uint64_t number = 0;
 };
-CANOPY_FIELDS(OpenSnapshot, number)
+CANOPY_EXTENSIBLE_FIELDS(OpenSnapshot, number)
 
 struct SnapshotStatus {
   Epoch epoch = 0;
@@ -38,8 +38,8 @@ struct SnapshotStatus {
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
 };
-CANOPY_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
-              allocated_inode_count)
+CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
+                         allocated_inode_count)
 
 // Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
 // `cursor` becomes unreadable.
@@ -48,21 +48,21 @@ struct ReadSnapshot {
   Epoch epoch = 0;  // The shard's epoch before any shard saw `number`.
   SnapshotCursor cursor;
 };
-CANOPY_FIELDS(ReadSnapshot, number, epoch, cursor)
+CANOPY_EXTENSIBLE_FIELDS(ReadSnapshot, number, epoch, cursor)
 
 struct SnapshotLost {
   std::string cause;
 };
-CANOPY_FIELDS(SnapshotLost, cause)
+CANOPY_EXTENSIBLE_FIELDS(SnapshotLost, cause)
 
 // Returns SnapshotStatus.
 struct CloseSnapshot {
   uint64_t number = 0;
 };
-CANOPY_FIELDS(CloseSnapshot, number)
+CANOPY_EXTENSIBLE_FIELDS(CloseSnapshot, number)
 
 // Every operation fails with EBUSY in kFenced and kLoading.
-enum class RestorePhase : uint8_t { kNone, kFenced, kLoading, kFinished };
+enum class RestorePhase : uint8_t { kNone = 0, kFenced = 1, kLoading = 2, kFinished = 3 };
 
 struct RestoreState {
   RestorePhase phase = RestorePhase::kNone;
@@ -70,7 +70,7 @@ struct RestoreState {
 
   bool operator==(const RestoreState&) const = default;
 };
-CANOPY_FIELDS(RestoreState, phase, backup_id)
+CANOPY_RECORD_FIELDS(RestoreState, phase, backup_id)
 
 // A durable compare-and-swap. Returns the resulting RestoreState.
 struct SwapRestoreState {
@@ -80,14 +80,14 @@ struct SwapRestoreState {
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
 };
-CANOPY_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count)
+CANOPY_EXTENSIBLE_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count)
 
 // Stores the records that the shard owns, in kLoading. Returns a RestoreRecords with the others.
 struct RestoreRecords {
   uint64_t backup_id = 0;
   std::string records;  // A MutationBatch of entries, inodes and directory times.
 };
-CANOPY_FIELDS(RestoreRecords, backup_id, records)
+CANOPY_EXTENSIBLE_FIELDS(RestoreRecords, backup_id, records)
 
 // The key whose owner stores a restored record.
 inline std::string make_routing_key(Table table, std::string_view key) {

@@ -12,23 +12,23 @@ namespace canopy {
 
 enum class Table : uint8_t {
   // Keyed by record key. These migrate with their range.
-  kEntry,    // Record: an inline inode or a reference.
-  kInode,    // Record: a separate inode or a forwarding record.
-  kLock,     // The transaction that has locked the record.
-  kSharers,  // The shards that hold a grant for the record.
+  kEntry = 0,    // Record: an inline inode or a reference.
+  kInode = 1,    // Record: a separate inode or a forwarding record.
+  kLock = 2,     // The transaction that has locked the record.
+  kSharers = 3,  // The shards that hold a grant for the record.
   // Keyed by placement: this shard's part of the directory's mtime, 8 bytes, never all zero.
-  kDirectoryTime,
+  kDirectoryTime = 4,
   // Keyed by client and lane (12 bytes): the last mutation's result. Migrates with its anchor.
-  kRetry,
+  kRetry = 5,
   // Local to the shard.
-  kRange,           // The range map, keyed by each row's first key.
-  kOutbox,          // Unacknowledged channel batches.
-  kChannel,         // Sent and received sequence numbers of each channel.
-  kParked,          // Transactions and channel messages that wait.
-  kExport,          // Migrations in progress.
-  kPin,             // Pin, keyed by the first key of its range.
-  kCounters,        // Clocks, the inode number allocator and the retry watermark.
-  kAdministration,  // The history of exports, evicted clients and the balancer's pause.
+  kRange = 6,            // The range map, keyed by each row's first key.
+  kOutbox = 7,           // Unacknowledged channel batches.
+  kChannel = 8,          // Sent and received sequence numbers of each channel.
+  kParked = 9,           // Transactions and channel messages that wait.
+  kExport = 10,          // Migrations in progress.
+  kPin = 11,             // Pin, keyed by the first key of its range.
+  kCounters = 12,        // Clocks, the inode number allocator and the retry watermark.
+  kAdministration = 13,  // The history of exports, evicted clients and the balancer's pause.
 };
 inline constexpr size_t kTableCount = static_cast<size_t>(Table::kAdministration) + 1;
 inline constexpr std::array kTableNames{

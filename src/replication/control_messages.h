@@ -34,9 +34,9 @@ struct ReplicaReport {
 
   bool operator==(const ReplicaReport&) const = default;
 };
-CANOPY_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
-              suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
-              silent_backups)
+CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
+                         suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
+                         silent_backups)
 
 // A server's whole state, so any report replaces all earlier ones. Sent to every controller.
 struct ServerReport {
@@ -51,15 +51,15 @@ struct ServerReport {
 
   bool operator==(const ServerReport&) const = default;
 };
-CANOPY_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain, map_version, replicas,
-              is_registered, capacity_level)
+CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
+                         map_version, replicas, is_registered, capacity_level)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {
   std::string cause;
 };
-CANOPY_FIELDS(ChangeRefusal, cause)
+CANOPY_EXTENSIBLE_FIELDS(ChangeRefusal, cause)
 
-using ControllerMessage = std::variant<MapUpdate, ChangeRefusal>;
+using ControllerMessage = NumberedVariant<Alternative<0, MapUpdate>, Alternative<1, ChangeRefusal>>;
 
 }  // namespace canopy

@@ -36,7 +36,7 @@ struct SealRequest {
   LogSummary log;
   bool is_stalled = false;  // As in Append.
 };
-CANOPY_FIELDS(SealRequest, log, is_stalled)
+CANOPY_EXTENSIBLE_FIELDS(SealRequest, log, is_stalled)
 
 struct SealReply {
   bool is_eligible = false;
@@ -46,7 +46,7 @@ struct SealReply {
   std::optional<LogExcerpt> excerpt;
   uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
+CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
@@ -58,7 +58,7 @@ struct SessionStart {
   LogSummary log;
   uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_FIELDS(SessionStart, session, log, incarnation)
+CANOPY_EXTENSIBLE_FIELDS(SessionStart, session, log, incarnation)
 
 // Primary to backup: entries, a heartbeat, or a request to confirm the epoch.
 struct Append {
@@ -71,8 +71,8 @@ struct Append {
   bool needs_reply = false;     // Acknowledge without waiting for a sync.
   bool is_stalled = false;      // The sender makes no progress, and should be replaced.
 };
-CANOPY_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_index, round,
-              needs_reply, is_stalled)
+CANOPY_EXTENSIBLE_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_index,
+                         round, needs_reply, is_stalled)
 
 struct AppendReply {
   ReplicationSessionId session = 0;
@@ -81,12 +81,12 @@ struct AppendReply {
   bool is_eligible = false;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
 };
-CANOPY_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level)
+CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level)
 
 enum class ChunkKind : uint8_t {
-  kRedo,  // A MutationBatch.
-  kUndo,  // For apply_undo.
-  kEnd,   // The encoded LogPosition whose state the earlier chunks have built.
+  kRedo = 0,  // A MutationBatch.
+  kUndo = 1,  // For apply_undo.
+  kEnd = 2,   // The encoded LogPosition whose state the earlier chunks have built.
 };
 
 struct SnapshotChunk {
@@ -96,15 +96,18 @@ struct SnapshotChunk {
   ChunkKind kind = ChunkKind::kRedo;
   std::string_view payload;
 };
-CANOPY_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload)
+CANOPY_EXTENSIBLE_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload)
 
 struct SnapshotReply {
   uint64_t transfer = 0;
   uint64_t chunk_count = 0;  // Received so far.
 };
-CANOPY_FIELDS(SnapshotReply, transfer, chunk_count)
+CANOPY_EXTENSIBLE_FIELDS(SnapshotReply, transfer, chunk_count)
 
-using ReplicationMessage = std::variant<Append, AppendReply, SessionStart, SealRequest, SealReply,
-                                        SnapshotChunk, SnapshotReply>;
+using ReplicationMessage =
+    NumberedVariant<Alternative<0, Append>, Alternative<1, AppendReply>,
+                    Alternative<2, SessionStart>, Alternative<3, SealRequest>,
+                    Alternative<4, SealReply>, Alternative<5, SnapshotChunk>,
+                    Alternative<6, SnapshotReply>>;
 
 }  // namespace canopy

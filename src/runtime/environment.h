@@ -36,7 +36,14 @@ struct Peer {
 // Each class has its own connection between two servers; a turn reads them in this order.
 // All traffic from or to a client process is kClient. kForward carries the client requests that
 // shards forward, so that their backlog delays no kShard message.
-enum class TrafficClass : uint8_t { kControl, kReplication, kShard, kForward, kBulk, kClient };
+enum class TrafficClass : uint8_t {
+  kControl = 0,
+  kReplication = 1,
+  kShard = 2,
+  kForward = 3,
+  kBulk = 4,
+  kClient = 5
+};
 inline constexpr size_t kTrafficClassCount = static_cast<size_t>(TrafficClass::kClient) + 1;
 
 inline constexpr size_t kMaxClientMessageSize = 256 << 10;  // From a client process.

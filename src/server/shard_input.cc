@@ -12,8 +12,9 @@ void refuse_input(const ShardInput& input, Network& network) {
   Decoder decoder(input.payload);
   if (input.type == MessageType::kClientRequest) {
     decoder.read_varint();  // The generation.
-    const ReplyHeader header{
-        .id = decoder.read<AttemptId>(), .status = ReplyStatus::kNotPrimary, .shard = input.shard};
+    const ReplyHeader header{.id = decoder.read<ClientRequest>().id,
+                             .status = ReplyStatus::kNotPrimary,
+                             .shard = input.shard};
     network.send(input.sender.node, TrafficClass::kClient,
                  encode(MessageType::kClientReply, header));
   } else if (input.type == MessageType::kAdminRequest) {

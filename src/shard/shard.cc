@@ -248,6 +248,7 @@ class Shard::Components : public BalancerHost {
         return balancer_.record_import(handoff.row.range, handoff.reason);
       }
       case PeerMessageType::kImportRefusal:
+        decoder.read<ImportRefusal>();
         return exporter_.cancel_exports_to(sender);
       case PeerMessageType::kChannelBatch: {
         const auto batch = decoder.read<ChannelBatch>();

@@ -9,7 +9,7 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kTemporaryIdentityName = "identity.tmp";
 constexpr std::string_view kChecksumLabel = "checksum=";
@@ -23,10 +23,10 @@ uint64_t parse_number_after(std::string_view text, std::string_view label) {
   return number;
 }
 
-std::string format_identity(const DirectoryIdentity& identity) {
+std::string format_identity(const DirectoryIdentity& identity, uint64_t version) {
   const std::string fields =
-      fmt::format("canopy_format_version={}\ncluster_id={}\nserver_id={}\ncreated_ns={}\n",
-                  kFormatVersion, identity.cluster_id, identity.server, identity.created_ns);
+      fmt::format("canopy_format_version={}\ncluster_id={}\nserver_id={}\ncreated_ns={}\n", version,
+                  identity.cluster_id, identity.server, identity.created_ns);
   return fmt::format("{}{}{}\n", fields, kChecksumLabel, compute_checksum(fields, 0));
 }
 
@@ -50,15 +50,15 @@ DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
   if (has_wrong_checksum(text)) return;
   const uint64_t version = parse_number_after(text, "canopy_format_version=");
   if (version > kFormatVersion) {
-    throw DiskError(fmt::format(
-        "data directory {} has format version {}, but this program reads only version {}; run a "
-        "newer release",
-        disk.get_path(), version, kFormatVersion));
+    throw DiskError(
+        fmt::format("data directory {} has format version {}, but this program reads only versions "
+                    "up to {}; run a newer release",
+                    disk.get_path(), version, kFormatVersion));
   }
   const DirectoryIdentity stored = {parse_number_after(text, "cluster_id="),
                                     static_cast<ServerId>(parse_number_after(text, "server_id=")),
                                     parse_number_after(text, "created_ns=")};
-  if (!text.starts_with(format_identity(stored))) return;
+  if (!text.starts_with(format_identity(stored, version))) return;
   if (stored.cluster_id != identity.cluster_id) {
     throw DiskError(
         fmt::format("data directory {} belongs to another cluster: cluster_id={}, expected {}",
@@ -70,6 +70,7 @@ DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
                     disk.get_path(), stored.server, identity.server));
   }
   stored_identity_ = stored;
+  stored_version_ = version;
 }
 
 std::map<uint64_t, uint64_t> DataDirectory::list_files(DataFileKind kind) const {
@@ -104,8 +105,18 @@ void DataDirectory::initialize_directory() {
       quarantine_file(make_file_name(kind, number));
   }
   stored_identity_ = new_identity_;
+  write_identity();
+}
+
+void DataDirectory::upgrade_format_version() {
+  if (stored_version_ != kFormatVersion) write_identity();
+}
+
+void DataDirectory::write_identity() {
+  stored_version_ = kFormatVersion;
   disk_.write_file(DiskQueue::kLog, kTemporaryIdentityName, 0,
-                   fmt::format("{:{}}\n", format_identity(new_identity_), kDiskBlockSize - 1));
+                   fmt::format("{:{}}\n", format_identity(stored_identity_.value(), kFormatVersion),
+                               kDiskBlockSize - 1));
   disk_.sync_file(DiskQueue::kLog, kTemporaryIdentityName);
   disk_.rename_file(DiskQueue::kLog, kTemporaryIdentityName, kIdentityName);
   disk_.sync_directory(DiskQueue::kLog);

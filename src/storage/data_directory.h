@@ -42,11 +42,16 @@ class DataDirectory {
   void quarantine_file(const std::string& name);
   // Quarantines all segments and checkpoints, and writes a new identity file.
   void initialize_directory();
+  // Makes earlier releases refuse the directory. Call before writing anything else.
+  void upgrade_format_version();
 
  private:
+  void write_identity();
+
   Disk& disk_;
   DirectoryIdentity new_identity_;
   std::optional<DirectoryIdentity> stored_identity_;
+  uint64_t stored_version_ = 0;
   std::map<std::string, uint64_t> file_sizes_;
 };
 

@@ -42,6 +42,6 @@ struct CatalogRecord {
 };
 CANOPY_FIELDS(CatalogRecord, log_start, cleared_shard, rows)
 
-using LogRecord = std::variant<EntryRecord, CatalogRecord>;
+using LogRecord = NumberedVariant<Alternative<0, EntryRecord>, Alternative<1, CatalogRecord>>;
 
 }  // namespace canopy

@@ -120,6 +120,7 @@ RecoveredLog recover_log(DataDirectory& directory) try {
           make_file_name(DataFileKind::kCheckpoint, row.checkpoint.file_number));
     }
   }
+  directory.upgrade_format_version();
   if (!damages.empty()) {
     log.damage_report = fmt::format(
         "data directory {} is damaged: {}. The affected files are kept as damaged-*; delete them "

@@ -12,7 +12,7 @@ struct DirectoryRemoval {
   std::string_view placement;
   Nanoseconds time_ns = 0;  // A later time belongs to a new directory with the same placement.
 };
-CANOPY_FIELDS(DirectoryRemoval, placement, time_ns)
+CANOPY_RECORD_FIELDS(DirectoryRemoval, placement, time_ns)
 
 inline void handle_directory_removal(ShardTransport& transport, std::string_view key,
                                      const DirectoryRemoval& removal) {

@@ -12,7 +12,7 @@ struct GrantRequest {
   Ticket ticket;
   bool is_prefetch = false;  // The key is a guess: decline if the record is absent.
 };
-CANOPY_FIELDS(GrantRequest, sharer, ticket, is_prefetch)
+CANOPY_EXTENSIBLE_FIELDS(GrantRequest, sharer, ticket, is_prefetch)
 
 struct GrantReply {
   static constexpr PeerMessageType kType = PeerMessageType::kGrantReply;
@@ -21,20 +21,20 @@ struct GrantReply {
   std::optional<std::string_view> value;  // Set if the grant was issued.
   std::optional<TransactionId> blocker;   // Set if the request waits; another reply follows.
 };
-CANOPY_FIELDS(GrantReply, ticket, key, value, blocker)
+CANOPY_EXTENSIBLE_FIELDS(GrantReply, ticket, key, value, blocker)
 
 // A hint to request a grant of `key`, which the receiver is likely to need soon.
 struct GrantPrefetch {
   static constexpr PeerMessageType kType = PeerMessageType::kGrantPrefetch;
   std::string_view key;
 };
-CANOPY_FIELDS(GrantPrefetch, key)
+CANOPY_EXTENSIBLE_FIELDS(GrantPrefetch, key)
 
 struct Revocation {
   static constexpr PeerMessageType kType = PeerMessageType::kRevocation;
   std::string_view key;
 };
-CANOPY_FIELDS(Revocation, key)
+CANOPY_EXTENSIBLE_FIELDS(Revocation, key)
 
 // `sharer` will never again use a grant of this key with a ticket up to `ticket`. That stays true,
 // so a late release cannot cancel a newer grant.
@@ -43,6 +43,6 @@ struct GrantRelease {
   ShardId sharer = 0;
   Ticket ticket;
 };
-CANOPY_FIELDS(GrantRelease, sharer, ticket)
+CANOPY_EXTENSIBLE_FIELDS(GrantRelease, sharer, ticket)
 
 }  // namespace canopy

@@ -17,7 +17,7 @@ struct Unlock {
   TransactionId holder;
   std::optional<RecordWrite> write;
 };
-CANOPY_FIELDS(Unlock, holder, write)
+CANOPY_RECORD_FIELDS(Unlock, holder, write)
 
 class OwnedRecords {
  public:

@@ -25,15 +25,16 @@ struct Probe {
     return query.kind == QueryKind::kRecord ? query.key : make_slot(query.key, first_slot);
   }
 };
-CANOPY_FIELDS(Probe, requester, ticket, reader, query, pause, first_slot, end_slot, awaited_locks)
+CANOPY_EXTENSIBLE_FIELDS(Probe, requester, ticket, reader, query, pause, first_slot, end_slot,
+                         awaited_locks)
 
 struct ProbeReply {
   static constexpr PeerMessageType kType = PeerMessageType::kProbeReply;
   Ticket ticket;
   // A TransactionId is the holder of a lock that the probe waits for; another reply follows.
-  std::variant<Segment, TransactionId> content;
+  NumberedVariant<Alternative<0, Segment>, Alternative<1, TransactionId>> content;
 };
-CANOPY_FIELDS(ProbeReply, ticket, content)
+CANOPY_EXTENSIBLE_FIELDS(ProbeReply, ticket, content)
 
 class ProbeResponder {
  public:

@@ -12,7 +12,7 @@ struct Completion {
   RequestId request;
   std::string_view response;  // From append_stored_response.
 };
-CANOPY_FIELDS(Completion, request, response)
+CANOPY_RECORD_FIELDS(Completion, request, response)
 
 enum class Admission : uint8_t {
   kExecute,

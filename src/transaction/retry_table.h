@@ -14,7 +14,7 @@ struct RetryRecord {
   uint64_t logical_time_ms = 0;
   std::string_view response;  // From append_stored_response; empty while it is pending.
 };
-CANOPY_FIELDS(RetryRecord, anchor, sequence, logical_time_ms, response)
+CANOPY_RECORD_FIELDS(RetryRecord, anchor, sequence, logical_time_ms, response)
 
 // The key of Table::kRetry: the client and the lane, big-endian.
 std::string make_lane_key(const RequestId& request);

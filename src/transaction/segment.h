@@ -10,10 +10,10 @@
 namespace canopy {
 
 enum class QueryKind : uint8_t {
-  kRecord,     // The value of one record, as a segment with one entry.
-  kTime,       // The time of the last change to any entry.
-  kEmptiness,  // Any one entry.
-  kPage,       // Up to `limit` entries from `first_hash`.
+  kRecord = 0,     // The value of one record, as a segment with one entry.
+  kTime = 1,       // The time of the last change to any entry.
+  kEmptiness = 2,  // Any one entry.
+  kPage = 3,       // Up to `limit` entries from `first_hash`.
 };
 
 struct Query {
@@ -26,7 +26,7 @@ struct Query {
   // A page that continues a listing ends with its first segment.
   bool needs_all_segments() const { return kind != QueryKind::kRecord && first_hash == 0; }
 };
-CANOPY_FIELDS(Query, kind, key, first_hash, limit)
+CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit)
 
 struct ScannedEntry {
   uint64_t hash = 0;
@@ -49,7 +49,7 @@ struct Segment {
 
   bool operator==(const Segment&) const = default;
 };
-CANOPY_FIELDS(Segment, first_slot, end_slot, time_ns, entries, next_hash, locked_hash)
+CANOPY_EXTENSIBLE_FIELDS(Segment, first_slot, end_slot, time_ns, entries, next_hash, locked_hash)
 
 struct EntryLock {
   std::string key;

@@ -1,9 +1,14 @@
 #include "transaction/stored_response.h"
 
+#include "model/format1.h"
 #include "model/record.h"
 
 namespace canopy {
 namespace {
+
+// The bits of the first byte.
+constexpr int kIsHandleImplied = 1;
+constexpr int kIsExtensible = 2;  // Not set in format 1.
 
 // The times of a new inode are equal, so this makes two of them one byte long. Its own inverse.
 void xor_times_with_ctime(Attributes& attributes) {
@@ -19,15 +24,16 @@ void append_stored_response(ByteBuffer& output, const ClientRequest& request, Re
       get_final_name(request.request.location.path));
   if (is_handle_implied) response.handle.clear();
   xor_times_with_ctime(response.attributes);
-  append_encoded(output, is_handle_implied, response);
+  append_encoded(output, kIsExtensible | (is_handle_implied ? kIsHandleImplied : 0), response);
 }
 
 Response decode_stored_response(std::string_view stored, const ClientRequest& request) {
   Decoder decoder(stored);
-  const auto is_handle_implied = decoder.read<bool>();
-  auto response = decode<Response>(decoder.get_remainder());
+  const auto flags = decoder.read<uint8_t>();
+  Response response =
+      (flags & kIsExtensible) != 0 ? decoder.read<Response>() : format1::read_response(decoder);
   xor_times_with_ctime(response.attributes);
-  if (is_handle_implied) {
+  if ((flags & kIsHandleImplied) != 0) {
     const std::string_view name = get_final_name(request.request.location.path);
     response.handle = encode_handle(
         {response.attributes.inode_number, make_entry_key(get_placement(request.anchor), name)});

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "channel/key_router.h"
+#include "model/format1.h"
 
 namespace canopy {
 
@@ -25,7 +26,7 @@ struct HeldLock {
   std::string value;
   bool has_sharers = false;  // Grants of the record have yet to be revoked.
 };
-CANOPY_FIELDS(HeldLock, key, value, has_sharers)
+CANOPY_EXTENSIBLE_FIELDS(HeldLock, key, value, has_sharers)
 
 struct Transaction {
   static constexpr KeyedType kType = KeyedType::kTransaction;
@@ -58,9 +59,16 @@ struct Transaction {
     return std::find(keys_to_lock.begin(), keys_to_lock.end(), key) != keys_to_lock.end();
   }
 };
-CANOPY_FIELDS(Transaction, id, client_request, route, forward_count, needs_range_hints,
-              is_registered, has_travelled, failed_read_count, revocation_timeout_count, locks,
-              keys_to_lock)
+CANOPY_EXTENSIBLE_FIELDS(Transaction, id, client_request, route, forward_count, needs_range_hints,
+                         is_registered, has_travelled, failed_read_count, revocation_timeout_count,
+                         locks, keys_to_lock)
+
+// For Decoder::read_into. Format 1 starts with a wall time in nanoseconds instead of a size.
+inline bool read_earlier_format(Decoder& decoder, Transaction& transaction) {
+  if (Decoder(decoder).read_varint() <= UINT32_MAX) return false;
+  format1::read_transaction(decoder, transaction);
+  return true;
+}
 
 // Names a grant request or a probe. Ordered by time of issue on its shard, across failovers.
 struct Ticket {

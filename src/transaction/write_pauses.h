@@ -10,7 +10,7 @@
 
 namespace canopy {
 
-enum class PauseCommand : uint8_t { kNone, kPause, kResume };
+enum class PauseCommand : uint8_t { kNone = 0, kPause = 1, kResume = 2 };
 
 class WritePauses {
  public:

@@ -22,6 +22,7 @@ class ReplyingNetwork : public Network {
     Decoder decoder(message);
     if (decoder.read<MessageType>() != MessageType::kClientRequest) return;
     const bool is_cache_cold = decoder.read<Ownership>().generation == 0;
+    decoder.read_varint();  // The size of the ClientRequest.
     ReplyHeader header{.id = decoder.read<AttemptId>(), .logical_time_ms = 1};
     if (is_cache_cold) header.range_hints = pack_rows({{"", kKeySpaceEnd, {1, 1}}});
     reply_.clear();

@@ -117,6 +117,7 @@ class ShardPair : public ShardOutput {
       Decoder reply(replies.read<std::string_view>());
       if (reply.read<MessageType>() != MessageType::kClientReply) continue;
       reply.read<ReplyHeader>();
+      reply.read_varint();  // The size of the Response.
       const int error = reply.read<int>();
       CHECK_INVARIANT(error == 0, "error={}", error);
       ++reply_count;

@@ -3,8 +3,8 @@
 
 #include <fstream>
 
-#include "channel/shard_context.h"
 #include "cluster/access_fixture.h"
+#include "shard/shard_settings.h"
 #include "support/close_cause.h"
 
 namespace canopy {

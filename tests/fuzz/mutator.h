@@ -57,7 +57,7 @@ class Mutator {
     } else if constexpr (kIsInstanceOf<T, std::optional>) {
       if (value && random_.draw_percent(20)) return value.reset();
       mutate_value(value ? *value : value.emplace());
-    } else if constexpr (kIsInstanceOf<T, std::variant>) {
+    } else if constexpr (kIsInstanceOf<T, NumberedVariant>) {
       std::visit([this](auto& alternative) { this->mutate_value(alternative); }, value);
     } else if constexpr (!std::is_empty_v<T>) {
       const auto mutate_one_field = [this](auto&... fields) {

@@ -38,8 +38,9 @@ CANOPY_FIELDS(Delivery, delay_ms, node_index, has_client_key)
 
 struct Step {
   Delivery delivery;
-  std::variant<Encoded<ShardMessage<ClientRequest>>, Encoded<ShardMessage<AdminRequest>>,
-               Encoded<SubscriptionMessage>>
+  NumberedVariant<Alternative<0, Encoded<ShardMessage<ClientRequest>>>,
+                  Alternative<1, Encoded<ShardMessage<AdminRequest>>>,
+                  Alternative<2, Encoded<SubscriptionMessage>>>
       message;
 };
 CANOPY_FIELDS(Step, delivery, message)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "controller/stored_map.h"
 #include "model/record.h"
 #include "runtime/trace_point.h"
 
@@ -246,7 +247,7 @@ void SimulatedCluster::isolate_node(NodeId node) {
 ClusterMap SimulatedCluster::get_cluster_map() const {
   const auto entry = etcd_.get_values().find(make_cluster_map_key(kClusterId));
   if (entry == etcd_.get_values().end() || entry->second.revision == 0) return {};
-  return decode<ClusterMap>(entry->second.value);
+  return decode_stored_map(entry->second.value);
 }
 
 std::optional<ReplicaStatus> SimulatedCluster::find_replica_status(ServerId server, ShardId shard) {

@@ -1,6 +1,7 @@
 // Writes the data set of the current format version. See docs/disk-format.md.
 #include <iostream>
 
+#include "controller/stored_map.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/stored_cluster.h"
@@ -159,7 +160,7 @@ StoredCluster generate_stored_cluster() {
   const FilterId filter = start_work(cluster);
   require_records_in_all_tables(cluster);
 
-  StoredCluster stored{{encode(cluster.get_cluster_map())}};
+  StoredCluster stored{{encode_stored_map(cluster.get_cluster_map())}};
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
     stored.state.disks.push_back(cluster.get_disk(server).take_snapshot());
   }

@@ -10,12 +10,12 @@ namespace {
 
 constexpr std::string_view kMagic = "CANOPYBK";
 // Covers the encodings of keys, records and MutationBatch too.
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kFrameSizeThreshold = 1 << 20;
 constexpr size_t kMaxFrameSize = 64 << 20;
 
-using Frame = std::variant<std::string_view, BackupSummary>;
+using Frame = NumberedVariant<Alternative<0, std::string_view>, Alternative<1, BackupSummary>>;
 
 class FrameReader {
  public:
@@ -23,8 +23,9 @@ class FrameReader {
       : file_(file), input_(open_file(file, O_RDONLY)) {
     if (read_bytes(kMagic.size()) != kMagic) reject_file("is not a Canopy backup");
     const uint32_t version = load_big_endian32(read_exact_bytes(sizeof(version)).data());
-    if (version != kFormatVersion) {
-      reject_file(fmt::format("has format version {}, expected {}", version, kFormatVersion));
+    if (version == 0 || version > kFormatVersion) {
+      reject_file(
+          fmt::format("has format version {}, expected at most {}", version, kFormatVersion));
     }
   }
 

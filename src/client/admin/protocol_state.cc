@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "channel/outbox_messages.h"
 #include "client/admin/ownership_check.h"
 #include "transaction/directory_time.h"
 
@@ -14,7 +15,8 @@ void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& recor
         decode<ChannelSequences>(value).received;
   } else if (table == Table::kOutbox) {
     const auto [receiver, sequence] = split_outbox_key(key);
-    if (sequence > received_sequences_[{shard, receiver}]) add_channel_messages(value);
+    if (sequence > received_sequences_[{shard, receiver}])
+      add_channel_messages(read_outbox_messages(value));
   } else if (table == Table::kParked) {
     add_parked_record(shard, record);
   } else if (table == Table::kLock) {

@@ -14,7 +14,7 @@ struct Header {
   uint64_t time_ms = 0;          // The time base of deadlines.
   uint64_t logical_time_ms = 0;  // Of the last renewal.
 };
-CANOPY_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms)
+CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms)
 
 struct Session {
   SessionId id = 0;

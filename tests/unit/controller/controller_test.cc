@@ -9,6 +9,7 @@
 #include "controller/placement.h"
 #include "controller/stored_map.h"
 #include "model/client_messages.h"
+#include "model/format1.h"
 #include "replication/control_messages.h"
 #include "replication/membership.h"
 
@@ -211,7 +212,7 @@ TEST_F(ControllerTest, LearnsOfSwapThatTookEffectAfterItsTimeout) {
   run_for(5 * kSecond);
   ClusterMap map = get_map();
   ++map.version;
-  environment.stored = {encode(map), environment.stored.revision + 1};
+  environment.stored = {encode_stored_map(map), environment.stored.revision + 1};
   run_for(5 * kSecond);
   EXPECT_EQ(get_map().version, map.version);
 }
@@ -221,7 +222,7 @@ TEST_F(ControllerTest, IgnoresStaleReads) {
   environment.stale_value = environment.stored;
   ClusterMap map = get_map();
   ++map.version;
-  environment.stored = {encode(map), environment.stored.revision + 1};
+  environment.stored = {encode_stored_map(map), environment.stored.revision + 1};
   ServerReport report = make_report(0);
   report.map_version = map.version;
   send_report(0, report);
@@ -251,12 +252,14 @@ TEST_F(ControllerTest, KeepsMalformedEtcdValue) {
 }
 
 TEST_F(ControllerTest, KeepsMapOfLaterFormatAndNamesThatFormat) {
-  const std::string value = std::string(kMapFormatMarker) + encode(uint64_t{2}, ClusterMap{7});
+  const std::string value =
+      std::string(kMapFormatMarker) + encode(kMapFormatVersion + 1, ClusterMap{7});
   environment.stored = {value, 3};
   run_for(5 * kSecond);
   EXPECT_EQ(environment.stored.revision, 3);
-  EXPECT_THAT(controller.get_status().problem, HasSubstr("it has format 2"));
-  EXPECT_THROW(decode<ClusterMap>(value), DecodeError);  // As in release 0.1.0.
+  EXPECT_THAT(controller.get_status().problem, HasSubstr("it has format 3"));
+  Decoder decoder(value);
+  EXPECT_THROW(format1::read_cluster_map(decoder), DecodeError);  // As in release 0.1.0.
 }
 
 // A failure means that ClusterMap has changed: add a format, and keep a decoder for these bytes.
@@ -303,7 +306,7 @@ TEST_F(ControllerTest, AdoptsMapThatAReplacedEtcdStoresAtTheSameRevision) {
   run_for(5 * kSecond);
   ClusterMap map = get_map();
   map.version += 1000;
-  environment.stored.value = encode(map);
+  environment.stored.value = encode_stored_map(map);
   run_for(5 * kSecond);
   EXPECT_EQ(get_map().version, map.version);
 }

@@ -75,9 +75,9 @@ TEST_F(LogStoreTest, FillsSpareInStepWithLogAndBeforeItIsNeeded) {
 }
 
 TEST_F(LogStoreTest, RefusesNewerFormat) {
-  edit_files([](auto& files) { files.at("identity") = "canopy_format_version=2\n"; });
+  edit_files([](auto& files) { files.at("identity") = "canopy_format_version=999\n"; });
   EXPECT_THAT([&] { crash_and_recover(); },
-              ThrowsMessage<DiskError>(HasSubstr("format version 2")));
+              ThrowsMessage<DiskError>(HasSubstr("format version 999")));
 }
 
 TEST_F(LogStoreTest, QuarantinesIdentityWithAnyFlippedBit) {

@@ -1,9 +1,10 @@
-// Measures one TlsNetwork thread that echoes 128-byte requests over loopback.
-// Usage: network_benchmark CONNECTION_COUNT CLIENT_THREAD_COUNT REQUESTS_PER_CONNECTION
+// Measures one TlsNetwork that accepts connections and then echoes 128-byte requests over loopback.
+// Usage: network_benchmark CONNECTION_COUNT CLIENT_PROCESS_COUNT REQUESTS_PER_CONNECTION
 #include <fmt/core.h>
+#include <sys/wait.h>
 
-#include <atomic>
-#include <thread>
+#include <deque>
+#include <fstream>
 
 #include "support/network_node.h"
 #include "support/temporary_directory.h"
@@ -14,106 +15,132 @@ namespace {
 constexpr size_t kMessageSize = 128;
 constexpr Nanoseconds kDurationNs = 2 * kSecond;
 constexpr NodeId kServer = make_server_node(0);
+constexpr int kConcurrentHandshakeCount = 32;  // Per client process.
+
+size_t read_resident_bytes() {
+  size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count;
+  return page_count * getpagesize();
+}
 
 struct EchoServer : NetworkNode {
   using NetworkNode::NetworkNode;
 
+  // Each client announces itself with an empty message.
   void handle_message(const Peer& sender, std::string_view message) override {
+    if (message.empty()) return clients.push_back(sender.node);
     ++request_count;
     network.send(sender.node, TrafficClass::kClient, message);
   }
   Nanoseconds finish_turn() override {
     ++turn_count;
-    if (loop.get_clock().get_monotonic_ns() >= deadline_ns) loop.stop();
-    return deadline_ns;
+    if (is_done()) loop.stop();
+    return is_done() ? 0 : loop.get_clock().get_monotonic_ns() + 10 * kMillisecond;
   }
 
-  Nanoseconds deadline_ns = INT64_MAX;
+  std::function<bool()> is_done;
+  std::vector<NodeId> clients;
   uint64_t request_count = 0;
   uint64_t turn_count = 0;
 };
 
-// Client connections that one thread drives. Each echoes the replies that it receives.
-class ClientGroup {
+// The connections of one process. Each has its own client id, and echoes what it receives.
+class ClientGroup : private EventSource, private Process {
  public:
-  void add_client(const TlsFiles& keys, const std::string& address) {
-    auto* client =
-        clients_.emplace_back(std::make_unique<NetworkNode>(keys, make_client_node())).get();
-    client->network.set_address(kServer, address);
-    client->message_handler = [client](std::string_view message) {
-      client->network.send(kServer, TrafficClass::kClient, message);
-    };
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = client}};
-    check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, client->loop.get_descriptor(), &event),
-                      "epoll_ctl");
-  }
+  ClientGroup(const TlsFiles& keys, std::string address, int connection_count)
+      : worker_(loop_, TlsContext(keys), 60 * kSecond),
+        address_(std::move(address)),
+        remaining_count_(connection_count) {}
 
-  void connect_clients() {
-    for (auto& client : clients_) {
-      client->network.open_connection(kServer, TrafficClass::kClient);
-      client->run_turn();
+  void run_until_disconnected() {
+    loop_.set_source(this);
+    for (int index = 0; index < kConcurrentHandshakeCount; ++index) connect_next();
+    try {
+      loop_.run(*this);
+    } catch (const ConnectionError&) {
+      _exit(0);
     }
-    for (auto& client : clients_) {
-      while (!client->network.is_connected(kServer, TrafficClass::kClient)) run_ready_clients();
-    }
-  }
-
-  void send_requests(int pipeline_depth, const std::stop_token& stop) {
-    const std::string request(kMessageSize, 'r');
-    for (auto& client : clients_) {
-      for (int index = 0; index < pipeline_depth; ++index) client->message_handler(request);
-      run_until_idle(*client);
-    }
-    while (!stop.stop_requested()) run_ready_clients();
   }
 
  private:
-  static void run_until_idle(NetworkNode& client) {
-    while (client.run_turn()) continue;
-    CHECK_INVARIANT(client.disconnects.empty(), "{}", client.disconnects[0]);
+  void connect_next() {
+    if (remaining_count_-- <= 0) return;
+    worker_.connect_to(address_, [this](HandshakeResult result) {
+      const auto* error = std::get_if<ConnectionError>(&result);
+      CHECK_INVARIANT(error == nullptr, "{}", error->what());
+      FrameStream& stream = streams_.emplace_back(std::get<SecureSocket>(std::move(result)));
+      loop_.watch_descriptor(stream.get_descriptor(), EPOLLIN, &stream);
+      const Hello hello{.source = make_client_node(), .destination = kServer};
+      append_frame(stream.get_output(), encode(ControlFrame(hello)), kControlFlag);
+      stream.send_output();
+    });
   }
 
-  void run_ready_clients() {
-    const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 10);
-    for (int index = 0; index < count; ++index) {
-      run_until_idle(*static_cast<NetworkNode*>(events_[index].data.ptr));
+  void deliver_input(std::span<const epoll_event> events, Process& /*process*/) override {
+    for (const epoll_event& event : events) {
+      auto& stream = *static_cast<FrameStream*>(event.data.ptr);
+      stream.receive_input(buffer_);
+      stream.consume_frames([&](bool is_hello, std::string_view body) {
+        append_frame(stream.get_output(), is_hello ? "" : body);
+        if (is_hello) connect_next();
+      });
+      stream.send_output();
     }
   }
+  Nanoseconds flush_output() override { return kNoDeadline; }
+  void handle_message(const Peer& /*sender*/, std::string_view /*message*/) override {}
+  void handle_disconnect(NodeId /*node*/, std::string_view /*cause*/) override {}
+  Nanoseconds finish_turn() override { return kNoDeadline; }
 
-  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  std::array<epoll_event, 256> events_{};
-  std::vector<std::unique_ptr<NetworkNode>> clients_;
+  EventLoop loop_;
+  HandshakeWorker worker_;
+  const std::string address_;
+  int remaining_count_;
+  std::deque<FrameStream> streams_;
+  std::vector<char> buffer_ = std::vector<char>(256 << 10);
 };
 
-void measure_handshakes(EchoServer& server, std::vector<ClientGroup>& groups,
-                        int connection_count) {
+// Forks a process that reads the server's address from the returned pipe.
+FileDescriptor start_client_process(const TlsFiles& keys, int connection_count) {
+  std::array<int, 2> ends{};
+  check_system_call(pipe(ends.data()), "pipe");
+  const FileDescriptor read_end(ends[0]);
+  FileDescriptor write_end(ends[1]);
+  if (check_system_call(fork(), "fork") == 0) {
+    std::array<char, 64> address{};
+    check_system_call(read(read_end.get(), address.data(), address.size() - 1), "read");
+    ClientGroup(keys, address.data(), connection_count).run_until_disconnected();
+  }
+  return write_end;
+}
+
+void measure_handshakes(EchoServer& server, int64_t connection_count) {
   const Clock& clock = server.loop.get_clock();
   const Nanoseconds start_ns = clock.get_monotonic_ns();
   const Nanoseconds start_busy_ns = clock.get_busy_ns();
-  std::atomic<size_t> remaining_count = groups.size();
-  std::deque<std::jthread> threads;
-  for (ClientGroup& group : groups) {
-    threads.emplace_back([&] {
-      group.connect_clients();
-      if (--remaining_count == 0) server.loop.stop();
-    });
-  }
+  const Nanoseconds start_cpu_ns = read_system_clock(CLOCK_PROCESS_CPUTIME_ID);
+  const size_t start_bytes = read_resident_bytes();
+  server.is_done = [&] { return std::ssize(server.clients) == connection_count; };
   server.loop.run(server);
-  fmt::print("handshakes/s={} loop_us/handshake={} ",
+  fmt::print("handshakes/s={} cpu_us/handshake={} loop_us/handshake={} bytes/connection={} ",
              connection_count * kSecond / (clock.get_monotonic_ns() - start_ns),
-             (clock.get_busy_ns() - start_busy_ns) / kMicrosecond / connection_count);
+             (read_system_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_ns) / kMicrosecond /
+                 connection_count,
+             (clock.get_busy_ns() - start_busy_ns) / kMicrosecond / connection_count,
+             (read_resident_bytes() - start_bytes) / connection_count);
 }
 
-void measure_requests(EchoServer& server, std::vector<ClientGroup>& groups, int pipeline_depth) {
-  std::deque<std::jthread> threads;
-  for (ClientGroup& group : groups) {
-    threads.emplace_back(
-        [&](const std::stop_token& stop) { group.send_requests(pipeline_depth, stop); });
+void measure_requests(EchoServer& server, int pipeline_depth) {
+  for (const NodeId client : server.clients) {
+    for (int index = 0; index < pipeline_depth; ++index) {
+      server.network.send(client, TrafficClass::kClient, std::string(kMessageSize, 'r'));
+    }
   }
   const Clock& clock = server.loop.get_clock();
   const Nanoseconds start_busy_ns = clock.get_busy_ns();
+  const Nanoseconds deadline_ns = clock.get_monotonic_ns() + kDurationNs;
   server.turn_count = 0;
-  server.deadline_ns = clock.get_monotonic_ns() + kDurationNs;
+  server.is_done = [&] { return clock.get_monotonic_ns() >= deadline_ns; };
   server.loop.run(server);
   const Nanoseconds busy_ns = clock.get_busy_ns() - start_busy_ns;
   fmt::print("requests/s={} busy_ns/request={} busy_us/turn={}\n",
@@ -121,27 +148,37 @@ void measure_requests(EchoServer& server, std::vector<ClientGroup>& groups, int 
              busy_ns / kMicrosecond / server.turn_count);
 }
 
-void run_benchmark(int connection_count, int thread_count, int pipeline_depth) {
+void run_benchmark(int connection_count, int process_count, int pipeline_depth) {
+  raise_descriptor_limit();
   const TemporaryDirectory directory;
   generate_cluster_keys(directory.get_path());
-  EchoServer server(get_key_files(directory.get_path(), "server"), kServer);
-  const std::string address = server.listen_on_loopback();
-  std::vector<ClientGroup> groups(thread_count);
-  for (int index = 0; index < connection_count; ++index) {
-    groups[index % thread_count].add_client(get_key_files(directory.get_path(), "client"), address);
+  std::vector<FileDescriptor> pipes;
+  pipes.reserve(process_count);
+  for (int index = 0; index < process_count; ++index) {
+    pipes.push_back(start_client_process(get_key_files(directory.get_path(), "client"),
+                                         (connection_count + index) / process_count));
   }
-  measure_handshakes(server, groups, connection_count);
-  measure_requests(server, groups, pipeline_depth);
+  // No descriptors are reserved for files or servers.
+  EchoServer server(get_key_files(directory.get_path(), "server"), kServer,
+                    {.descriptor_count = 2 * get_descriptor_limit()});
+  const std::string address = server.listen_on_loopback();
+  for (const FileDescriptor& pipe : pipes) {
+    check_system_call(write(pipe.get(), address.data(), address.size()), "write");
+  }
+  measure_handshakes(server, connection_count);
+  measure_requests(server, pipeline_depth);
 }
 
 }  // namespace
 }  // namespace canopy
 
 int main(int argc, char** argv) {
-  if (argc != 4 || std::any_of(argv + 1, argv + argc, [](char* text) { return atoi(text) < 1; })) {
-    fmt::print(stderr, "Usage: {} CONNECTION_COUNT CLIENT_THREAD_COUNT REQUESTS_PER_CONNECTION\n",
+  if (argc != 4 || std::any_of(argv + 1, argv + argc, [](char* text) { return atoi(text) < 1; }) ||
+      atoi(argv[1]) < atoi(argv[2])) {
+    fmt::print(stderr, "Usage: {} CONNECTION_COUNT CLIENT_PROCESS_COUNT REQUESTS_PER_CONNECTION\n",
                argv[0]);
     return 2;
   }
   canopy::run_benchmark(atoi(argv[1]), atoi(argv[2]), atoi(argv[3]));
+  while (wait(nullptr) > 0) continue;
 }

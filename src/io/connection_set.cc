@@ -179,7 +179,9 @@ void ConnectionSet::read_connection(TlsConnection& connection, size_t max_size, 
   try {
     size = connection.stream.receive_input({receive_buffer_.data(), max_size});
   } catch (const ConnectionError& error) {
-    return handler.handle_failure(connection, error);
+    handler.handle_input(connection);  // A CloseNotice precedes the peer's close_notify alert.
+    if (!connection.is_closed_) handler.handle_failure(connection, error);
+    return;
   }
   // A short read drains the data, but does not report an end of stream that has already arrived.
   connection.is_readable_ = size == max_size || (size > 0 && connection.has_hangup_);

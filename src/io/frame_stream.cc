@@ -1,10 +1,18 @@
 #include "io/frame_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/socket.h>
 
 #include <thread>
 
 namespace canopy {
+
+FrameStream::~FrameStream() {
+  wait_for_background_send();
+  if (!ciphertext_.is_empty() || !output_.is_empty() || send_error_ != 0) return;
+  socket_.session.write_close_notify(ciphertext_);
+  send_ciphertext();
+}
 
 size_t FrameStream::receive_input(std::span<char> buffer) {
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
@@ -16,7 +24,14 @@ size_t FrameStream::receive_input(std::span<char> buffer) {
     throw ConnectionError(send_error_ == 0 ? "connection closed by the peer"
                                            : std::generic_category().message(send_error_));
   }
-  socket_.reader.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext);
+  ByteQueue answer;  // An alert, or the answer to a handshake message.
+  const absl::Cleanup send_answer = [&] {
+    if (answer.is_empty()) return;
+    wait_for_background_send();
+    ciphertext_.append(answer.get_bytes());
+    send_ciphertext();
+  };
+  socket_.session.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext, answer);
   return size;
 }
 
@@ -32,24 +47,27 @@ void FrameStream::consume_frames(FrameHandler handler) {
 
 bool FrameStream::send_output() {
   wait_for_background_send();
-  if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
-    const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
-    socket_.writer.encrypt_bytes(plaintext, ciphertext_);
-    output_.consume(plaintext.size());
-  }
+  const bool is_writable = encrypt_output();
   send_ciphertext();
   if (send_error_ != 0) output_ = ByteQueue();
-  return ciphertext_.is_empty() && !output_.is_empty();
+  return is_writable && ciphertext_.is_empty() && !output_.is_empty();
+}
+
+bool FrameStream::encrypt_output() {
+  if (ciphertext_.get_size() >= kMaxSendSize || output_.is_empty()) return true;
+  const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
+  if (!socket_.session.encrypt_bytes(plaintext, ciphertext_)) return false;
+  output_.consume(plaintext.size());
+  return true;
 }
 
 void FrameStream::begin_background_send() {
-  unsent_size_.store(get_queued_bytes(), std::memory_order_relaxed);
-  background_output_ = output_.take_contents();
+  encrypt_output();
+  unsent_size_.store(ciphertext_.get_size(), std::memory_order_relaxed);
   send_state_.store(SendState::kRunning, std::memory_order_relaxed);
 }
 
 bool FrameStream::run_background_send() {
-  socket_.writer.encrypt_bytes(background_output_.take_contents().get_bytes(), ciphertext_);
   send_ciphertext();
   return send_state_.exchange(SendState::kIdle) == SendState::kWakeupRequested;
 }

@@ -20,13 +20,15 @@ class FrameStream {
   static constexpr size_t kMaxSendSize = 512 << 10;
 
   explicit FrameStream(SecureSocket socket) : socket_(std::move(socket)) {}
-  ~FrameStream() { wait_for_background_send(); }
+  // Sends a close_notify alert, unless the socket is full or has failed.
+  ~FrameStream();
 
   int get_descriptor() const { return socket_.descriptor.get(); }
   const std::string& get_peer_address() const { return socket_.peer_address; }
 
   // Makes one recv call into `buffer`, and decrypts the result. Returns the bytes received, which
-  // is 0 if none were available. Throws ConnectionError, also at the end of the stream.
+  // is 0 if none were available. Throws ConnectionError, also at the end of the stream. Frames
+  // that precede the error can still be consumed.
   size_t receive_input(std::span<char> buffer);
   // Consumes the complete frames received so far. Throws DecodeError once a header announces an
   // oversized frame.
@@ -43,8 +45,8 @@ class FrameStream {
   // the end of a background send.
   bool send_output();
 
-  // A background send is send_output in two steps, of which another thread runs the second. The
-  // first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
+  // A background send is send_output in two steps: the encryption, and the send call, which another
+  // thread makes. The first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
   void begin_background_send();
   // Returns whether request_wakeup was called meanwhile. The stream may be destroyed by then.
   [[nodiscard]] bool run_background_send();
@@ -55,15 +57,15 @@ class FrameStream {
   enum class SendState : uint8_t { kIdle, kRunning, kWakeupRequested };
 
   void wait_for_background_send() const;
+  // Returns false if the session accepts no output now.
+  bool encrypt_output();
   void send_ciphertext();
 
   SecureSocket socket_;
-  // The order in the stream is `ciphertext_`, `background_output_`, `output_`. The first two and
-  // `socket_.writer` belong to the background send while one is running.
-  ByteQueue ciphertext_;
-  ByteQueue background_output_;
+  ByteQueue
+      ciphertext_;  // Precedes `output_`. Belongs to the background send while one is running.
   ByteQueue output_;
-  std::atomic<size_t> unsent_size_ = 0;  // Of `ciphertext_` and `background_output_`.
+  std::atomic<size_t> unsent_size_ = 0;  // Of `ciphertext_`.
   std::atomic<int> send_error_ = 0;      // The errno of the first failed send.
   std::atomic<SendState> send_state_ = SendState::kIdle;
 };

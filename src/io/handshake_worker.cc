@@ -198,12 +198,10 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
                       state_.context.get_cluster_id()),
           FailureKind::kRejection);
     }
-    TlsRecordReader reader(session_->get_read_secret());
     ByteQueue plaintext;
-    reader.decrypt_bytes(input_, plaintext);
-    report_result(SecureSocket{FileDescriptor(socket_.release()), std::move(reader),
-                               TlsRecordWriter(session_->get_write_secret()), std::move(plaintext),
-                               peer, peer_address_});
+    session_->decrypt_bytes(input_, plaintext, output_);
+    report_result(SecureSocket{FileDescriptor(socket_.release()), *std::move(session_),
+                               std::move(plaintext), peer, peer_address_});
   }
 
   void report_failure(std::string_view cause, FailureKind kind) {

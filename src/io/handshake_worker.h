@@ -9,7 +9,6 @@
 
 #include "io/connection_error.h"
 #include "io/event_loop.h"
-#include "io/tls_records.h"
 #include "io/tls_session.h"
 
 namespace canopy {
@@ -17,8 +16,7 @@ namespace canopy {
 // A non-blocking socket whose peer has authenticated as a member of the same cluster.
 struct SecureSocket {
   FileDescriptor descriptor;
-  TlsRecordReader reader;
-  TlsRecordWriter writer;
+  TlsSession session;
   ByteQueue plaintext;  // Arrived together with the end of the handshake.
   Identity peer;
   std::string peer_address;

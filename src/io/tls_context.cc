@@ -1,28 +1,31 @@
 #include "io/tls_context.h"
 
 #include <fmt/core.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include "base/check.h"
 #include "io/certificates.h"
-#include "io/tls_session.h"
 
 namespace canopy {
 namespace {
 
-// TrafficKey depends on the cipher suite. Tickets would use its first sequence numbers.
 void set_protocol_parameters(SSL_CTX* context) {
   CHECK_INVARIANT(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
-                      SSL_CTX_set1_groups_list(context, "X25519") &&
                       SSL_CTX_set_num_tickets(context, 0),
                   "cannot configure TLS: {}", take_openssl_error());
+  // A host in FIPS mode lacks X25519, and libssl refuses a list with a group that it lacks.
+  if (SSL_CTX_set1_groups_list(context, "X25519:P-256") != 1) {
+    ERR_clear_error();
+    CHECK_INVARIANT(SSL_CTX_set1_groups_list(context, "P-256") == 1,
+                    "OpenSSL provides no P-256 key exchange: {}", take_openssl_error());
+  }
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // NO_AUTO_CHAIN omits the CA's certificate, which the peer has and would have to parse again.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_keylog_callback(context, TlsSession::store_secret);
   // An encrypted key is an error instead of a prompt on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
 }

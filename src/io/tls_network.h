@@ -36,7 +36,7 @@ struct NetworkLimits {
   size_t server_queue_bytes = 256 << 20;
   // While more is queued for all clients together, those with the longest queues are disconnected.
   size_t total_client_queue_bytes = 128 << 20;
-  // Threads that take over encryption and send calls while the loop is saturated. Servers set it;
+  // Threads that take over the send calls while the loop is saturated. Servers set it;
   // a client sends too little to gain from them. See journal/network-threads.md.
   size_t sender_thread_count = 0;
 };

@@ -5,17 +5,18 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
-#include "io/tls_records.h"
 
 namespace canopy {
 namespace {
 
 constexpr const char* kServerHint = "peer.canopy.invalid";  // Sent as the TLS server name.
+constexpr size_t kRecordOverheadSize = 22;  // The header, the content type and the tag.
 
 // The buffers of the OpenSSL call in progress on this thread.
 struct BioBuffers {
   std::string_view input;
   ByteQueue* output = nullptr;
+  uint64_t write_count = 0;  // After the handshake, libssl writes each record with one call.
 };
 thread_local BioBuffers bio_buffers;
 
@@ -28,6 +29,7 @@ int read_bio(BIO* bio, char* data, size_t capacity, size_t* size) {
 
 int write_bio(BIO* /*bio*/, const char* data, size_t size, size_t* written_size) {
   bio_buffers.output->append({data, size});
+  ++bio_buffers.write_count;
   *written_size = size;
   return 1;
 }
@@ -44,14 +46,32 @@ const BIO_METHOD* get_bio_method() {
   return method;
 }
 
+// A damaged record from an authenticated peer is a fault of this connection alone.
+ConnectionError make_protocol_error(std::string_view cause, bool is_peer_authenticated) {
+  return ConnectionError(fmt::format("TLS 1.3 protocol error: {}", cause),
+                         is_peer_authenticated ? FailureKind::kTransient : FailureKind::kRejection);
+}
+
+// Describes the alert that a peer has sent.
+ConnectionError make_alert_error(int description, bool is_peer_authenticated) {
+  const std::string alert = fmt::format("alert {}", SSL_alert_desc_string_long(description));
+  if ((description >= SSL_AD_BAD_CERTIFICATE && description <= SSL_AD_CERTIFICATE_UNKNOWN) ||
+      description == SSL_AD_UNKNOWN_CA || description == SSL_AD_DECRYPT_ERROR) {
+    return ConnectionError(
+        fmt::format("the peer rejected our certificate ({}): wrong key or another cluster", alert),
+        FailureKind::kRejection);
+  }
+  return make_protocol_error(alert, is_peer_authenticated);
+}
+
 }  // namespace
 
-TlsSession::TlsSession(const TlsContext& context, Side side)
-    : ssl_(SSL_new(context.get_native_handle()), SSL_free) {
+TlsSession::TlsSession(const TlsContext& context, Side side, uint64_t max_records_per_key)
+    : ssl_(SSL_new(context.get_native_handle()), SSL_free),
+      max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   CHECK_INVARIANT(ssl_ && bio, "cannot create a TLS session: {}", take_openssl_error());
   SSL_set_bio(ssl_.get(), bio, bio);
-  SSL_set_app_data(ssl_.get(), this);
   if (side == Side::kAcceptor) {
     SSL_set_accept_state(ssl_.get());
   } else {
@@ -68,19 +88,40 @@ bool TlsSession::advance_handshake(std::string_view& input, ByteQueue& output) {
   return is_finished;
 }
 
-void TlsSession::store_secret(const SSL* ssl, const char* key_log_line) {
-  const std::string_view line = key_log_line;
-  const bool is_acceptor_secret = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!is_acceptor_secret && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  const bool is_write_secret = is_acceptor_secret == (SSL_is_server(ssl) == 1);
-  TrafficSecret& secret =
-      (is_write_secret ? session.write_secret_ : session.read_secret_).emplace();
+bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
+  bio_buffers = {{}, &output};
+  if (record_count_ >= max_records_per_key_ &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    record_count_ = 0;
+  }
+  output.reserve(plaintext.size() +
+                 (plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1) * kRecordOverheadSize);
   size_t size = 0;
-  CHECK_INVARIANT(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size,
-                                        key_log_line + line.rfind(' ') + 1, '\0') == 1 &&
-                      size == secret.size(),
-                  "traffic secret size={}", size);
+  const bool is_written = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1;
+  record_count_ += bio_buffers.write_count;
+  if (!is_written) ERR_clear_error();
+  return is_written;
+}
+
+void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext,
+                               ByteQueue& output) {
+  bio_buffers = {ciphertext, &output};
+  // Without read-ahead, libssl holds at most one record, so no call is needed to find the end.
+  for (size_t pending_size = 0; pending_size + bio_buffers.input.size() > 0;
+       pending_size = SSL_pending(ssl_.get())) {
+    const std::span<char> buffer = plaintext.reserve(pending_size + bio_buffers.input.size());
+    size_t size = 0;
+    if (SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size) == 1) {
+      plaintext.commit(size);
+    } else if (!SSL_want_read(ssl_.get())) {
+      throw_error();
+    }
+  }
+}
+
+void TlsSession::write_close_notify(ByteQueue& output) {
+  bio_buffers = {{}, &output};
+  if (SSL_shutdown(ssl_.get()) < 0) ERR_clear_error();
 }
 
 Identity TlsSession::get_peer_identity() const {

@@ -1,46 +1,49 @@
-// The TLS handshake of one connection. Transforms buffers and performs no I/O.
+// One TLS connection in libssl. Transforms buffers and performs no I/O.
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string_view>
 
 #include "io/byte_queue.h"
 #include "io/certificates.h"
+#include "io/connection_error.h"
 #include "io/tls_context.h"
-#include "io/traffic_key.h"
 
 namespace canopy {
 
+// Only one thread at a time may use it. Methods append the records to send to `output`, which may
+// end with an alert when they throw ConnectionError. The session is unusable after that.
 class TlsSession {
  public:
   enum class Side : bool { kInitiator, kAcceptor };
 
-  TlsSession(const TlsContext& context, Side side);
-  TlsSession(const TlsSession&) = delete;
-  TlsSession& operator=(const TlsSession&) = delete;
+  // libssl never updates a key by itself. RFC 8446, section 5.5, allows 2^24.5 records per key.
+  TlsSession(const TlsContext& context, Side side, uint64_t max_records_per_key = 1 << 23);
 
-  // Removes handshake records from `input`, and appends the answer to `output`. Returns whether the
-  // handshake has finished; what then remains in `input` is for a TlsRecordReader. An initiator
-  // starts with empty input. Throws ConnectionError; `output` may then end with an alert.
+  // Removes handshake records from `input`. Returns whether the handshake has finished; what then
+  // remains in `input` is for decrypt_bytes. An initiator starts with empty input.
   bool advance_handshake(std::string_view& input, ByteQueue& output);
-
-  // These require a finished handshake.
-  Identity get_peer_identity() const;  // Throws ConnectionError.
-  const TrafficSecret& get_read_secret() const { return read_secret_.value(); }
-  const TrafficSecret& get_write_secret() const { return write_secret_.value(); }
-
   // Whether an initiator's first bytes claim a server key. Unauthenticated: only for scheduling.
   static bool has_server_hint(std::string_view client_hello);
-  // The context's key log callback, which is how libssl exports traffic secrets.
-  static void store_secret(const SSL* ssl, const char* key_log_line);
+
+  // The methods below require a finished handshake.
+
+  Identity get_peer_identity() const;  // Throws ConnectionError.
+  // Returns false, and encrypts nothing, after a failure or while a handshake message of the peer
+  // is incomplete.
+  [[nodiscard]] bool encrypt_bytes(std::string_view plaintext, ByteQueue& output);
+  // Consumes all of `ciphertext`, which may end inside a record, and appends the authenticated
+  // application data to `plaintext`. Throws ConnectionError for an invalid record or an alert.
+  void decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext, ByteQueue& output);
+  // Has no effect after a fatal alert.
+  void write_close_notify(ByteQueue& output);
 
  private:
   [[noreturn]] void throw_error() const;
 
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
-  std::optional<TrafficSecret> read_secret_;
-  std::optional<TrafficSecret> write_secret_;
+  uint64_t max_records_per_key_;
+  uint64_t record_count_ = 0;  // Written with the current key.
 };
 
 }  // namespace canopy

@@ -5,6 +5,7 @@
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <array>
@@ -65,6 +66,14 @@ uint64_t parse_cluster_id(const X509& certificate) {
   uint64_t cluster_id = 0;
   const std::string text = read_subject_field(certificate, NID_organizationName);
   return absl::SimpleHexAtoi(text, &cluster_id) ? cluster_id : 0;
+}
+
+uint64_t read_key_id(const X509& certificate) {
+  uint64_t key_id = 0;
+  for (const uint8_t byte : get_string_bytes(X509_get0_serialNumber(&certificate))) {
+    key_id = key_id << 8 | byte;
+  }
+  return key_id;
 }
 
 void add_subject_field(X509* certificate, int field_id, std::string_view text) {
@@ -154,7 +163,11 @@ class CertificateAuthority {
         X509_set_version(certificate, X509_VERSION_3) &&
         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id()) &&
         X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
-        X509_time_adj_ex(X509_getm_notAfter(certificate), description.validity_days, 0, nullptr) &&
+        X509_time_adj_ex(X509_getm_notAfter(certificate), description.validity_days, 0, nullptr));
+    const ASN1_TIME* issuer_expiry = X509_get0_notAfter(issuer.certificate.get());
+    check_openssl_call(
+        (ASN1_TIME_compare(X509_get0_notAfter(certificate), issuer_expiry) <= 0 ||
+         X509_set1_notAfter(certificate, issuer_expiry)) &&
         X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
         X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
     return pair;
@@ -178,10 +191,8 @@ Identity read_identity(const X509& certificate) {
   }
   Identity identity{.cluster_id = cluster_id,
                     .role = static_cast<Role>(role - kRoleNames.begin()),
+                    .key_id = read_key_id(certificate),
                     .root_path = read_subject_field(certificate, NID_name)};
-  for (const uint8_t byte : get_string_bytes(X509_get0_serialNumber(&certificate))) {
-    identity.key_id = identity.key_id << 8 | byte;
-  }
   const std::string root_text = read_subject_field(certificate, NID_description);
   identity.root = absl::HexStringToBytes(root_text);
   if (absl::BytesToHexString(identity.root) != root_text ||
@@ -191,14 +202,37 @@ Identity read_identity(const X509& certificate) {
   return identity;
 }
 
+CertificateExpiry read_expiry(X509& certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time);
+  CertificateExpiry expiry{.unix_seconds = timegm(&time)};
+  if (X509_check_ca(&certificate) == 0) expiry.key_id = read_key_id(certificate);
+  return expiry;
+}
+
+CertificateExpiry find_first_expiry(const SSL& ssl) {
+  CertificateExpiry first = read_expiry(*SSL_get_certificate(&ssl));
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&ssl);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    const CertificateExpiry expiry = read_expiry(*sk_X509_value(chain, index));
+    if (expiry.unix_seconds <= first.unix_seconds) first = expiry;
+  }
+  return first;
+}
+
+std::string format_expiry(const CertificateExpiry& expiry) {
+  return fmt::format("{} has expired ({:%F %T} UTC); {}",
+                     expiry.key_id ? fmt::format("key {:016x}", *expiry.key_id) : "the CA",
+                     fmt::gmtime(expiry.unix_seconds), kExpiryAdvice);
+}
+
 uint64_t read_cluster_id(const std::filesystem::path& ca_file) {
   return parse_cluster_id(*read_pem_file(ca_file, PEM_read_bio_X509, X509_free));
 }
 
 CertificateSummary read_certificate_summary(const std::filesystem::path& file) {
   const std::shared_ptr<X509> certificate = read_pem_file(file, PEM_read_bio_X509, X509_free);
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry);
+  const std::tm expiry = fmt::gmtime(read_expiry(*certificate).unix_seconds);
   try {
     return {read_identity(*certificate), fmt::format("{:%F}", expiry)};
   } catch (const std::invalid_argument& error) {

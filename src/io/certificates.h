@@ -4,10 +4,12 @@
 #include <openssl/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "io/configuration.h"
+#include "io/system_clock.h"
 #include "runtime/environment.h"
 
 namespace canopy {
@@ -26,6 +28,20 @@ struct Identity {
 std::string_view get_role_name(Role role);
 // Throws std::invalid_argument if the subject does not have the form above.
 Identity read_identity(const X509& certificate);
+
+struct CertificateExpiry {
+  bool has_passed() const { return read_system_clock(CLOCK_REALTIME) / kSecond >= unix_seconds; }
+
+  int64_t unix_seconds = INT64_MAX;  // The first second in which the certificate is invalid.
+  std::optional<uint64_t> key_id;    // Absent for a CA.
+};
+inline constexpr std::string_view kExpiryAdvice = "issue a new key, or correct the clocks";
+
+CertificateExpiry read_expiry(X509& certificate);
+// Among the own certificate and the peer's verified chain, after a handshake.
+CertificateExpiry find_first_expiry(const SSL& ssl);
+// Returns, for example, "key 00000000000004d2 has expired (2030-01-31 12:00:00 UTC); " and advice.
+std::string format_expiry(const CertificateExpiry& expiry);
 
 struct CertificateSummary {
   Identity identity;
@@ -48,7 +64,8 @@ void generate_etcd_keys(const std::filesystem::path& directory,
                         const std::vector<std::string>& addresses);
 
 // Writes the key `name` with the role and root of `identity` to `output_directory`, which must
-// exist. `authority_directory` holds ca.crt and ca.key. Throws ConfigurationError for those files,
+// exist. `authority_directory` holds ca.crt and ca.key. The key expires no later than the CA.
+// Throws ConfigurationError for those files,
 // and otherwise std::runtime_error.
 void issue_cluster_key(const std::filesystem::path& authority_directory,
                        const std::filesystem::path& output_directory, std::string_view name,

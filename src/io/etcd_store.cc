@@ -29,10 +29,24 @@ constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
 constexpr std::chrono::milliseconds kRepeatInterval(50);
 constexpr size_t kMaxAttemptCount = kTimeout / kRepeatInterval;
 
-std::unique_ptr<httplib::SSLClient> make_client(const std::string& endpoint, const TlsFiles& tls) {
+struct EtcdClient : httplib::SSLClient {
+  using SSLClient::SSLClient;
+
+  CertificateExpiry expiry;  // Of the last connection.
+};
+
+void record_expiry(const SSL* ssl, int event, int /*result*/) {
+  if (event != SSL_CB_HANDSHAKE_DONE) return;
+  static_cast<EtcdClient*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->expiry =
+      find_first_expiry(*ssl);
+}
+
+std::unique_ptr<EtcdClient> make_client(const std::string& endpoint, const TlsFiles& tls) {
   const auto [host, port] = parse_address(endpoint);
-  auto client = std::make_unique<httplib::SSLClient>(host, port);
+  auto client = std::make_unique<EtcdClient>(host, port);
   load_tls_files(client->ssl_context(), tls);
+  SSL_CTX_set_app_data(client->ssl_context(), client.get());
+  SSL_CTX_set_info_callback(client->ssl_context(), record_expiry);
   client->set_ca_cert_path(tls.ca_file);  // Otherwise the system's CAs would be trusted too.
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
@@ -59,8 +73,10 @@ std::string describe_error(httplib::Error error) {
   }
 }
 
-Json send_request(httplib::SSLClient& client, const char* path, const Json& request) {
+Json send_request(EtcdClient& client, const char* path, const Json& request) {
+  if (client.expiry.has_passed()) client.stop();  // etcd would keep the connection.
   const auto result = client.Post(path, request.dump(), "application/json");
+  if (!result && client.expiry.has_passed()) throw std::runtime_error(format_expiry(client.expiry));
   if (!result) throw std::runtime_error(describe_error(result.error()));
   Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
   if (result->status != 200 || !response.contains("header")) {
@@ -139,7 +155,7 @@ class EtcdStore::Worker {
  private:
   struct Endpoint {
     std::string address;
-    std::unique_ptr<httplib::SSLClient> idle_client;
+    std::unique_ptr<EtcdClient> idle_client;
     // By path, because an etcd that has exceeded its quota fails only writes.
     std::map<std::string_view, std::string> last_failures;
   };
@@ -189,7 +205,7 @@ class EtcdStore::Worker {
       --call.running_count;
       return attempt_ended_.notify_one();
     }
-    std::unique_ptr<httplib::SSLClient> client = std::move(endpoint.idle_client);
+    std::unique_ptr<EtcdClient> client = std::move(endpoint.idle_client);
     lock.unlock();
     block_sigpipe();
     Json response;
@@ -278,7 +294,7 @@ bool is_supported_etcd_version(std::string_view version) {
 }
 
 std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, const TlsFiles& tls) {
-  const std::unique_ptr<httplib::SSLClient> client = make_client(endpoint, tls);
+  const std::unique_ptr<EtcdClient> client = make_client(endpoint, tls);
   block_sigpipe();
   try {
     send_request(*client, "/v3/kv/range", {{"key", absl::Base64Escape("/canopy/")}});

@@ -1,6 +1,5 @@
 #include "io/frame_stream.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -9,8 +8,8 @@ namespace canopy {
 
 FrameStream::~FrameStream() {
   wait_for_background_send();
-  if (!ciphertext_.is_empty() || !output_.is_empty() || send_error_ != 0) return;
-  socket_.session.write_close_notify(ciphertext_);
+  if (!ciphertext_.is_empty() || send_error_ != 0) return;
+  socket_.session.write_final_alert(ciphertext_);
   send_ciphertext();
 }
 
@@ -24,14 +23,8 @@ size_t FrameStream::receive_input(std::span<char> buffer) {
     throw ConnectionError(send_error_ == 0 ? "connection closed by the peer"
                                            : std::generic_category().message(send_error_));
   }
-  ByteQueue answer;  // An alert, or the answer to a handshake message.
-  const absl::Cleanup send_answer = [&] {
-    if (answer.is_empty()) return;
-    wait_for_background_send();
-    ciphertext_.append(answer.get_bytes());
-    send_ciphertext();
-  };
-  socket_.session.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext, answer);
+  const std::lock_guard lock(session_mutex_);
+  socket_.session.decrypt_bytes(std::string_view(buffer.data(), size), socket_.plaintext);
   return size;
 }
 
@@ -47,27 +40,24 @@ void FrameStream::consume_frames(FrameHandler handler) {
 
 bool FrameStream::send_output() {
   wait_for_background_send();
-  const bool is_writable = encrypt_output();
+  if (ciphertext_.get_size() < kMaxSendSize && !output_.is_empty()) {
+    const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
+    encrypt_bytes(plaintext);
+    output_.consume(plaintext.size());
+  }
   send_ciphertext();
   if (send_error_ != 0) output_ = ByteQueue();
-  return is_writable && ciphertext_.is_empty() && !output_.is_empty();
-}
-
-bool FrameStream::encrypt_output() {
-  if (ciphertext_.get_size() >= kMaxSendSize || output_.is_empty()) return true;
-  const auto plaintext = output_.get_bytes().substr(0, kMaxSendSize - ciphertext_.get_size());
-  if (!socket_.session.encrypt_bytes(plaintext, ciphertext_)) return false;
-  output_.consume(plaintext.size());
-  return true;
+  return ciphertext_.is_empty() && !output_.is_empty();
 }
 
 void FrameStream::begin_background_send() {
-  encrypt_output();
-  unsent_size_.store(ciphertext_.get_size(), std::memory_order_relaxed);
+  unsent_size_.store(get_queued_bytes(), std::memory_order_relaxed);
+  background_output_ = output_.take_contents();
   send_state_.store(SendState::kRunning, std::memory_order_relaxed);
 }
 
 bool FrameStream::run_background_send() {
+  encrypt_bytes(background_output_.take_contents().get_bytes());
   send_ciphertext();
   return send_state_.exchange(SendState::kIdle) == SendState::kWakeupRequested;
 }
@@ -83,6 +73,14 @@ void FrameStream::wait_for_background_send() const {
   while (send_state_ != SendState::kIdle) std::this_thread::yield();
 }
 
+void FrameStream::encrypt_bytes(std::string_view plaintext) {
+  if (plaintext.empty()) return;
+  std::unique_lock lock(session_mutex_);
+  if (socket_.session.encrypt_bytes(plaintext, ciphertext_)) return;
+  lock.unlock();
+  fail_output(EPROTO);
+}
+
 void FrameStream::send_ciphertext() {
   const std::string_view bytes = ciphertext_.get_bytes();
   if (bytes.empty()) return;
@@ -90,11 +88,16 @@ void FrameStream::send_ciphertext() {
   if (size >= 0) {
     ciphertext_.consume(size);
   } else if (errno != EAGAIN) {
-    if (send_error_ == 0) send_error_ = errno;
-    ciphertext_ = ByteQueue();
-    shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
+    fail_output(errno);
   }
   unsent_size_.store(ciphertext_.get_size(), std::memory_order_relaxed);
+}
+
+void FrameStream::fail_output(int error) {
+  if (send_error_ == 0) send_error_ = error;
+  ciphertext_ = ByteQueue();
+  unsent_size_.store(0, std::memory_order_relaxed);
+  shutdown(get_descriptor(), SHUT_RDWR);  // Triggers a hangup event.
 }
 
 }  // namespace canopy

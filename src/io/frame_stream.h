@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <mutex>
 #include <span>
 
 #include "io/handshake_worker.h"
@@ -20,11 +21,12 @@ class FrameStream {
   static constexpr size_t kMaxSendSize = 512 << 10;
 
   explicit FrameStream(SecureSocket socket) : socket_(std::move(socket)) {}
-  // Sends a close_notify alert, unless the socket is full or has failed.
+  // Sends a fatal alert or close_notify, unless the socket is full or has failed.
   ~FrameStream();
 
   int get_descriptor() const { return socket_.descriptor.get(); }
   const std::string& get_peer_address() const { return socket_.peer_address; }
+  const CertificateExpiry& get_expiry() const { return socket_.expiry; }
 
   // Makes one recv call into `buffer`, and decrypts the result. Returns the bytes received, which
   // is 0 if none were available. Throws ConnectionError, also at the end of the stream. Frames
@@ -45,8 +47,8 @@ class FrameStream {
   // the end of a background send.
   bool send_output();
 
-  // A background send is send_output in two steps: the encryption, and the send call, which another
-  // thread makes. The first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
+  // A background send is send_output in two steps, of which another thread runs the second. The
+  // first requires that none is running, and get_queued_bytes() <= kMaxSendSize.
   void begin_background_send();
   // Returns whether request_wakeup was called meanwhile. The stream may be destroyed by then.
   [[nodiscard]] bool run_background_send();
@@ -57,15 +59,20 @@ class FrameStream {
   enum class SendState : uint8_t { kIdle, kRunning, kWakeupRequested };
 
   void wait_for_background_send() const;
-  // Returns false if the session accepts no output now.
-  bool encrypt_output();
+  void encrypt_bytes(std::string_view plaintext);
   void send_ciphertext();
+  void fail_output(int error);
 
   SecureSocket socket_;
-  ByteQueue
-      ciphertext_;  // Precedes `output_`. Belongs to the background send while one is running.
+  // Guards `socket_.session`, in which the loop may decrypt during a background send. It is not
+  // held during a system call.
+  std::mutex session_mutex_;
+  // The order in the stream is `ciphertext_`, `background_output_`, `output_`. The first two belong
+  // to the background send while one is running.
+  ByteQueue ciphertext_;
+  ByteQueue background_output_;
   ByteQueue output_;
-  std::atomic<size_t> unsent_size_ = 0;  // Of `ciphertext_`.
+  std::atomic<size_t> unsent_size_ = 0;  // Of `ciphertext_` and `background_output_`.
   std::atomic<int> send_error_ = 0;      // The errno of the first failed send.
   std::atomic<SendState> send_state_ = SendState::kIdle;
 };

@@ -198,10 +198,11 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
                       state_.context.get_cluster_id()),
           FailureKind::kRejection);
     }
+    const CertificateExpiry expiry = session_->get_expiry();
     ByteQueue plaintext;
-    session_->decrypt_bytes(input_, plaintext, output_);
+    session_->decrypt_bytes(input_, plaintext);
     report_result(SecureSocket{FileDescriptor(socket_.release()), *std::move(session_),
-                               std::move(plaintext), peer, peer_address_});
+                               std::move(plaintext), peer, expiry, peer_address_});
   }
 
   void report_failure(std::string_view cause, FailureKind kind) {

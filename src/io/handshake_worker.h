@@ -19,6 +19,7 @@ struct SecureSocket {
   TlsSession session;
   ByteQueue plaintext;  // Arrived together with the end of the handshake.
   Identity peer;
+  CertificateExpiry expiry;
   std::string peer_address;
 };
 

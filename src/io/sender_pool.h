@@ -1,4 +1,4 @@
-// Threads that make the send calls for a saturated event loop. See journal/network-threads.md.
+// Threads that encrypt and send for a saturated event loop. See journal/network-threads.md.
 #pragma once
 
 #include <condition_variable>

@@ -36,6 +36,11 @@ void check_file_loaded(int result, std::string_view key, const std::filesystem::
       fmt::format("cannot load {} {} (PEM): {}", key, file.string(), take_openssl_error()));
 }
 
+void check_unexpired(bool is_unexpired, std::string_view key, const std::filesystem::path& file) {
+  if (is_unexpired) return;
+  throw ConfigurationError(fmt::format("{} {} has expired; {}", key, file.string(), kExpiryAdvice));
+}
+
 }  // namespace
 
 void load_tls_files(SSL_CTX* context, const TlsFiles& files) {
@@ -46,11 +51,16 @@ void load_tls_files(SSL_CTX* context, const TlsFiles& files) {
   check_file_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
                     "key_file", files.key_file);
   check_file_loaded(SSL_CTX_check_private_key(context), "key_file", files.key_file);
-  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) < 0) {
-    throw ConfigurationError(fmt::format(
-        "certificate_file {} has expired; issue a new key, or correct this host's clock",
-        files.certificate_file.string()));
+  // During the replacement of a CA, the file may also hold one that has expired.
+  const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  bool has_valid_authority = false;
+  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
+    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
+    has_valid_authority |= authority != nullptr && !read_expiry(*authority).has_passed();
   }
+  check_unexpired(has_valid_authority, "ca_file", files.ca_file);
+  check_unexpired(!read_expiry(*SSL_CTX_get0_certificate(context)).has_passed(), "certificate_file",
+                  files.certificate_file);
 }
 
 TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {

@@ -124,6 +124,7 @@ void TlsNetwork::set_clients_paused(bool is_paused) { connections_.set_clients_p
 
 void TlsNetwork::deliver_input(std::span<const epoll_event> events, Process& process) {
   process_ = &process;
+  close_expired_connections();
   deliver_failures();  // Before any message on a connection that replaced a failed one.
   for (const std::string& message : std::exchange(messages_to_self_, {})) {
     process.handle_message({self_, Role::kServer}, message);
@@ -140,7 +141,7 @@ void TlsNetwork::deliver_input(std::span<const epoll_event> events, Process& pro
 Nanoseconds TlsNetwork::flush_output() {
   if (connections_.write_connections() || !failures_.empty() || !messages_to_self_.empty())
     return 0;
-  return timers_.empty() ? kNoDeadline : timers_.begin()->first;
+  return std::min(get_expiry_deadline_ns(), timers_.empty() ? kNoDeadline : timers_.begin()->first);
 }
 
 void TlsNetwork::handle_input(TlsConnection& connection) {

@@ -36,7 +36,7 @@ struct NetworkLimits {
   size_t server_queue_bytes = 256 << 20;
   // While more is queued for all clients together, those with the longest queues are disconnected.
   size_t total_client_queue_bytes = 128 << 20;
-  // Threads that take over the send calls while the loop is saturated. Servers set it;
+  // Threads that take over encryption and send calls while the loop is saturated. Servers set it;
   // a client sends too little to gain from them. See journal/network-threads.md.
   size_t sender_thread_count = 0;
 };
@@ -100,9 +100,13 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   void close_with_notice(TlsConnection& connection, const ConnectionError& error);
   void deliver_failures();
 
-  // Limits on clients, in tls_network_clients.cc. The first two return whether they closed it.
+  // Limits on keys and clients, in tls_network_clients.cc. The first three return whether they
+  // closed `connection`.
+  bool close_if_expired(TlsConnection& connection);
   bool close_if_revoked(TlsConnection& connection);
   bool close_if_over_limit(TlsConnection& connection);
+  void close_expired_connections();
+  Nanoseconds get_expiry_deadline_ns() const;
   void record_client_backlog(size_t byte_count);
   void close_longest_client_queues();
   std::vector<TlsConnection*> list_client_connections() const;
@@ -130,6 +134,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   WarningLimiter server_warnings_{loop_.get_clock()};
   WarningLimiter client_warnings_{loop_.get_clock()};
   std::vector<uint64_t> revoked_key_ids_;
+  int64_t next_expiry_seconds_ = INT64_MAX;  // At most the Unix time at which any link expires.
   absl::flat_hash_map<uint64_t, size_t> link_counts_by_key_;
   size_t unchecked_backlog_bytes_ = 0;  // Added since close_longest_client_queues.
 

@@ -1,4 +1,4 @@
-// TlsNetwork: revoked keys, and the limits that apply to all clients together.
+// TlsNetwork: expired and revoked keys, and the limits that apply to all clients together.
 #include <absl/algorithm/container.h>
 
 #include "io/tls_network.h"
@@ -8,6 +8,9 @@ namespace {
 
 // A key with fewer connections may use a reserve, so that one key cannot lock the others out.
 constexpr size_t kReservedLinkCountPerKey = 4;
+
+// The loop's timeout does not follow a step of the wall clock, nor count a suspension.
+constexpr int64_t kMaxExpiryCheckIntervalSeconds = 60;
 
 size_t get_queue_size(const TlsConnection* connection) {
   return connection->stream.get_queued_bytes();
@@ -19,6 +22,32 @@ void TlsNetwork::set_revoked_keys(const std::vector<uint64_t>& key_ids) {
   if (key_ids == revoked_key_ids_) return;
   revoked_key_ids_ = key_ids;
   for (TlsConnection* connection : list_client_connections()) close_if_revoked(*connection);
+}
+
+bool TlsNetwork::close_if_expired(TlsConnection& connection) {
+  const CertificateExpiry& expiry = connection.stream.get_expiry();
+  if (!expiry.has_passed()) {
+    next_expiry_seconds_ = std::min(next_expiry_seconds_, expiry.unix_seconds);
+    return false;
+  }
+  close_with_notice(connection, ConnectionError(format_expiry(expiry), FailureKind::kRejection));
+  return true;
+}
+
+void TlsNetwork::close_expired_connections() {
+  if (loop_.get_clock().get_wall_ns() / kSecond < next_expiry_seconds_) return;
+  next_expiry_seconds_ = INT64_MAX;
+  for (const auto& [link, connection] :
+       std::vector(established_links_.begin(), established_links_.end())) {
+    close_if_expired(*connection);
+  }
+}
+
+Nanoseconds TlsNetwork::get_expiry_deadline_ns() const {
+  const Nanoseconds wall_ns = loop_.get_clock().get_wall_ns();
+  const int64_t check_seconds =
+      std::min(next_expiry_seconds_, wall_ns / kSecond + kMaxExpiryCheckIntervalSeconds);
+  return get_now_ns() + (check_seconds * kSecond - wall_ns);
 }
 
 bool TlsNetwork::close_if_revoked(TlsConnection& connection) {

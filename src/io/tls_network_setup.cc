@@ -99,7 +99,7 @@ void TlsNetwork::send_hello(TlsConnection& connection, const Link& link) {
 
 void TlsNetwork::handle_hello(TlsConnection& connection, const Hello& hello) {
   if (connection.peer_hello) throw DecodeError("repeated hello");
-  if (close_if_revoked(connection)) return;
+  if (close_if_expired(connection) || close_if_revoked(connection)) return;
   validate_hello(hello, connection.peer.role, self_);
   const Link link(hello.source, hello.traffic_class);
   if (const std::optional<Link> requested_link = pending_connections_.at(&connection).link) {

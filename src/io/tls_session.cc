@@ -55,6 +55,11 @@ ConnectionError make_protocol_error(std::string_view cause, bool is_peer_authent
 // Describes the alert that a peer has sent.
 ConnectionError make_alert_error(int description, bool is_peer_authenticated) {
   const std::string alert = fmt::format("alert {}", SSL_alert_desc_string_long(description));
+  if (description == SSL_AD_CERTIFICATE_EXPIRED) {
+    return ConnectionError(
+        fmt::format("the peer reports that our key or its CA has expired; {}", kExpiryAdvice),
+        FailureKind::kRejection);
+  }
   if ((description >= SSL_AD_BAD_CERTIFICATE && description <= SSL_AD_CERTIFICATE_UNKNOWN) ||
       description == SSL_AD_UNKNOWN_CA || description == SSL_AD_DECRYPT_ERROR) {
     return ConnectionError(
@@ -89,6 +94,7 @@ bool TlsSession::advance_handshake(std::string_view& input, ByteQueue& output) {
 }
 
 bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
+  if (!answers_.is_empty()) output.append(answers_.take_contents().get_bytes());
   bio_buffers = {{}, &output};
   if (record_count_ >= max_records_per_key_ &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
@@ -103,9 +109,8 @@ bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
   return is_written;
 }
 
-void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext,
-                               ByteQueue& output) {
-  bio_buffers = {ciphertext, &output};
+void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext) {
+  bio_buffers = {ciphertext, &answers_};
   // Without read-ahead, libssl holds at most one record, so no call is needed to find the end.
   for (size_t pending_size = 0; pending_size + bio_buffers.input.size() > 0;
        pending_size = SSL_pending(ssl_.get())) {
@@ -119,7 +124,8 @@ void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext
   }
 }
 
-void TlsSession::write_close_notify(ByteQueue& output) {
+void TlsSession::write_final_alert(ByteQueue& output) {
+  output.append(answers_.take_contents().get_bytes());
   bio_buffers = {{}, &output};
   if (SSL_shutdown(ssl_.get()) < 0) ERR_clear_error();
 }
@@ -140,7 +146,13 @@ void TlsSession::throw_error() const {
   const int reason = ERR_GET_REASON(ERR_peek_error());
   if (reason == 0) throw ConnectionError("connection closed by the peer");
   const std::string description = take_openssl_error();
-  if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
+  const long result = SSL_get_verify_result(ssl_.get());
+  if (result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID) {
+    throw ConnectionError(fmt::format("the peer's key or our ca_file is not valid now ({}); {}",
+                                      X509_verify_cert_error_string(result), kExpiryAdvice),
+                          FailureKind::kRejection);
+  }
+  if (result != X509_V_OK) {
     throw ConnectionError(fmt::format("the peer's certificate is not valid under our ca_file ({}): "
                                       "wrong key or another cluster",
                                       X509_verify_cert_error_string(result)),

@@ -11,8 +11,7 @@
 
 namespace canopy {
 
-// Only one thread at a time may use it. Methods append the records to send to `output`, which may
-// end with an alert when they throw ConnectionError. The session is unusable after that.
+// Not thread-safe. Methods append the records to send to `output`.
 class TlsSession {
  public:
   enum class Side : bool { kInitiator, kAcceptor };
@@ -21,7 +20,8 @@ class TlsSession {
   TlsSession(const TlsContext& context, Side side, uint64_t max_records_per_key = 1 << 23);
 
   // Removes handshake records from `input`. Returns whether the handshake has finished; what then
-  // remains in `input` is for decrypt_bytes. An initiator starts with empty input.
+  // remains in `input` is for decrypt_bytes. An initiator starts with empty input. Throws
+  // ConnectionError; `output` may then end with an alert.
   bool advance_handshake(std::string_view& input, ByteQueue& output);
   // Whether an initiator's first bytes claim a server key. Unauthenticated: only for scheduling.
   static bool has_server_hint(std::string_view client_hello);
@@ -29,19 +29,22 @@ class TlsSession {
   // The methods below require a finished handshake.
 
   Identity get_peer_identity() const;  // Throws ConnectionError.
+  // The first expiry among the certificates of both sides and of their CA.
+  CertificateExpiry get_expiry() const { return find_first_expiry(*ssl_); }
   // Returns false, and encrypts nothing, after a failure or while a handshake message of the peer
   // is incomplete.
   [[nodiscard]] bool encrypt_bytes(std::string_view plaintext, ByteQueue& output);
   // Consumes all of `ciphertext`, which may end inside a record, and appends the authenticated
   // application data to `plaintext`. Throws ConnectionError for an invalid record or an alert.
-  void decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext, ByteQueue& output);
-  // Has no effect after a fatal alert.
-  void write_close_notify(ByteQueue& output);
+  void decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext);
+  // Writes the alert for the failure of decrypt_bytes, or else close_notify.
+  void write_final_alert(ByteQueue& output);
 
  private:
   [[noreturn]] void throw_error() const;
 
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  ByteQueue answers_;  // Records that libssl wrote during decrypt_bytes. They are sent first.
   uint64_t max_records_per_key_;
   uint64_t record_count_ = 0;  // Written with the current key.
 };

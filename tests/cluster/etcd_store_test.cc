@@ -1,11 +1,13 @@
 #include "io/etcd_store.h"
 
+#include <gmock/gmock.h>
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
 #include "cluster/cluster_fixture.h"
+#include "support/key_validity.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -98,6 +100,15 @@ TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
   EXPECT_FALSE(try_read());
   start_etcd();
   EXPECT_EQ(try_read().value().value, "durable");
+}
+
+TEST_F(EtcdStoreTest, StopsUsingConnectionWhenKeyExpires) {
+  const time_t expiry = set_remaining_validity(get_path() / "etcd/keys", "controller", 4);
+  open_store({address_}, controller_keys_);
+  EXPECT_TRUE(try_read());
+  ASSERT_TRUE(wait_until([&] { return time(nullptr) > expiry + 1; }));
+  EXPECT_FALSE(try_read());
+  EXPECT_THAT(store_->get_failure_cause(), testing::HasSubstr("has expired"));
 }
 
 TEST_F(EtcdStoreTest, RepeatsRequestAtNextEndpointAfterRefusalOrSilence) {

@@ -22,7 +22,12 @@ inline std::string fetch_close_cause(const TlsFiles& key, const std::string& add
   std::string cause;
   const bool is_closed = run_nodes_until(nodes, [&] {
     std::array<char, 4096> buffer{};
-    if (!stream || stream->receive_input(buffer) == 0) return false;
+    if (!stream) return false;
+    try {
+      stream->receive_input(buffer);
+    } catch (const ConnectionError& error) {
+      cause = error.what();  // Replaced by a CloseNotice that precedes it.
+    }
     stream->consume_frames([&](bool /*is_control*/, std::string_view frame) {
       cause = std::get<CloseNotice>(decode_control_frame(frame)).cause;
     });

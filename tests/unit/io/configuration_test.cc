@@ -5,6 +5,7 @@
 
 #include "io/certificates.h"
 #include "io/tls_context.h"
+#include "support/key_validity.h"
 #include "support/temporary_directory.h"
 
 namespace canopy {
@@ -134,6 +135,22 @@ TEST_F(ConfigurationTest, NamesExpiredCertificate) {
   issue_cluster_key(keys, keys, "old", {.role = Role::kClient}, /*validity_days=*/-1);
   EXPECT_THAT([&] { return TlsContext(get_key_files(keys, "old")); },
               throws_error("old.crt has expired"));
+}
+
+TEST_F(ConfigurationTest, NamesExpiredAuthority) {
+  const auto& keys = directory_.get_path();
+  generate_cluster_keys(keys);
+  set_remaining_validity(keys, "ca", -1);
+  EXPECT_THAT([&] { return TlsContext(get_key_files(keys, "client")); },
+              throws_error("ca.crt has expired"));
+}
+
+TEST_F(ConfigurationTest, IssuesNoKeyThatOutlastsItsAuthority) {
+  const auto& keys = directory_.get_path();
+  generate_cluster_keys(keys);
+  issue_cluster_key(keys, keys, "long", {.role = Role::kClient}, /*validity_days=*/30 * 365);
+  EXPECT_EQ(read_certificate_summary(keys / "long.crt").expiry_date,
+            read_certificate_summary(keys / "client.crt").expiry_date);
 }
 
 TEST_F(ConfigurationTest, NamesUnusableKeyFile) {

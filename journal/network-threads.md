@@ -48,6 +48,8 @@ So the threads have no clear cost when servers share cores. Server CPU µs per o
 
 ## TLS records
 
+This layer was later [replaced by libssl](tls-records.md).
+
 An `SSL` object cannot read on one thread and write on another, and this kernel has no TLS module. So libssl now performs only the
 handshake, and `TlsRecordReader` and `TlsRecordWriter` continue with its traffic secrets and libcrypto's AES-GCM. The bytes on the wire
 are unchanged, which the tests check against libssl in both directions.

@@ -32,7 +32,8 @@ The pipelined goal is met. The 70% goal is not shown: the result depends on the 
 connections has 67% of the samples in the kernel, 14% in libcrypto, 10% in libssl and 5% in the transport itself.
 Trivial OpenSSL accessors rank high, which suggests cache misses on per-connection state, not cipher time. Protecting
 records outside libssl, with exported traffic keys, could save its 10% and part of libcrypto's share. That was not built:
-it means maintaining a TLS record layer. It was built later, for [network threads](network-threads.md).
+it means maintaining a TLS record layer. It was built later, for [network threads](network-threads.md), and then
+[removed](tls-records.md).
 
 Reads from clients stop after 500 µs, but the sends that they cause are not counted. An echo turn with one request per
 message therefore takes 2 to 3 ms; a pipelined one takes 0.3 to 0.45 ms.

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
 constexpr std::string_view kValuesKey = "clocks";
 constexpr int kInodeShardBits = 16;
-constexpr Nanoseconds kMaxClientLeadNs = 600 * kSecond;
 // Bounds how far the logical time of an idle cluster regresses in a restart.
 constexpr Nanoseconds kIdleLogIntervalNs = 30 * kSecond;
 
@@ -31,7 +31,23 @@ Nanoseconds ShardClocks::issue_hybrid_time() {
 }
 
 void ShardClocks::observe_wall_time() {
-  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, context_.clock.get_wall_ns() - 1);
+  const Nanoseconds wall_ns = context_.clock.get_wall_ns();
+  Nanoseconds& time_ns = values_.hybrid_time_ns;
+  if (time_ns > wall_ns + kWrongHybridLeadNs &&
+      time_ns > context_.clock.get_latest_wall_ns() + kWrongHybridLeadNs) {
+    mark_trace_point("clock.stepped_back");
+    ++step_back_count_;
+    time_ns = 0;
+  }
+  time_ns = std::max(time_ns, wall_ns - 1);
+}
+
+uint32_t ShardClocks::get_issuer_id() const {
+  return step_back_count_ << kInodeShardBits | context_.shard;
+}
+
+ShardId ShardClocks::get_issuer_shard(uint32_t issuer_id) {
+  return issuer_id % (1U << kInodeShardBits);
 }
 
 uint64_t ShardClocks::allocate_inode_number() {
@@ -39,7 +55,7 @@ uint64_t ShardClocks::allocate_inode_number() {
 }
 
 void ShardClocks::observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms) {
-  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, hybrid_time_ns);
+  observe_hybrid_time(hybrid_time_ns);
   // Without this, the time since the last turn would be added on top of the peer's value.
   advance_logical_time(context_.clock.get_monotonic_ns());
   if (logical_time_ms > values_.logical_time_ms) {
@@ -48,10 +64,11 @@ void ShardClocks::observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logica
   }
 }
 
-void ShardClocks::observe_client_time(Nanoseconds hybrid_time_ns) {
-  if (hybrid_time_ns <= values_.hybrid_time_ns) return;
-  const Nanoseconds limit_ns = context_.clock.get_wall_ns() + kMaxClientLeadNs;
-  values_.hybrid_time_ns = std::max(values_.hybrid_time_ns, std::min(hybrid_time_ns, limit_ns));
+void ShardClocks::observe_hybrid_time(Nanoseconds hybrid_time_ns) {
+  if (hybrid_time_ns > values_.hybrid_time_ns &&
+      hybrid_time_ns <= context_.clock.get_latest_wall_ns() + kMaxHybridLeadNs) {
+    values_.hybrid_time_ns = hybrid_time_ns;
+  }
 }
 
 void ShardClocks::raise_retry_watermark(uint64_t watermark_ms) {

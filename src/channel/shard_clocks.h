@@ -1,4 +1,4 @@
-// A shard's monotonic values: its two logical clocks, the retry watermark and inode numbers.
+// A shard's two logical clocks, the retry watermark and inode numbers.
 #pragma once
 
 #include "channel/shard_context.h"
@@ -6,18 +6,21 @@
 namespace canopy {
 
 // The values are logged with every turn that writes, so none that a record depends on can regress
-// in a failover.
+// in a failover. Only the hybrid time can go back: when it is found to be far in the future.
 class ShardClocks {
  public:
   explicit ShardClocks(ShardContext& context);
 
-  // A wall-like time above every time that this shard has issued or observed.
+  // A wall-like time above every plausible time that this shard has issued or observed.
   Nanoseconds issue_hybrid_time();
-  // Makes the next hybrid time at least the current wall time.
+  // Makes the next hybrid time at least the wall time, and at most kWrongHybridLeadNs ahead of it.
   void observe_wall_time();
   // issue_hybrid_time without reading the clock, for a step that follows observe_wall_time closely.
   Nanoseconds issue_next_hybrid_time() { return ++values_.hybrid_time_ns; }
   Nanoseconds get_hybrid_time() const { return values_.hybrid_time_ns; }
+  // Distinguishes equal hybrid times: the shard, and how often its time went back in this epoch.
+  uint32_t get_issuer_id() const;
+  static ShardId get_issuer_shard(uint32_t issuer_id);
   // Cluster uptime: advances with the monotonic clock and follows the fastest peer.
   uint64_t get_logical_time_ms() const { return values_.logical_time_ms; }
   // Retry records of requests with an earlier logical time may have been dropped.
@@ -26,8 +29,8 @@ class ShardClocks {
   uint64_t get_allocated_inode_count() const { return values_.allocated_inode_count; }
 
   void observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms);
-  // Bounds the step, because a client is not trusted.
-  void observe_client_time(Nanoseconds hybrid_time_ns);
+  // Ignores a time that is over kMaxHybridLeadNs ahead of the wall clock.
+  void observe_hybrid_time(Nanoseconds hybrid_time_ns);
   void raise_retry_watermark(uint64_t watermark_ms);
   void raise_allocated_inode_count(uint64_t count);
 
@@ -45,6 +48,7 @@ class ShardClocks {
  private:
   ShardContext& context_;
   Values values_;
+  uint32_t step_back_count_ = 0;
   Nanoseconds advanced_at_ns_;
   Nanoseconds logged_at_ns_;
 };

@@ -136,7 +136,11 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   decoder.read_into(header);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   if (header.has_times()) {
-    hybrid_time_ns_ = std::max(hybrid_time_ns_, header.hybrid_time_ns);
+    const bool has_stepped_back = header.logical_time_ms >= logical_time_ms_ &&
+                                  header.hybrid_time_ns < hybrid_time_ns_ - kWrongHybridLeadNs;
+    if (has_stepped_back || header.hybrid_time_ns > hybrid_time_ns_) {
+      hybrid_time_ns_ = header.hybrid_time_ns;
+    }
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
     logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetime;
   }

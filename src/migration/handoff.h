@@ -5,14 +5,9 @@
 #include <vector>
 
 #include "channel/peer_messenger.h"
+#include "transaction/directory_time.h"
 
 namespace canopy {
-
-struct DirectoryTime {
-  std::string placement;
-  Nanoseconds time_ns = 0;
-};
-CANOPY_FIELDS(DirectoryTime, placement, time_ns)
 
 // From the exporter's log entry to the importer's, this message is the only copy of the range.
 struct Handoff {

@@ -32,6 +32,7 @@ enum class MessageType : uint8_t {
   kClusterMapUpdate = 14,    // MapUpdate.
   kSubscribeHints = 15,      // ShardId, subscription id. Has no reply.
   kPushedHints = 16,         // Subscription id, PushedHints.
+  kClockSample = 17,         // ClockSample. Between servers.
 };
 
 CANOPY_FIELDS(Location, base, path)
@@ -68,6 +69,11 @@ CANOPY_FIELDS(AttemptId, request, attempt)
 inline const Location& get_anchor_location(const Request& request) {
   return request.operation == Operation::kLink ? request.destination : request.location;
 }
+
+// A shard ignores a hybrid time that is further ahead of its wall clock.
+inline constexpr Nanoseconds kMaxHybridLeadNs = kSecond;
+// A hybrid time that is further ahead stems from wrong clocks, and its holder discards it.
+inline constexpr Nanoseconds kWrongHybridLeadNs = 2 * kMaxHybridLeadNs;
 
 struct ClientRequest {
   AttemptId id;

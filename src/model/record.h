@@ -67,7 +67,7 @@ struct Inode {
 struct Reference {
   InodeAddress address;
   uint32_t file_type = 0;      // The S_IFMT bits.
-  Nanoseconds created_ns = 0;  // Distinguishes this entry from an earlier one of the same inode.
+  Nanoseconds created_ns = 0;  // The inode's ctime, which differs for its earlier entries.
 };
 CANOPY_FIELDS(Reference, address, file_type, created_ns)
 

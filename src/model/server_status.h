@@ -50,8 +50,10 @@ struct ServerStatus {
   std::string problem;  // What blocks its registration or a failover and what to do, or empty.
   Capacity capacity;
   uint64_t map_version = 0;
+  Nanoseconds clock_offset_ns = 0;  // Of its wall clock from the median that it uses instead.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
-                         sync_count, commit_latency, problem, capacity, map_version)
+                         sync_count, commit_latency, problem, capacity, map_version,
+                         clock_offset_ns)
 
 }  // namespace canopy

@@ -2,14 +2,28 @@
 
 namespace canopy {
 
+Nanoseconds compute_next_time(Execution& execution, const Inode& inode, Nanoseconds previous_ns) {
+  return execution.get_time_after(std::min(previous_ns, inode.attributes.ctime_ns));
+}
+
+void raise_ctime(Execution& execution, Inode& inode) {
+  inode.attributes.ctime_ns = execution.get_time_after(inode.attributes.ctime_ns);
+}
+
 void update_node(Execution& execution, Node& node) {
-  node.inode.attributes.ctime_ns = execution.get_time_ns();
+  raise_ctime(execution, node.inode);
   execution.write_record(node.key, encode_record(node.inode));
 }
 
-std::string make_reference(Execution& execution, const Node& node) {
+void write_entry(Execution& execution, const Node& directory, std::string_view key,
+                 std::string value) {
+  execution.write_entry(key, std::move(value), directory.inode.attributes.ctime_ns);
+}
+
+std::string make_reference(const Node& node) {
+  const Attributes& attributes = node.inode.attributes;
   return encode_record(
-      Reference{node.get_address(), node.inode.attributes.mode & S_IFMT, execution.get_time_ns()});
+      Reference{node.get_address(), attributes.mode & S_IFMT, attributes.ctime_ns});
 }
 
 Status separate_node(Execution& execution, Node& node) {
@@ -17,7 +31,7 @@ Status separate_node(Execution& execution, Node& node) {
   std::string inode_key = make_inode_key(node.key, node.get_inode_number());
   RETURN_IF_ERROR(execution.read_record(inode_key).get_status());
   const std::string entry_key = std::exchange(node.key, std::move(inode_key));
-  execution.write_record(entry_key, make_reference(execution, node));
+  execution.write_record(entry_key, make_reference(node));
   return {};
 }
 

@@ -17,6 +17,8 @@ class Clock {
   virtual Nanoseconds get_monotonic_ns() const = 0;
   // Time since 1970. May jump in either direction.
   virtual Nanoseconds get_wall_ns() const = 0;
+  // The latest time that it may be. Exceeds get_wall_ns while the clock's sources disagree.
+  virtual Nanoseconds get_latest_wall_ns() const { return get_wall_ns(); }
   // Total time that the event loop has spent working, as opposed to waiting for events.
   virtual Nanoseconds get_busy_ns() const = 0;
 };

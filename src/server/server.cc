@@ -39,6 +39,7 @@ class Server::Components {
                  .network = network,
                  .log_store = log_store_,
                  .log_event = settings.log_event},
+        cluster_clock_(clock, network),
         controller_link_(settings_, clock, network),
         publisher_(get_map(), network),
         router_(settings.server, get_map(), network) {
@@ -67,6 +68,7 @@ class Server::Components {
     }
     status.capacity = process_.capacity;
     status.map_version = get_map().version;
+    status.clock_offset_ns = cluster_clock_.get_local_offset_ns();
     settings_.add_process_usage(status);
     return status;
   }
@@ -105,6 +107,7 @@ class Server::Components {
     if (process_.is_heartbeat_due) {
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
       connect_to_next_peers();
+      cluster_clock_.send_due_queries();
       process_.capacity = settings_.measure_capacity();
       log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
       controller_link_.check_not_superseded();
@@ -138,7 +141,8 @@ class Server::Components {
   ShardHost* add_host(RecoveredReplica replica) {
     std::unique_ptr<ShardHost>& host = hosts_[replica.shard];
     host = std::make_unique<ShardHost>(
-        HostContext{settings_, get_map(), process_, router_, commit_latency_}, std::move(replica));
+        HostContext{settings_, get_map(), process_, cluster_clock_, router_, commit_latency_},
+        std::move(replica));
     return host.get();
   }
 
@@ -188,6 +192,9 @@ class Server::Components {
       host->get_replica().handle_message(sender.node.index, epoch, message);
     } else if (type == MessageType::kShardMessages) {
       handle_shard_input(sender, type, decoder);
+    } else if (type == MessageType::kClockSample) {
+      cluster_clock_.handle_message(sender.node.index,
+                                    decode<ClockSample>(decoder.get_remainder()));
     } else if (type == MessageType::kRelayedReply) {
       const auto client = decoder.read<NodeId>();
       network_.send(client, TrafficClass::kClient, decoder.get_remainder());
@@ -215,6 +222,7 @@ class Server::Components {
     const std::optional<MapChange> change = controller_link_.handle_message(message);
     if (!change) return;
     for (const ShardId shard : change->changed_shards) apply_shard_entry(shard);
+    cluster_clock_.set_peers(list_replica_peers());
     for (const auto& [shard, host] : hosts_) {
       host->handle_map_change(change->new_epoch_shards);
       if (shard < get_map().shards.size()) connect_to_members(get_map().shards[shard]);
@@ -233,6 +241,17 @@ class Server::Components {
       host->get_replica().remove_data();
       hosts_.erase(shard);
     }
+  }
+
+  // The other servers that hold a replica of one of this server's shards.
+  std::set<ServerId> list_replica_peers() const {
+    std::set<ServerId> peers;
+    for (const auto& [shard, host] : hosts_) {
+      if (shard >= get_map().shards.size()) continue;
+      for (const ServerId server : list_hosts(get_map().shards[shard])) peers.insert(server);
+    }
+    peers.erase(settings_.server);
+    return peers;
   }
 
   // Keeps the handshake between two backups out of a failover.
@@ -286,6 +305,7 @@ class Server::Components {
   Network& network_;
   LogStore log_store_;
   ProcessContext process_;
+  ClusterClock cluster_clock_;
   ControllerLink controller_link_;
   MapPublisher publisher_;
   MessageRouter router_;

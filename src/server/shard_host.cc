@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/membership.h"
 #include "runtime/trace_point.h"
 #include "server/output_queue.h"
 #include "shard/shard.h"
@@ -21,7 +22,7 @@ struct ShardHost::Execution {
                .shard_count = static_cast<uint32_t>(context.map.shards.size()),
                .random_seed = context.settings.random_seed ^ (replica.get_epoch() << 32 | shard_id),
                .retransmit_interval_ns = context.settings.shard.retransmit_interval_ns,
-               .clock = context.process.clock,
+               .clock = context.clock,
                .store = store,
                .output = output},
               context.settings.shard, context.settings.balancer) {}
@@ -168,6 +169,10 @@ Nanoseconds ShardHost::finish_turn() {
   if (primary == nullptr || !primary->is_serving()) return deadline_ns;
 
   if (!execution_) {
+    // The local clock alone could be wrong. A voter that gave this primary its majority answers.
+    if (!context_.clock.has_sample() && list_voters(context_.map.shards[shard_]).size() > 1) {
+      return deadline_ns;
+    }
     start_execution();
     is_executing_ = true;
     return finish_turn();  // Logs the constructor's changes before any scan can see them.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "replication/replica.h"
+#include "server/cluster_clock.h"
 #include "server/message_router.h"
 #include "server/server.h"
 #include "server/shard_input.h"
@@ -17,6 +18,7 @@ struct HostContext {
   const ServerSettings& settings;
   const ClusterMap& map;
   ProcessContext& process;
+  const ClusterClock& clock;
   MessageRouter& router;
   DurationHistogram& commit_latency;
 };

@@ -6,9 +6,9 @@ namespace canopy {
 
 void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
   Transaction& transaction = task->transaction;
-  transport_.clocks.observe_client_time(transaction.client_request.hybrid_time_ns);
+  transport_.clocks.observe_hybrid_time(transaction.client_request.hybrid_time_ns);
   if (batch_.is_empty()) transport_.clocks.observe_wall_time();
-  transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.context.shard,
+  transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.clocks.get_issuer_id(),
                     transport_.context.epoch};
   record_access(transaction.client_request.anchor, transaction.client_request);
   sampler_.record_request(transaction);

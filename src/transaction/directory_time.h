@@ -6,6 +6,12 @@
 
 namespace canopy {
 
+struct DirectoryTime {
+  std::string placement;
+  Nanoseconds time_ns = 0;
+};
+CANOPY_FIELDS(DirectoryTime, placement, time_ns)
+
 inline std::string encode_directory_time(Nanoseconds time_ns) {
   std::string value;
   append_big_endian64(value, time_ns);
@@ -25,6 +31,13 @@ inline Nanoseconds get_directory_time(const StateStore& state, std::string_view 
 inline void raise_directory_time(LoggedStore& store, std::string_view placement,
                                  Nanoseconds time_ns) {
   if (time_ns <= get_directory_time(store.get_state(), placement)) return;
+  store.put_record(Table::kDirectoryTime, placement, encode_directory_time(time_ns));
+}
+
+// For a change of an entry at `time_ns`. Alters the time even if it is in the future.
+inline void advance_directory_time(LoggedStore& store, std::string_view placement,
+                                   Nanoseconds time_ns) {
+  time_ns = std::max(time_ns, get_directory_time(store.get_state(), placement) + 1);
   store.put_record(Table::kDirectoryTime, placement, encode_directory_time(time_ns));
 }
 

@@ -298,9 +298,9 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
     }
     transport_.router.send_to_key(lock.key, unlock);
   }
-  if (has_writes && execution.get_removed_placement()) {
-    const std::string& placement = *execution.get_removed_placement();
-    transport_.router.send_to_key(placement, DirectoryRemoval{placement, execution.get_time_ns()});
+  if (has_writes && execution.get_removed_directory()) {
+    const auto& [placement, time_ns] = *execution.get_removed_directory();
+    transport_.router.send_to_key(placement, DirectoryRemoval{placement, time_ns});
   }
   gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
 

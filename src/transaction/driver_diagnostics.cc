@@ -19,7 +19,7 @@ std::vector<ShardId> TransactionDriver::list_awaited_shards(const Task& task) co
     }
   } else if (task.wait_cause == WaitCause::kLock) {
     if (const auto holder = sources_.records.find_lock_holder(key)) {
-      shards.push_back(holder->shard);
+      shards.push_back(holder->get_shard());
     }
   } else if (!key.empty()) {
     shards.push_back(transport_.ownership.get_map().find_owner(key).shard);

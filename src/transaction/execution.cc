@@ -143,8 +143,9 @@ void Execution::write_record(std::string_view key, std::string value) {
   set_write(key, {std::move(value), 0});
 }
 
-void Execution::write_entry(std::string_view key, std::string value) {
-  set_write(key, {std::move(value), get_time_ns()});
+void Execution::write_entry(std::string_view key, std::string value,
+                            Nanoseconds directory_ctime_ns) {
+  set_write(key, {std::move(value), get_time_after(directory_ctime_ns)});
 }
 
 Nanoseconds Execution::get_time_ns() {

@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/result.h"
+#include "transaction/directory_time.h"
 #include "transaction/grant_cache.h"
 #include "transaction/task.h"
 #include "transaction/transaction_settings.h"
@@ -95,15 +96,23 @@ class Execution {
   // Each requires an earlier read_record(key). An empty `value` erases the record. Writes take
   // effect only if the operation succeeds, and are not visible to its own reads.
   void write_record(std::string_view key, std::string value);
-  // Like write_record, and also updates the mtime of the entry's directory.
-  void write_entry(std::string_view key, std::string value);
-  void erase_directory_time(std::string_view placement) { removed_placement_ = placement; }
+  // Like write_record, and also updates the mtime of the entry's directory, whose inode has
+  // `directory_ctime_ns`.
+  void write_entry(std::string_view key, std::string value, Nanoseconds directory_ctime_ns);
+  // `time_ns` is the DirectoryScan::time_ns of the removed directory.
+  void erase_directory_time(std::string_view placement, Nanoseconds time_ns) {
+    removed_directory_ = {std::string(placement), get_time_after(time_ns)};
+  }
   // Promises that this run will write nothing, so that its remote reads need no locks.
   void declare_read_only() { is_read_only_ = true; }
 
   const ClientRequest& get_client_request() const { return transaction_.client_request; }
   // The timestamp of the operation's writes.
   Nanoseconds get_time_ns();
+  // The same for a time that replaces `previous_ns`, which wrong clocks may have put in the future.
+  Nanoseconds get_time_after(Nanoseconds previous_ns) {
+    return std::max(get_time_ns(), previous_ns + 1);
+  }
   uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }
   uint64_t allocate_inode_number() { return transport_.clocks.allocate_inode_number(); }
   // Reports the directory in which the client should have placed the anchor.
@@ -113,7 +122,7 @@ class Execution {
   uint32_t get_read_count() const { return read_count_; }
   const Blocker& get_blocker() const { return blocker_; }
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
-  const std::optional<std::string>& get_removed_placement() const { return removed_placement_; }
+  const std::optional<DirectoryTime>& get_removed_directory() const { return removed_directory_; }
   const std::optional<PlacementHint>& get_placement_hint() const { return placement_hint_; }
 
  private:
@@ -143,7 +152,7 @@ class Execution {
   Nanoseconds time_ns_ = 0;
   Blocker blocker_;
   absl::InlinedVector<Access, 4> accesses_;
-  std::optional<std::string> removed_placement_;
+  std::optional<DirectoryTime> removed_directory_;
   std::optional<PlacementHint> placement_hint_;
 };
 

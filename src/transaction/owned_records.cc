@@ -10,7 +10,7 @@ void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) 
   CHECK_INVARIANT(ownership_.owns_key(key), "shard={} writes key={}, which it does not own",
                   context_.shard, format_key(key));
   if (write.directory_time_ns != 0) {
-    raise_directory_time(context_.store, get_placement(key), write.directory_time_ns);
+    advance_directory_time(context_.store, get_placement(key), write.directory_time_ns);
   }
   if (write.value.empty()) {
     context_.store.erase_record(get_record_table(key), key);

@@ -13,12 +13,13 @@ namespace canopy {
 // Also the priority for wait-die: the lower id is older. Kept across restarts.
 struct TransactionId {
   Nanoseconds start_time_ns = 0;  // Hybrid time.
-  ShardId shard = 0;
+  uint32_t issuer_id = 0;         // ShardClocks::get_issuer_id.
   Epoch epoch = 0;
 
+  ShardId get_shard() const { return ShardClocks::get_issuer_shard(issuer_id); }
   auto operator<=>(const TransactionId&) const = default;
 };
-CANOPY_FIELDS(TransactionId, start_time_ns, shard, epoch)
+CANOPY_FIELDS(TransactionId, start_time_ns, issuer_id, epoch)
 
 // Throughout this layer, the empty value stands for an absent record.
 struct HeldLock {

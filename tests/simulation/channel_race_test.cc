@@ -179,16 +179,6 @@ TEST_F(ChannelRaceTest, MergedRowKeepsTheHigherGeneration) {
   EXPECT_EQ(wait_for_error(stat), 0);
 }
 
-TEST_F(ChannelRaceTest, ClientAdvancesTheClockByAtMostTenMinutes) {
-  get_host(make_server_node(kShardA)).shift_wall_clock(100'000 * kSecond);
-  filter_messages(FilterAction::kHold, [](const MessageView& message) {
-    return get_message_type(message) == MessageType::kShardMessages;
-  });
-  require_success(make_create("/a/future"));
-  const Nanoseconds time_ns = require_success(make_create("/b/g")).attributes.mtime_ns;
-  EXPECT_NEAR(time_ns - get_host(make_server_node(kShardB)).get_wall_ns(), 600 * kSecond, kSecond);
-}
-
 struct LostRangeHintTest : ChannelRaceTest {
   // Leaves the subject client's cache pointing at kShardA, and the map of kShardA at kShardB.
   LostRangeHintTest() {

@@ -174,6 +174,28 @@ void check_change_times(const SimulatedCluster& cluster) {
   }
 }
 
+// No single clock decides: a time needs two servers whose clocks have been about that far ahead.
+void check_times_are_not_ahead(SimulatedCluster& cluster) {
+  Nanoseconds tolerance_ns = 300 * kMillisecond;
+  std::vector<Nanoseconds> offsets_ns(cluster.get_server_count());
+  for (ServerId server = 0; server < offsets_ns.size(); ++server) {
+    const SimulatedHost& host = cluster.get_host(make_server_node(server));
+    offsets_ns[server] = host.get_max_wall_offset_ns();
+    tolerance_ns += host.get_monotonic_gain_ns();
+  }
+  std::ranges::sort(offsets_ns, std::greater());
+  const size_t rank = cluster.get_options().server_count == 1 ? 0 : 1;
+  for (const checker::Call& call : cluster.get_history()) {
+    const Nanoseconds lead_ns =
+        call.response.attributes.ctime_ns -
+        cluster.get_client().get_return_times_ns().at(&call - cluster.get_history().data()) -
+        offsets_ns[rank];
+    if (call.response.error != 0 || lead_ns <= tolerance_ns) continue;
+    throw SimulationFailure(fmt::format("a ctime is {} ns ahead of all clocks but one:\n{}",
+                                        lead_ns, format_call(call)));
+  }
+}
+
 }  // namespace
 
 std::string describe_activity(SimulatedCluster& cluster) {
@@ -217,6 +239,7 @@ void verify_cluster(SimulatedCluster& cluster) {
   }
   check_linearizability(cluster);
   check_change_times(cluster);
+  check_times_are_not_ahead(cluster);
 }
 
 }  // namespace canopy::simulation

@@ -24,7 +24,7 @@ void wait_until_quiescent(SimulatedCluster& cluster);
 
 // Waits until the cluster is quiescent. Then requires that fsck finds no problem, that no request
 // waits in a shard, that the history, extended by a read of the whole tree, is linearizable, and
-// that no inode's ctime decreases.
+// that no inode's ctime decreases or follows the clock of a single server into the future.
 void verify_cluster(SimulatedCluster& cluster);
 
 }  // namespace canopy::simulation

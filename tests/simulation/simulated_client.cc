@@ -78,12 +78,14 @@ SimulatedClient::Callback SimulatedClient::record_call(const Request& request,
        .start_time = ++history_.event_count,
        .client =
            static_cast<uint32_t>(get_node().index) * kMaxLogicalClientCount + logical_client});
+  history_.return_times_ns.push_back(0);
   if (history_.log_event) history_.log_event("call " + format_call(history_.calls.back()));
   return [this, index = history_.calls.size() - 1,
           callback = std::move(callback)](const Response& response) {
     checker::Call& call = history_.calls[index];
     call.response = response;
     call.end_time = ++history_.event_count;
+    history_.return_times_ns[index] = scheduler_.get_now_ns();
     if (history_.log_event) history_.log_event("return " + format_call(call));
     callback(response);
   };

@@ -16,6 +16,7 @@ using Future = std::shared_ptr<std::optional<T>>;
 struct History {
   bool is_enabled = true;
   std::vector<checker::Call> calls;
+  std::vector<Nanoseconds> return_times_ns;  // Of `calls`, in simulated time.
   int64_t event_count = 0;
   std::function<void(const std::string&)> log_event;  // Receives each call and return, if set.
 };
@@ -45,6 +46,7 @@ class SimulatedClient {
   AdminReply execute_admin_request(ShardId shard, const AdminRequest& request);
   // Its calls run the simulation, and are not recorded in the history.
   BlockingClient make_blocking_client();
+  const std::vector<Nanoseconds>& get_return_times_ns() const { return history_.return_times_ns; }
   // Makes one attempt, and ignores its outcome.
   void send_controller_request(const ControllerRequest& request);
 

@@ -48,6 +48,8 @@ void SimulatedHost::set_paused(bool is_paused) {
 }
 
 void SimulatedHost::set_clock_rate(int64_t percent) {
+  monotonic_gain_ns_ += std::max<Nanoseconds>(
+      0, (get_monotonic_ns() - uptime_ns_) - (get_simulated_ns() - rate_change_ns_));
   uptime_ns_ = get_monotonic_ns();
   rate_change_ns_ = get_simulated_ns();
   clock_rate_percent_ = percent;

@@ -38,7 +38,14 @@ class SimulatedHost final : public Clock {
   bool is_paused() const { return is_paused_; }
   // The speed of the monotonic clock from now on, relative to simulated time. 0 stops it.
   void set_clock_rate(int64_t percent);
-  void shift_wall_clock(Nanoseconds offset_ns) { wall_offset_ns_ += offset_ns; }
+  void shift_wall_clock(Nanoseconds offset_ns) {
+    wall_offset_ns_ += offset_ns;
+    max_wall_offset_ns_ = std::max(max_wall_offset_ns_, wall_offset_ns_);
+  }
+  // The most by which the wall clock has exceeded the simulated time.
+  Nanoseconds get_max_wall_offset_ns() const { return max_wall_offset_ns_; }
+  // How much the monotonic clock has gained in the finished periods in which it ran fast.
+  Nanoseconds get_monotonic_gain_ns() const { return monotonic_gain_ns_; }
 
   // Runs `task` at the start of a turn after `delay_ns`, unless the process crashes first.
   void post_task(Nanoseconds delay_ns, std::function<void()> task);
@@ -64,6 +71,8 @@ class SimulatedHost final : public Clock {
   Nanoseconds rate_change_ns_ = 0;
   int64_t clock_rate_percent_ = 100;
   Nanoseconds wall_offset_ns_ = 1'800'000'000 * kSecond;
+  Nanoseconds max_wall_offset_ns_ = wall_offset_ns_;
+  Nanoseconds monotonic_gain_ns_ = 0;
   uint64_t crash_count_ = 0;  // Invalidates the events of earlier processes.
   bool is_paused_ = false;
   bool is_turn_scheduled_ = false;

@@ -51,7 +51,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   } else if (S_ISREG(mode) && context.has_flag(kWithContents)) {
     node.inode.file_state.emplace();
   }
-  execution.write_entry(node.key, encode_record(node.inode));
+  write_entry(execution, directory, node.key, encode_record(node.inode));
   describe_node(node, context.response);
   return {};
 }

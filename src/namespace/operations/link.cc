@@ -35,7 +35,8 @@ Status execute_link(OperationContext& context) {
   ++node.inode.attributes.link_count;
   context.update_entry_hint(node.inode, *name.get_value().directory, name.get_value().key);
   update_node(context.execution, node);
-  context.execution.write_entry(name.get_value().key, make_reference(context.execution, node));
+  write_entry(context.execution, *name.get_value().directory, name.get_value().key,
+              make_reference(node));
   describe_node(node, context.response);
   return {};
 }

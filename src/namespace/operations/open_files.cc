@@ -64,7 +64,7 @@ Status execute_call(OperationContext& context, const PublishContents& call) {
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
   Attributes& attributes = node.inode.attributes;
   attributes.size = call.may_shrink ? call.size : std::max(attributes.size, call.size);
-  attributes.mtime_ns = context.execution.get_time_ns();
+  attributes.mtime_ns = compute_next_time(context.execution, node.inode, attributes.mtime_ns);
   remove_privileges_on_write(context.user, node.inode);
   context.response.value = encode(++get_file_state(node).content_version);
   update_node(context.execution, node);

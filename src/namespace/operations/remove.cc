@@ -20,7 +20,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
   if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
   RETURN_IF_ERROR(drop_link(execution, node));
-  execution.write_entry(entry.key, {});
+  write_entry(execution, *parent.directory, entry.key, {});
   return {};
 }
 
@@ -31,7 +31,7 @@ Status prepare_directory_removal(Execution& execution, const Node& directory) {
   ASSIGN_OR_RETURN(
       scan, execution.scan_directory(directory.key, {QueryKind::kEmptiness, placement, 0, 1}));
   if (!scan.entries.empty()) return {ENOTEMPTY};
-  execution.erase_directory_time(placement);
+  execution.erase_directory_time(placement, scan.time_ns);
   return {};
 }
 

@@ -69,14 +69,14 @@ void move_node(Execution& execution, Node node, const Side& destination) {
     execution.write_record(make_inode_key(entry_key, inode_number), {});
     execution.write_record(make_inode_key(node.key, inode_number),
                            encode_record(Forwarding{entry_key, execution.get_logical_time_ms()}));
-    node.inode.attributes.ctime_ns = execution.get_time_ns();
-    execution.write_entry(entry_key, encode_record(node.inode));
+    raise_ctime(execution, node.inode);
+    write_entry(execution, destination.get_directory(), entry_key, encode_record(node.inode));
     return;
   }
   node.key = make_inode_key(node.key, inode_number);
   if (node.inode.is_directory()) node.inode.parent = destination.get_directory().get_address();
   update_node(execution, node);
-  execution.write_entry(entry_key, make_reference(execution, node));
+  write_entry(execution, destination.get_directory(), entry_key, make_reference(node));
 }
 
 Status exchange_nodes(Execution& execution, const Side& source, const Side& destination) {
@@ -92,7 +92,7 @@ Status replace_destination(Execution& execution, Side& source, Side& destination
     RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
   if (destination.node) RETURN_IF_ERROR(drop_link(execution, *destination.node));
   move_node(execution, std::move(*source.node), destination);
-  execution.write_entry(source.entry.key, {});
+  write_entry(execution, source.get_directory(), source.entry.key, {});
   return {};
 }
 

@@ -59,14 +59,17 @@ void apply_changes(const OperationContext& context, Inode& inode) {
   }
   if (context.has_flag(kSetSize)) attributes.size = request.size;
 
-  const Nanoseconds now_ns = context.execution.get_time_ns();
+  Execution& execution = context.execution;
   if (context.has_flag(kSetAtime | kSetAtimeNow)) {
-    attributes.atime_ns = context.has_flag(kSetAtimeNow) ? now_ns : request.atime_ns;
+    attributes.atime_ns = context.has_flag(kSetAtimeNow)
+                              ? compute_next_time(execution, inode, attributes.atime_ns)
+                              : request.atime_ns;
   }
   if (context.has_flag(kSetMtime | kSetMtimeNow | kSetSize)) {
     const bool is_explicit = context.has_flag(kSetMtime) && !context.has_flag(kSetMtimeNow);
-    attributes.mtime_ns = is_explicit ? request.mtime_ns : now_ns;
-    inode.mtime_set_ns = now_ns;
+    attributes.mtime_ns =
+        is_explicit ? request.mtime_ns : compute_next_time(execution, inode, attributes.mtime_ns);
+    inode.mtime_set_ns = execution.get_time_after(attributes.ctime_ns);
   }
 }
 
@@ -80,6 +83,10 @@ Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetUid | kSetGid)) RETURN_IF_ERROR(check_ownership(context, node.inode));
   if (context.has_flag(kSetAtime | kSetMtime | kSetAtimeNow | kSetMtimeNow)) {
     RETURN_IF_ERROR(check_times(context, node.inode));
+  }
+  // The new mtime must supersede every directory time, even one in the future.
+  if (context.has_flag(kSetMtime | kSetMtimeNow)) {
+    RETURN_IF_ERROR(add_entry_times(context.execution, node));
   }
   apply_changes(context, node.inode);
   update_node(context.execution, node);

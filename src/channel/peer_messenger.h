@@ -33,8 +33,10 @@ struct PeerHeader {
   Nanoseconds hybrid_time_ns = 0;
   uint64_t logical_time_ms = 0;
   uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
+  bool holds_replies = false;    // For one of the sender's cuts.
 };
-CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number)
+CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number,
+                         holds_replies)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
@@ -57,7 +59,10 @@ class PeerMessenger {
     queue_message({destination, Delivery::kForward}, message);
   }
 
-  void set_snapshot_number(uint64_t number) { snapshot_number_ = number; }
+  void set_snapshot(uint64_t number, bool holds_replies) {
+    snapshot_number_ = number;
+    holds_replies_ = holds_replies;
+  }
 
   void flush_messages() {
     for (auto& [queue, messages] : pending_) {
@@ -87,8 +92,9 @@ class PeerMessenger {
 
   void send_payload(QueueId queue, std::string& messages) {
     if (queue.delivery == Delivery::kAfterCommit) {
-      messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                                           clocks_.get_logical_time_ms(), snapshot_number_}));
+      messages.insert(
+          0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
+                               clocks_.get_logical_time_ms(), snapshot_number_, holds_replies_}));
       context_.output.send_to_shard(queue.destination, messages);
     } else {
       messages.insert(0, encode(PeerHeader{context_.shard}));  // The clocks may be uncommitted.
@@ -105,6 +111,7 @@ class PeerMessenger {
   const ShardClocks& clocks_;
   absl::btree_map<QueueId, std::string> pending_;
   uint64_t snapshot_number_ = 0;
+  bool holds_replies_ = false;
 };
 
 }  // namespace canopy

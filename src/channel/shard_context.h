@@ -37,6 +37,8 @@ class ShardOutput {
   virtual void reply_without_commit(const ClientRoute& route, std::string_view message) {
     send_to_client(route, message);
   }
+  // While paused, no message of type kClientReply is released. Takes effect at once.
+  virtual void set_replies_paused(bool /*is_paused*/) {}
   // The current turn changes which keys the shard owns.
   virtual void record_ownership_change() {}
   // Whether every such turn is known to be committed, so that no failover can undo a row.

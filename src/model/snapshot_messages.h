@@ -25,11 +25,13 @@ struct SnapshotCursor {
 };
 CANOPY_FIELDS(SnapshotCursor, table_index, key)
 
-// Takes the shard's cut, unless it has seen `number` or a higher one. Returns SnapshotStatus.
+// Takes the shard's cut, unless it has seen `number` or a higher one. Returns SnapshotStatus,
+// without waiting for a commit: it is valid only if a later ReadSnapshot succeeds.
 struct OpenSnapshot {
   uint64_t number = 0;
+  bool holds_replies = false;  // To clients, from the cut until the first ReadSnapshot.
 };
-CANOPY_EXTENSIBLE_FIELDS(OpenSnapshot, number)
+CANOPY_EXTENSIBLE_FIELDS(OpenSnapshot, number, holds_replies)
 
 struct SnapshotStatus {
   Epoch epoch = 0;
@@ -42,7 +44,7 @@ CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hyb
                          allocated_inode_count)
 
 // Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
-// `cursor` becomes unreadable.
+// `cursor` becomes unreadable. Must not be sent before every shard has answered OpenSnapshot.
 struct ReadSnapshot {
   uint64_t number = 0;
   Epoch epoch = 0;  // The shard's epoch before any shard saw `number`.

@@ -15,6 +15,10 @@ constexpr uint64_t kMaxTotalBacklogBytes = 16 << 20;
 // Beyond this, none does, so the memory does not grow with the number of clients.
 constexpr uint64_t kHardMaxTotalBacklogBytes = 32 << 20;
 
+bool is_client_reply(std::string_view message) {
+  return message.front() == static_cast<char>(MessageType::kClientReply);
+}
+
 }  // namespace
 
 void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
@@ -34,8 +38,8 @@ void OutputQueue::forward_requests(ShardId shard, std::string_view payload) {
 
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
   ++held_reply_count_;
-  const bool is_reply = message.front() == static_cast<char>(MessageType::kClientReply);
-  if (is_reply && current_.reply_count++ == 0) current_.first_reply_ns = clock_.get_monotonic_ns();
+  if (is_client_reply(message) && current_.reply_count++ == 0)
+    current_.first_reply_ns = clock_.get_monotonic_ns();
   current_.bytes.append(message);
   current_.messages.push_back({route, current_.bytes.size()});
   if (message.size() >= kLargeReplySize) large_reply_bytes_[route.client] += message.size();
@@ -69,7 +73,24 @@ void OutputQueue::finish_turn(const OutputBarrier& barrier) {
   spare_turns_.pop_back();
 }
 
+void OutputQueue::release_client_message(const ClientRoute& route, std::string_view message) {
+  if (are_replies_paused_ && is_client_reply(message)) {
+    held_bytes_ += message.size();
+    paused_replies_.emplace_back(route, message);
+    return;
+  }
+  --held_reply_count_;
+  router_.send_to_client(route, message);
+  if (message.size() >= kLargeReplySize) subtract_large_reply(route.client, message.size());
+}
+
 void OutputQueue::release_messages(const Primary& primary) {
+  if (!are_replies_paused_) {
+    for (const auto& [route, message] : std::exchange(paused_replies_, {})) {
+      held_bytes_ -= message.size();
+      release_client_message(route, message);
+    }
+  }
   while (!held_turns_.empty() && primary.has_passed(held_turns_.front().barrier)) {
     mark_trace_point("server.release_output");
     TurnOutput& turn = held_turns_.front();
@@ -78,9 +99,7 @@ void OutputQueue::release_messages(const Primary& primary) {
       const std::string_view bytes(turn.bytes.data() + offset, message.end_offset - offset);
       offset = message.end_offset;
       if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
-        --held_reply_count_;
-        router_.send_to_client(*route, bytes);
-        if (bytes.size() >= kLargeReplySize) subtract_large_reply(route->client, bytes.size());
+        release_client_message(*route, bytes);
       } else {
         router_.send_to_shard(std::get<ShardId>(message.destination), bytes);
       }

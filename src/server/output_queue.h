@@ -29,6 +29,7 @@ class OutputQueue : public ShardOutput {
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
     router_.send_to_client(route, message);
   }
+  void set_replies_paused(bool is_paused) override { are_replies_paused_ = is_paused; }
   void record_ownership_change() override {
     ++current_.ownership_change_count;
     ++held_ownership_change_count_;
@@ -68,6 +69,7 @@ class OutputQueue : public ShardOutput {
     Nanoseconds first_reply_ns = 0;
   };
 
+  void release_client_message(const ClientRoute& route, std::string_view message);
   void subtract_large_reply(NodeId client, size_t size);
   void recycle_buffers(TurnOutput turn);
 
@@ -78,6 +80,8 @@ class OutputQueue : public ShardOutput {
   DurationHistogram& commit_latency_;
   TurnOutput current_;
   std::deque<TurnOutput> held_turns_;
+  bool are_replies_paused_ = false;
+  std::vector<std::pair<ClientRoute, std::string>> paused_replies_;  // Committed.
   uint64_t held_bytes_ = 0;
   size_t held_reply_count_ = 0;
   uint64_t held_ownership_change_count_ = 0;

@@ -79,11 +79,15 @@ class Shard::Components : public BalancerHost {
   void handle_admin_request(const ClientRoute& route, std::string_view payload) {
     Decoder decoder(payload);
     const auto call_id = decoder.read<uint64_t>();
+    const auto request = decode<AdminRequest>(decoder.get_remainder());
     const AdminReply reply =
-        std::visit([&](const auto& request) { return execute_admin_request(request); },
-                   decode<AdminRequest>(decoder.get_remainder()));
-    transport_.context.output.send_to_client(route,
-                                             encode(MessageType::kAdminReply, call_id, reply));
+        std::visit([&](const auto& body) { return execute_admin_request(body); }, request);
+    const std::string message = encode(MessageType::kAdminReply, call_id, reply);
+    if (std::holds_alternative<OpenSnapshot>(request)) {
+      transport_.context.output.reply_without_commit(route, message);
+    } else {
+      transport_.context.output.send_to_client(route, message);
+    }
   }
 
   void handle_hint_subscription(const ClientRoute& route, std::string_view payload) {
@@ -94,7 +98,7 @@ class Shard::Components : public BalancerHost {
     Decoder decoder(payload);
     const auto header = decoder.read<PeerHeader>();
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
-    snapshots_.observe_number(header.snapshot_number);
+    snapshots_.observe_number(header.snapshot_number, header.holds_replies);
     handle_peer_messages(header.sender, decoder.get_remainder());
   }
 

@@ -10,8 +10,9 @@ namespace canopy {
 
 struct SnapshotSettings {
   uint32_t page_record_count = 4096;
-  uint64_t memory_bytes = 1 << 30;        // Before-images of one snapshot.
-  Nanoseconds timeout_ns = 60 * kSecond;  // Since its last page was read.
+  uint64_t memory_bytes = 1 << 30;                   // Before-images of one snapshot.
+  Nanoseconds timeout_ns = 60 * kSecond;             // Since its last page was read.
+  Nanoseconds hold_timeout_ns = 250 * kMillisecond;  // Of the replies that a cut holds.
 };
 
 // The simulator randomizes these; any positive values are safe.

@@ -12,7 +12,7 @@ constexpr uint64_t kDiscardedImagesPerTurn = 4096;
 
 }  // namespace
 
-void SnapshotService::take_cut(uint64_t number) {
+void SnapshotService::take_cut(uint64_t number, bool holds_replies) {
   highest_number_ = number;
   if (cuts_.size() == kMaxCutCount) return;
   mark_trace_point("snapshot.cut");
@@ -20,17 +20,26 @@ void SnapshotService::take_cut(uint64_t number) {
   dispatcher_.run_all_work();
   transport_.channels.seal_batches();
 
-  cuts_.push_back({number, compute_expiry(), BeforeImages(context_.get_state())});
-  transport_.messenger.set_snapshot_number(number);
+  cuts_.push_back({number, holds_replies, context_.shard_count, compute_expiry(holds_replies),
+                   BeforeImages(context_.get_state())});
+  apply_open_cuts();
   context_.store.set_observer([this](const StoreMutation& mutation) {
     for (Cut& cut : cuts_) cut.images.save_records(mutation);
   });
 }
 
-void SnapshotService::drop_cut(Cuts::iterator cut) {
+void SnapshotService::drop_cut(Cuts::iterator cut, std::string cause) {
+  dropped_number_ = cut->number;
+  drop_cause_ = std::move(cause);
   dropped_cuts_.splice(dropped_cuts_.end(), cuts_, cut);
-  transport_.messenger.set_snapshot_number(cuts_.empty() ? 0 : cuts_.back().number);
+  apply_open_cuts();
   if (cuts_.empty()) context_.store.set_observer(nullptr);
+}
+
+void SnapshotService::apply_open_cuts() {
+  const bool holds_replies = std::ranges::any_of(cuts_, &Cut::holds_replies);
+  transport_.messenger.set_snapshot(cuts_.empty() ? 0 : cuts_.back().number, holds_replies);
+  context_.output.set_replies_paused(holds_replies);
 }
 
 Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
@@ -38,11 +47,15 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
   for (auto next = cuts_.begin(); next != cuts_.end();) {
     const auto cut = next++;
     if (cut->images.get_byte_count() > settings_.memory_bytes) {
-      oversized_number_ = cut->number;
-      drop_cut(cut);
+      drop_cut(cut, fmt::format("more than {} bytes of unread records were modified",
+                                settings_.memory_bytes));
     } else if (cut->expiry_ns <= now_ns) {
       mark_trace_point("snapshot.expired");
-      drop_cut(cut);
+      drop_cut(cut, cut->holds_replies
+                        ? fmt::format("the shards did not all take their cuts within {} ms; a "
+                                      "server is slow, or too far from this host",
+                                      settings_.hold_timeout_ns / kMillisecond)
+                        : "the snapshot timed out");
     } else {
       deadline_ns = std::min(deadline_ns, cut->expiry_ns);
     }
@@ -55,7 +68,7 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
 }
 
 AdminReply SnapshotService::execute_request(const OpenSnapshot& request) {
-  observe_number(request.number);
+  observe_number(request.number, request.holds_replies);
   return get_status();
 }
 
@@ -67,20 +80,24 @@ AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
   }
   // The cut of a later primary may include messages that were sent after their sender's cut.
   if (request.epoch != context_.epoch) return SnapshotLost{"its primary changed"};
-  if (request.number == oversized_number_) {
-    return SnapshotLost{
-        fmt::format("more than {} bytes of unread records were modified", settings_.memory_bytes)};
-  }
+  if (request.number == dropped_number_) return SnapshotLost{drop_cause_};
   const auto cut = find_cut(request.number);
   if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
     return SnapshotLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
   }
-  cut->expiry_ns = compute_expiry();
+  if (cut->holds_replies) {
+    // The reader does not know of that shard, which may have released its replies too early.
+    if (cut->shard_count != context_.shard_count) return SnapshotLost{"a shard was added"};
+    cut->holds_replies = false;
+    apply_open_cuts();
+  }
+  cut->expiry_ns = compute_expiry(/*holds_replies=*/false);
   return cut->images.read_page(cursor, settings_.page_record_count);
 }
 
 AdminReply SnapshotService::execute_request(const CloseSnapshot& request) {
-  if (const auto cut = find_cut(request.number); cut != cuts_.end()) drop_cut(cut);
+  if (const auto cut = find_cut(request.number); cut != cuts_.end())
+    drop_cut(cut, "another reader closed it");
   return get_status();
 }
 
@@ -89,8 +106,9 @@ SnapshotService::Cuts::iterator SnapshotService::find_cut(uint64_t number) {
                       [&](const Cut& cut) { return cut.number == number; });
 }
 
-Nanoseconds SnapshotService::compute_expiry() const {
-  return context_.clock.get_monotonic_ns() + settings_.timeout_ns;
+Nanoseconds SnapshotService::compute_expiry(bool holds_replies) const {
+  return context_.clock.get_monotonic_ns() +
+         (holds_replies ? settings_.hold_timeout_ns : settings_.timeout_ns);
 }
 
 SnapshotStatus SnapshotService::get_status() const {

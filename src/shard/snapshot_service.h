@@ -11,7 +11,9 @@
 namespace canopy {
 
 // While a cut is open, every message to another shard carries its number, and the receiver takes
-// its own cut before it handles the message (Lai-Yang). Cuts are volatile.
+// its own cut before it handles the message (Lai-Yang). Cuts are volatile. A cut that holds replies
+// lets no client see a later operation until every shard has its cut, so that the snapshot also
+// respects the real-time order of operations.
 class SnapshotService {
  public:
   SnapshotService(ShardTransport& transport, const SnapshotSettings& settings,
@@ -23,8 +25,8 @@ class SnapshotService {
   ~SnapshotService() { context_.store.set_observer(nullptr); }
 
   // Call before handling the messages that carry `number`.
-  void observe_number(uint64_t number) {
-    if (number > highest_number_) take_cut(number);
+  void observe_number(uint64_t number, bool holds_replies) {
+    if (number > highest_number_) take_cut(number, holds_replies);
   }
   // Drops cuts that are abandoned or too large. Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
@@ -36,15 +38,18 @@ class SnapshotService {
  private:
   struct Cut {
     uint64_t number = 0;
+    bool holds_replies = false;
+    uint32_t shard_count = 0;
     Nanoseconds expiry_ns = 0;
     BeforeImages images;
   };
   using Cuts = std::list<Cut>;
 
-  void take_cut(uint64_t number);
-  void drop_cut(Cuts::iterator cut);
+  void take_cut(uint64_t number, bool holds_replies);
+  void drop_cut(Cuts::iterator cut, std::string cause);
+  void apply_open_cuts();
   Cuts::iterator find_cut(uint64_t number);
-  Nanoseconds compute_expiry() const;
+  Nanoseconds compute_expiry(bool holds_replies) const;
   SnapshotStatus get_status() const;
 
   ShardTransport& transport_;
@@ -52,9 +57,10 @@ class SnapshotService {
   const SnapshotSettings& settings_;
   TaskDispatcher& dispatcher_;
   uint64_t highest_number_ = 0;
-  uint64_t oversized_number_ = 0;  // Of the last cut that exceeded the memory limit.
-  Cuts cuts_;                      // Oldest first.
-  Cuts dropped_cuts_;              // Freed over many turns.
+  uint64_t dropped_number_ = 0;  // Of the last cut that was dropped.
+  std::string drop_cause_;
+  Cuts cuts_;          // Oldest first.
+  Cuts dropped_cuts_;  // Freed over many turns.
 };
 
 }  // namespace canopy

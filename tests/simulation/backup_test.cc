@@ -176,7 +176,7 @@ TEST_F(BackupTest, SnapshotHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
     const int expected_count = acknowledged_count;
     std::multiset<std::string> names;
     const SnapshotResult result = read_snapshot(
-        *client,
+        *client, SnapshotOrder::kDependencies,
         [&] {
           names.clear();
           ++attempt_count;
@@ -213,7 +213,7 @@ TEST_F(BackupTest, FsckDuringSnapshotDoesNotRestartIt) {
   int attempt_count = 0;
   int entry_count = 0;
   read_snapshot(
-      *client, [&] { ++attempt_count; },
+      *client, SnapshotOrder::kDependencies, [&] { ++attempt_count; },
       [&](Table table, std::string_view, std::string_view) {
         if (table != Table::kEntry || entry_count++ > 0) return;
         for (int index = 1; index < kFileCount; ++index)

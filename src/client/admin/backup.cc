@@ -8,7 +8,7 @@ namespace canopy {
 BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file) {
   std::optional<BackupWriter> writer;
   const SnapshotResult snapshot = read_snapshot(
-      client, [&] { writer.emplace(file); },
+      client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
         // A forwarding record expires by the uptime of its own cluster.
         if (table == Table::kInode && std::holds_alternative<Forwarding>(decode_record(value)))

@@ -26,7 +26,7 @@ FsckReport check_replicas(BlockingClient& client) {
 FsckReport run_fsck(BlockingClient& client) {
   std::optional<TreeChecker> checker;
   SnapshotResult snapshot = read_snapshot(
-      client, [&] { checker.emplace(); },
+      client, SnapshotOrder::kDependencies, [&] { checker.emplace(); },
       [&](Table table, std::string_view key, std::string_view value) {
         if (table != Table::kDirectoryTime) checker->add_record(table, key, value);
       });

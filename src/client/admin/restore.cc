@@ -125,7 +125,7 @@ bool is_cluster_unused(BlockingClient& client) {
   }
   bool is_empty = true;
   read_snapshot(
-      client, [] {},
+      client, SnapshotOrder::kDependencies, [] {},
       [&](Table table, std::string_view key, std::string_view) {
         is_empty &= table == Table::kDirectoryTime || key == get_root_inode_key();
       });

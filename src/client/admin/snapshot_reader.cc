@@ -11,6 +11,8 @@ namespace {
 constexpr int kMinAttemptCount = 5;
 // Of two readers that choose the same number, both may have to start again.
 constexpr uint64_t kNumberJitter = 1 << 20;
+// Between two attempts that hold replies, so that failing ones delay few requests.
+constexpr Nanoseconds kHoldIntervalNs = 2 * kSecond;
 
 class SnapshotLostError : public UnavailableError {
  public:
@@ -19,8 +21,10 @@ class SnapshotLostError : public UnavailableError {
 
 class SnapshotAttempt {
  public:
-  explicit SnapshotAttempt(BlockingClient& client)
-      : client_(client), epochs_(client.wait_for_cluster_map().shards.size()) {}
+  SnapshotAttempt(BlockingClient& client, SnapshotOrder order)
+      : client_(client),
+        holds_replies_(order == SnapshotOrder::kRealTime),
+        epochs_(client.wait_for_cluster_map().shards.size()) {}
 
   // Throws SnapshotLostError.
   SnapshotResult read_namespace(NamespaceVisitor visit) {
@@ -63,8 +67,10 @@ class SnapshotAttempt {
       number_ = std::max(number_, statuses[shard].highest_number);
     }
     number_ += 1 + client_.get_monotonic_ns() % kNumberJitter;
+    // Two readers may share a cut only if both hold replies, or neither does.
+    if ((number_ % 2 == 1) != holds_replies_) ++number_;
     SnapshotResult result;
-    for (const SnapshotStatus& status : call_all_shards(OpenSnapshot{number_})) {
+    for (const SnapshotStatus& status : call_all_shards(OpenSnapshot{number_, holds_replies_})) {
       if (status.shard_count > epochs_.size()) throw SnapshotLostError("a shard was added");
       result.hybrid_time_ns = std::max(result.hybrid_time_ns, status.hybrid_time_ns);
       result.allocated_inode_count =
@@ -102,6 +108,7 @@ class SnapshotAttempt {
   }
 
   BlockingClient& client_;
+  bool holds_replies_;
   std::vector<Epoch> epochs_;  // By shard.
   uint64_t number_ = 0;
   uint64_t record_count_ = 0;
@@ -109,12 +116,12 @@ class SnapshotAttempt {
 
 }  // namespace
 
-SnapshotResult read_snapshot(BlockingClient& client, absl::FunctionRef<void()> begin_attempt,
-                             NamespaceVisitor visit) {
+SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
+                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   for (int attempt_count = 1;; ++attempt_count) {
     begin_attempt();
-    SnapshotAttempt attempt(client);
+    SnapshotAttempt attempt(client, order);
     try {
       SnapshotResult result = attempt.read_namespace(visit);
       attempt.close_cuts();
@@ -126,7 +133,11 @@ SnapshotResult read_snapshot(BlockingClient& client, absl::FunctionRef<void()> b
         throw;
       }
     }
-    client.wait_poll_interval(start_ns);
+    if (order == SnapshotOrder::kRealTime) {
+      client.wait_until([] { return false; }, client.get_monotonic_ns() + kHoldIntervalNs);
+    } else {
+      client.wait_poll_interval(start_ns);
+    }
   }
 }
 

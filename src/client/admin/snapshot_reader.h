@@ -12,11 +12,19 @@ struct SnapshotResult {
   std::vector<FsckProblem> problems;   // Of the ownership, the locks and the transactions.
 };
 
+enum class SnapshotOrder : uint8_t {
+  // With an operation, the snapshot has those whose records it read. Delays no client.
+  kDependencies,
+  // It also has each one that returned before that operation was called. Delays replies by about
+  // one round trip between the reader and the shards.
+  kRealTime,
+};
+
 // Visits, in no particular order, each entry and inode once, and the parts of each directory's
 // time. They reflect every operation that returned before the call, and each other one fully or not
 // at all. Calls `begin_attempt` first, and again whenever a failover voids the records visited so
 // far. Throws UnavailableError.
-SnapshotResult read_snapshot(BlockingClient& client, absl::FunctionRef<void()> begin_attempt,
-                             NamespaceVisitor visit);
+SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
+                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit);
 
 }  // namespace canopy

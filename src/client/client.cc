@@ -84,7 +84,10 @@ ClusterConnection::ClusterConnection(const std::filesystem::path& configuration_
                                            timeout_ns, timeout_ns);
 }
 
-ClusterConnection::~ClusterConnection() = default;
+ClusterConnection::~ClusterConnection() {
+  // A child shares the parent's sockets. It must not end their TLS sessions or reuse their nonces.
+  if (thread_->is_inherited()) std::ignore = thread_.release();
+}
 
 Client ClusterConnection::make_client(Credentials credentials) {
   return {*thread_, make_location_cache(), std::move(credentials)};

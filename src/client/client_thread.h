@@ -24,11 +24,14 @@ class ClientThread {
   std::vector<Response> execute_requests(const std::shared_ptr<LocationCache>& cache,
                                          std::vector<Request> requests);
   std::string get_last_network_error();
+  // Whether the caller is a child process that has inherited this object.
+  bool is_inherited() const { return getpid() != pid_; }
 
  private:
   bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
   void run_until_closed();
 
+  const pid_t pid_ = getpid();
   ClientRuntime runtime_;
   std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
   bool is_closing_ = false;                    // Accessed only by `thread_`.

@@ -1,5 +1,6 @@
 // libcanopy against real servers.
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <thread>
@@ -169,6 +170,21 @@ TEST_F(ClientLibraryTest, DestructorWaitsForChainedCallbacks) {
   }
   connection.reset();
   EXPECT_EQ(renamed_count, clients.size());
+}
+
+TEST_F(ClientLibraryTest, DestructorInForkedChildLeavesConnectionsOfParentOpen) {
+  Client client = connection->make_client();
+  ASSERT_EQ(client.get_attributes("/left").error, 0);
+  const pid_t child = fork();
+  if (child == 0) {
+    connection.reset();
+    _exit(0);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(client.get_attributes("/left").error, 0);
+  EXPECT_EQ(connection->get_last_network_error(), "");
 }
 
 TEST_F(ClientLibraryTest, ConnectsWhileAllControllersAreDown) {

@@ -150,6 +150,8 @@ void add_replay_options(CLI::App& command, ReplayArguments& arguments) {
   add_processes_option(command, arguments.replay.process_count);
   add_report_options(command, arguments);
   command.add_flag("--live", arguments.replay.is_live, "Print each server's load during the run");
+  command.add_flag("!--cold-connections", arguments.replay.opens_connections,
+                   "Open no connection before time 0");
   command.add_flag("--skip-setup", arguments.skips_setup, "setup.tsv is already loaded");
   command.add_flag("--skip-verify", arguments.skips_verification, "Do not check final.tsv");
   add_part_option(command, arguments,

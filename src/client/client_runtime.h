@@ -24,6 +24,9 @@ class ClientRuntime : private Process {
   ClientCore& get_core() { return core_; }
   EventLoop& get_loop() { return loop_; }
   const Clock& get_clock() const { return loop_.get_clock(); }
+  bool is_connected(ServerId server) const {
+    return network_.is_connected(make_server_node(server), TrafficClass::kClient);
+  }
   // The node and the cause of the last connection failure, or empty.
   const std::string& get_last_network_error() const { return last_network_error_; }
 

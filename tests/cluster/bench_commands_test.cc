@@ -91,6 +91,14 @@ TEST_F(BenchCommandsTest, HistoryHoldsTheValuesOfReads) {
   EXPECT_EQ(history.rows[5].value, "2500");
 }
 
+TEST_F(BenchCommandsTest, ColdReplayOpensOnlyTheConnectionsThatItNeeds) {
+  start_cluster(8);
+  const std::string workload =
+      write_workload("d\t/a\n", "0\t0\tstat\t/a\t-\tOK\tbackground\n", "d\t/a\n");
+  EXPECT_GE(run_bench({"replay", workload})["replayer"]["connections"], 8);
+  EXPECT_LT(run_bench({"replay", workload, "--cold-connections"})["replayer"]["connections"], 8);
+}
+
 TEST_F(BenchCommandsTest, FailsOnAWrongResultAndOnEachKindOfTreeDifference) {
   start_cluster(3);
   const std::string workload = write_workload("d\t/a\nf\t/a/extra\nf\t/a/type\nd\t/top\n",

@@ -23,10 +23,11 @@ void require_success(const TraceOperation& operation, int result) {
   throw WrongResultError(fmt::format("{} returned {}, expected OK", call, get_result_name(result)));
 }
 
-BenchClient::BenchClient(const ClusterAccess& access)
+BenchClient::BenchClient(const ClusterAccess& access, bool opens_connections)
     : runtime_(access.configuration, access.tls_context),
       blocking_client_(runtime_.get_core(), runtime_.get_clock(),
                        std::bind_front(&ClientRuntime::run_until, &runtime_)) {
+  if (!opens_connections) return;
   runtime_.connect_to_all_primaries(BlockingClient::kProgressTimeout);
   // The reply holds the cluster's logical time, which the first mutation would otherwise wait for.
   const TraceOperation probe{.path = "/"};
@@ -38,11 +39,12 @@ void BenchClient::wait_until_time(Nanoseconds time_ns) {
 }
 
 size_t BenchClient::count_connections() {
-  std::set<ServerId> primaries;
-  for (const ShardEntry& shard : runtime_.get_core().get_cluster_map().shards) {
-    primaries.insert(shard.primary);
+  size_t count = 0;
+  for (ServerId server = 0; server < runtime_.get_core().get_cluster_map().servers.size();
+       ++server) {
+    count += runtime_.is_connected(server) ? 1 : 0;
   }
-  return primaries.size();
+  return count;
 }
 
 Request BenchClient::make_request(const TraceOperation& operation) const {

@@ -23,14 +23,15 @@ void require_success(const TraceOperation& operation, int result);
 // Runs on the calling thread. An exception from a callback leaves the client unusable.
 class BenchClient {
  public:
-  // Connects to the primary of every shard. Throws UnavailableError or ConfigurationError.
-  explicit BenchClient(const ClusterAccess& access);
+  // If `opens_connections`, connects to the primary of every shard. Throws UnavailableError or
+  // ConfigurationError.
+  explicit BenchClient(const ClusterAccess& access, bool opens_connections = true);
 
   ClientRuntime& get_runtime() { return runtime_; }
   BlockingClient& get_blocking_client() { return blocking_client_; }
   Nanoseconds get_monotonic_ns() const { return runtime_.get_clock().get_monotonic_ns(); }
   void wait_until_time(Nanoseconds time_ns);
-  // One to each server that is a primary.
+  // The open ones, to servers.
   size_t count_connections();
 
   // With this process's credentials.

@@ -1,5 +1,7 @@
 #include "bench/driver/replayer.h"
 
+#include <thread>
+
 #include "bench/driver/load_monitor.h"
 #include "bench/driver/replay_loop.h"
 #include "io/cpu_affinity.h"
@@ -34,12 +36,15 @@ class ReplayWorkers {
   // Returns the encoded summary, followed by the history.
   std::string replay_share(Worker& worker, Partition partition, bool has_history) {
     options_.prepare_process();
-    BenchClient client(access_);
+    BenchClient client(access_, options_.opens_connections);
     ReplayLoop loop(client, worker, trace_, [&](uint32_t number) {
       return number % options_.part.count == options_.part.index &&
              number / options_.part.count % partition.count == partition.index;
     });
     const Nanoseconds start_ns = worker.wait_for_start(options_.start_wall_ns);
+    if (!options_.opens_connections) {  // Its first turn would connect.
+      std::this_thread::sleep_for(std::chrono::nanoseconds(start_ns - client.get_monotonic_ns()));
+    }
     const std::clock_t start_cpu_ticks = std::clock();
     loop.run_operations(start_ns);
     const Nanoseconds cpu_ns = (std::clock() - start_cpu_ticks) * (kSecond / CLOCKS_PER_SEC);

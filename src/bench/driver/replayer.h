@@ -19,6 +19,8 @@ struct ReplayOptions {
   uint32_t process_count = 0;  // 0: chosen from the workload's peak rate and the core count.
   Partition part;              // Selects the clients whose number modulo `count` is `index`.
   std::optional<Nanoseconds> start_wall_ns;
+  // Otherwise each client process behaves like one that starts at time 0.
+  bool opens_connections = true;
   bool is_live = false;                           // See MonitorOptions.
   std::function<void()> prepare_process = [] {};  // Runs first in each client process.
   // Runs in a process of its own, from shortly before the monotonic time `start_ns` of time 0.

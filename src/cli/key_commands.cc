@@ -58,6 +58,16 @@ Handle resolve_subtree(ClientSession& session, const std::string& path) {
       .handle;
 }
 
+// Indexed by server, and empty for a drained one.
+std::vector<std::string> list_server_addresses(const ClusterMap& map) {
+  std::vector<std::string> addresses;
+  addresses.reserve(map.servers.size());
+  for (const ServerEntry& entry : map.servers) {
+    addresses.push_back(entry.is_drained() ? "" : entry.address);
+  }
+  return addresses;
+}
+
 void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   check_key_directory(session, arguments);
   const std::filesystem::path output = arguments.output_directory;
@@ -79,6 +89,9 @@ void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   }
 
   const ClientConfiguration& configuration = session.get_configuration();
+  session.get_runtime().wait_for_cluster_map(kClusterMapTimeout);
+  const std::vector<std::string> servers =
+      list_server_addresses(session.get_client().wait_for_cluster_map());
   create_directories(output);
   permissions(output, std::filesystem::perms::owner_all);
   issue_cluster_key(arguments.key_directory, output, arguments.name, identity,
@@ -88,7 +101,7 @@ void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   write_private_file(files.ca_file, read_small_file(configuration.tls.ca_file));
   write_private_file(output / "client.toml",
                      format_address_array("controllers", configuration.controllers) +
-                         format_address_array("servers", configuration.servers) +
+                         format_address_array("servers", servers) +
                          format_tls_table("tls", ".", arguments.name));
   session.print_line(fmt::format("issued key {}; use it with --config {}", arguments.name,
                                  (output / "client.toml").string()));
@@ -135,7 +148,8 @@ std::vector<ServerId> wait_for_revocation(BlockingClient& client, uint64_t key_i
     const auto statuses = client.fetch_server_statuses(kSecond);
     std::vector<ServerId> unconfirmed;
     for (ServerId server = 0; server < statuses.size(); ++server) {
-      const bool is_confirmed = statuses[server] ? statuses[server]->map_version >= version
+      const bool is_confirmed = statuses[server] ? statuses[server]->map_version >= version &&
+                                                       !statuses[server]->has_unsaved_revocations
                                                  : map.servers[server].is_drained();
       if (!is_confirmed) unconfirmed.push_back(server);
     }
@@ -158,7 +172,7 @@ void run_revoke_command(ClientSession& session, const KeyArguments& arguments) {
   if (unconfirmed.empty()) return session.print_line("revoked key " + arguments.name);
   throw UnavailableError(
       fmt::format("the revocation is saved, but server {} has not confirmed it; a server applies "
-                  "it as soon as it reaches a controller",
+                  "it as soon as it reaches a controller, and confirms it once its disk has it",
                   fmt::join(unconfirmed, ", ")));
 }
 

@@ -61,9 +61,7 @@ void run_restart(ClientSession& session, const ServerArguments& arguments) {
 
 void run_rebuild_map(ClientSession& session, const RebuildMap& request) {
   call_controller(session.get_client(), request);
-  session.print_line(
-      "rebuilt the cluster map; repeat each earlier `canopy key revoke`, check `canopy status`, "
-      "then run `canopy fsck`");
+  session.print_line("rebuilt the cluster map; check `canopy status`, then run `canopy fsck`");
 }
 
 }  // namespace

@@ -96,7 +96,10 @@ void run_server(const ServerConfiguration& configuration) {
       std::min(configuration.memory_limit_bytes, read_available_memory() / 3 * 2);
   ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());
   settings.measure_capacity = [&] {
-    return Capacity{{measure_heap_bytes(), memory_limit_bytes}, disk_monitor.get_usage()};
+    Capacity capacity = disk_monitor.get_capacity();
+    capacity.memory = {measure_heap_bytes(), memory_limit_bytes};
+    if (disk.is_waiting_for_space()) capacity.free_disk_bytes = 0;  // A quota, for example.
+    return capacity;
   };
   asio::thread_pool apply_thread(1);
   asio::post(apply_thread, [] { pthread_setname_np(pthread_self(), "backup-apply"); });

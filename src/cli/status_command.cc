@@ -43,6 +43,7 @@ ReportJson make_server_json(const ClusterStatus& cluster, ServerId server) {
                  {"memory_limit_bytes", status->capacity.memory.limit_bytes},
                  {"disk_bytes", status->capacity.disk.used_bytes},
                  {"disk_limit_bytes", status->capacity.disk.limit_bytes},
+                 {"disk_free_bytes", status->capacity.free_disk_bytes},
                  {"log_bytes", status->log_bytes},
                  {"cpu_ns", status->cpu_ns}});
   for (const ReplicaStatus& replica : status->replicas) {
@@ -66,6 +67,7 @@ void add_shard_fields(ReportJson& object, const ShardStatus& status) {
 ReportJson make_status_json(const ClusterStatus& status) {
   ReportJson report = make_health_json(status.findings);
   report["map_version"] = status.map.version;
+  report["servers"] = report["shards"] = ReportJson::array();
   for (ServerId server = 0; server < status.servers.size(); ++server) {
     report["servers"].push_back(make_server_json(status, server));
   }
@@ -110,6 +112,7 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
     session.print_line(
         fmt::format("  {}\n    next step: {}", format_name(finding.cause), finding.next_step));
   }
+  if (cluster.servers.empty()) return;
   print_activity(session, cluster.shards);
   static constexpr std::string_view kRowFormat = "{:>6}  {:10}  {:21}  {:>11}  {:>10}  {:10}  {}";
   session.print_line("\n" + fmt::format(kRowFormat, "SERVER", "STATE", "ADDRESS", "ENTRIES",
@@ -131,9 +134,29 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
   }
 }
 
-void run_status(ClientSession& session, const StatusArguments& arguments) {
+ClusterStatus fetch_cluster_status(ClientSession& session) {
+  BlockingClient& client = session.get_client();
+  const auto has_map = [&] { return client.get_core().get_cluster_map().version != 0; };
+  client.wait_until(has_map, client.get_monotonic_ns() + kPollTimeout);
+  if (!has_map()) {
+    const auto [servers, controllers] = client.fetch_process_statuses(kPollTimeout);
+    uint64_t map_version = 0;
+    bool has_answer = false;
+    for (const auto* statuses : {&servers, &controllers}) {
+      for (const std::optional<ServerStatus>& status : *statuses) {
+        has_answer |= status.has_value();
+        if (status) map_version = std::max(map_version, status->map_version);
+      }
+    }
+    if (has_answer && map_version == 0) return {{}, assess_health({}, servers, controllers)};
+  }
   ClusterStatus status{session.take_sample({GetShardStatus{}})};
-  status.findings = assess_health(status.map, status.servers);
+  status.findings = assess_health(status.map, status.servers, status.controllers);
+  return status;
+}
+
+void run_status(ClientSession& session, const StatusArguments& arguments) {
+  const ClusterStatus status = fetch_cluster_status(session);
   arguments.is_json ? session.print_json(make_status_json(status))
                     : print_status_text(session, status);
 }

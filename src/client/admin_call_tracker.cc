@@ -18,13 +18,13 @@ void AdminCallTracker::submit_admin_request(ShardId shard, const AdminRequest& r
   send_attempt(call, call.start_ns);
 }
 
-void AdminCallTracker::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
-                                           StatusCallback callback) {
+void AdminCallTracker::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
+                                            StatusCallback callback) {
   const uint64_t call_id = ++last_call_id_;
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
-  status_calls_[call_id] = {server, deadline_ns, std::move(callback)};
+  status_calls_[call_id] = {node, deadline_ns, std::move(callback)};
   next_scan_ns_ = std::min(next_scan_ns_, deadline_ns);
-  network_.send(make_server_node(server), TrafficClass::kClient,
+  network_.send(node, TrafficClass::kClient,
                 encode(MessageType::kServerStatusRequest, call_id, ServerStatusRequest{}));
 }
 
@@ -72,12 +72,12 @@ void AdminCallTracker::handle_server_status(Decoder& decoder) {
   status_calls_.extract(call).mapped().callback(std::move(status));
 }
 
-void AdminCallTracker::handle_disconnect(ServerId server, std::string_view cause) {
+void AdminCallTracker::handle_disconnect(NodeId node, std::string_view cause) {
   for (auto& [call_id, call] : admin_calls_) {
-    if (call.server == server) schedule_retry(call, cause);
+    if (call.server && make_server_node(*call.server) == node) schedule_retry(call, cause);
   }
   for (auto& [call_id, call] : status_calls_) {
-    if (call.server == server) next_scan_ns_ = call.deadline_ns = clock_.get_monotonic_ns();
+    if (call.node == node) next_scan_ns_ = call.deadline_ns = clock_.get_monotonic_ns();
   }
 }
 

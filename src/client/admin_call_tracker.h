@@ -26,11 +26,11 @@ class AdminCallTracker {
         retry_policy_(retry_policy) {}
 
   void submit_admin_request(ShardId shard, const AdminRequest& request, AdminCallback callback);
-  void fetch_server_status(ServerId server, Nanoseconds timeout_ns, StatusCallback callback);
+  void fetch_process_status(NodeId node, Nanoseconds timeout_ns, StatusCallback callback);
 
   void handle_admin_reply(Decoder& decoder);
   void handle_server_status(Decoder& decoder);
-  void handle_disconnect(ServerId server, std::string_view cause);
+  void handle_disconnect(NodeId node, std::string_view cause);
   // `shards` is sorted.
   void handle_epoch_changes(const std::vector<ShardId>& shards);
   void run_timers(Nanoseconds now_ns);
@@ -48,7 +48,7 @@ class AdminCallTracker {
   };
 
   struct StatusCall {
-    ServerId server = 0;
+    NodeId node;
     Nanoseconds deadline_ns = 0;
     StatusCallback callback;
   };

@@ -100,21 +100,38 @@ std::vector<AdminReply> BlockingClient::poll_shards(
 
 std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
     Nanoseconds timeout_ns) {
-  const std::vector<ServerEntry>& servers = wait_for_cluster_map().servers;
-  const auto results = std::make_shared<PendingResults<std::optional<ServerStatus>>>();
-  results->values.resize(servers.size());
-  for (ServerId server = 0; server < servers.size(); ++server) {
-    const ServerEntry& entry = servers[server];
-    if (entry.address.empty() || (entry.is_drained() && !entry.is_up)) continue;
-    ++results->outstanding_count;
-    core_.fetch_server_status(server, timeout_ns,
-                              [results, server](std::optional<ServerStatus> status) {
-                                results->values[server] = std::move(status);
-                                --results->outstanding_count;
-                              });
+  wait_for_cluster_map();
+  return fetch_process_statuses(timeout_ns, /*includes_controllers=*/false).servers;
+}
+
+ProcessStatuses BlockingClient::fetch_process_statuses(Nanoseconds timeout_ns,
+                                                       bool includes_controllers) {
+  const ClientSettings& settings = core_.get_settings();
+  const std::vector<ServerEntry>& servers = core_.get_cluster_map().servers;
+  const auto results = std::make_shared<std::pair<ProcessStatuses, size_t>>();
+  ProcessStatuses& statuses = results->first;
+  const auto fetch_status = [&](NodeId node, std::optional<ServerStatus>& result) {
+    ++results->second;
+    core_.fetch_process_status(node, timeout_ns,
+                               [results, &result](std::optional<ServerStatus> status) {
+                                 result = std::move(status);
+                                 --results->second;
+                               });
+  };
+  statuses.servers.resize(servers.empty() ? settings.server_count : servers.size());
+  for (ServerId server = 0; server < statuses.servers.size(); ++server) {
+    const bool is_absent = servers.empty()
+                               ? settings.servers_without_address.contains(server)
+                               : servers[server].address.empty() ||
+                                     (servers[server].is_drained() && !servers[server].is_up);
+    if (!is_absent) fetch_status(make_server_node(server), statuses.servers[server]);
   }
-  wait_until([&] { return results->outstanding_count == 0; });
-  return std::move(results->values);
+  statuses.controllers.resize(includes_controllers ? settings.controller_count : 0);
+  for (uint32_t index = 0; index < statuses.controllers.size(); ++index) {
+    fetch_status(make_controller_node(index), statuses.controllers[index]);
+  }
+  wait_until([&] { return results->second == 0; });
+  return std::move(statuses);
 }
 
 }  // namespace canopy

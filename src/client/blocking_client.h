@@ -27,6 +27,11 @@ struct ShardCall {
   AdminRequest request;
 };
 
+struct ProcessStatuses {
+  std::vector<std::optional<ServerStatus>> servers;
+  std::vector<std::optional<ServerStatus>> controllers;
+};
+
 // Performs no I/O except through `run_until`. Must not be called from a callback of the core.
 class BlockingClient {
  public:
@@ -63,6 +68,9 @@ class BlockingClient {
                                       const std::function<bool(ShardId)>& is_skipped);
   // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
   std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
+  // The same, and for the configured controllers too. While there is no cluster map, the servers
+  // are the configured ones.
+  ProcessStatuses fetch_process_statuses(Nanoseconds timeout_ns, bool includes_controllers = true);
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.
   const ClusterMap& wait_for_cluster_map();
 

@@ -14,9 +14,9 @@ namespace canopy {
 std::shared_ptr<LocationCache> make_location_cache() { return std::make_shared<LocationCache>(); }
 
 struct ClientCore::State {
-  State(const ClientSettings& settings, const Clock& process_clock, Network& network)
+  State(const ClientSettings& client_settings, const Clock& process_clock, Network& network)
       : clock(process_clock),
-        root_placement(settings.root_placement),
+        settings(client_settings),
         subscriber(settings, network),
         hint_subscriber(subscriber.get_map(), network, ~settings.random_seed),
         requests(settings, clock, network, subscriber, retry_policy),
@@ -32,7 +32,7 @@ struct ClientCore::State {
   }
 
   const Clock& clock;
-  const std::string root_placement;
+  const ClientSettings settings;
   RetryPolicy retry_policy;
   ClusterMapSubscriber subscriber;
   HintSubscriber hint_subscriber;
@@ -49,7 +49,8 @@ ClientCore::~ClientCore() = default;
 
 void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Request request,
                                 std::function<void(Response)> callback) {
-  if (!state_->root_placement.empty()) cache->set_root_placement(state_->root_placement);
+  const std::string& root_placement = state_->settings.root_placement;
+  if (!root_placement.empty()) cache->set_root_placement(root_placement);
   if (request.operation == Operation::kReaddir && (request.flags & kWithAttributes) != 0) {
     callback = make_attribute_completer(*this, cache, request, std::move(callback));
   }
@@ -65,8 +66,15 @@ void ClientCore::submit_admin_request(ShardId shard, const AdminRequest& request
 
 void ClientCore::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
                                      std::function<void(std::optional<ServerStatus>)> callback) {
-  state_->admin_calls.fetch_server_status(server, timeout_ns, std::move(callback));
+  fetch_process_status(make_server_node(server), timeout_ns, std::move(callback));
 }
+
+void ClientCore::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
+                                      std::function<void(std::optional<ServerStatus>)> callback) {
+  state_->admin_calls.fetch_process_status(node, timeout_ns, std::move(callback));
+}
+
+const ClientSettings& ClientCore::get_settings() const { return state_->settings; }
 
 ControllerCaller& ClientCore::get_controller_caller() { return state_->controller_caller; }
 
@@ -104,9 +112,9 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
 void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
   state_->subscriber.handle_disconnect(node, state_->clock.get_monotonic_ns());
   state_->controller_caller.handle_disconnect(node, cause);
-  if (node.kind != NodeKind::kServer) return;
-  state_->requests.handle_disconnect(static_cast<ServerId>(node.index));
-  state_->admin_calls.handle_disconnect(static_cast<ServerId>(node.index), cause);
+  state_->admin_calls.handle_disconnect(node, cause);
+  if (node.kind == NodeKind::kServer)
+    state_->requests.handle_disconnect(static_cast<ServerId>(node.index));
 }
 
 Nanoseconds ClientCore::finish_turn() {

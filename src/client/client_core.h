@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/controller_caller.h"
 #include "model/admin_messages.h"
@@ -24,8 +25,9 @@ struct ClientSettings {
   // any of which can supply the cluster map.
   uint32_t controller_count = 0;
   uint32_t server_count = 0;
-  Nanoseconds timeout_ns = 120 * kSecond;  // Until a request fails with kOutcomeUnknown.
-  std::string root_placement;              // Of the directory that the key is confined to.
+  Nanoseconds timeout_ns = 120 * kSecond;      // Until a request fails with kOutcomeUnknown.
+  std::set<ServerId> servers_without_address;  // Exceptions among the `server_count` servers.
+  std::string root_placement;                  // Of the directory that the key is confined to.
 };
 
 struct ClientCounters {
@@ -51,7 +53,11 @@ class ClientCore : public Process {
   // Yields std::nullopt if `server` does not answer within `timeout_ns`.
   void fetch_server_status(ServerId server, Nanoseconds timeout_ns,
                            std::function<void(std::optional<ServerStatus>)> callback);
+  // The same for a server or a controller.
+  void fetch_process_status(NodeId node, Nanoseconds timeout_ns,
+                            std::function<void(std::optional<ServerStatus>)> callback);
   ControllerCaller& get_controller_caller();
+  const ClientSettings& get_settings() const;
   // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.
   void abandon_requests();
 

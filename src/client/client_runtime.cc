@@ -14,6 +14,14 @@ namespace {
 constexpr size_t kConclusiveRejectionCount = 3;
 constexpr Nanoseconds kReconnectInterval = 100 * kMillisecond;
 
+std::set<ServerId> list_gaps(const std::vector<std::string>& addresses) {
+  std::set<ServerId> servers;
+  for (ServerId server = 0; server < addresses.size(); ++server) {
+    if (addresses[server].empty()) servers.insert(server);
+  }
+  return servers;
+}
+
 }  // namespace
 
 ClientRuntime::ClientRuntime(const ClientConfiguration& configuration,
@@ -23,10 +31,12 @@ ClientRuntime::ClientRuntime(const ClientConfiguration& configuration,
              .controller_count = static_cast<uint32_t>(configuration.controllers.size()),
              .server_count = static_cast<uint32_t>(configuration.servers.size()),
              .timeout_ns = request_timeout_ns,
+             .servers_without_address = list_gaps(configuration.servers),
              .root_placement = std::string(get_handle_placement(tls_context.get_identity().root))},
             loop_.get_clock(), network_),
       rejection_limit_(std::min(kConclusiveRejectionCount,
-                                configuration.controllers.size() + configuration.servers.size())) {
+                                configuration.controllers.size() + configuration.servers.size() -
+                                    core_.get_settings().servers_without_address.size())) {
   for (uint32_t index = 0; index < configuration.controllers.size(); ++index) {
     network_.set_address(make_controller_node(index), configuration.controllers[index]);
   }
@@ -71,6 +81,16 @@ void ClientRuntime::wait_for_cluster_map(Nanoseconds timeout_ns) {
   const auto has_map = [&] { return core_.get_cluster_map().version != 0; };
   run_until(has_map, get_clock().get_monotonic_ns() + timeout_ns);
   if (has_map()) return;
+  const ClientSettings& settings = core_.get_settings();
+  for (const auto& [kind, count] : {std::pair(NodeKind::kController, settings.controller_count),
+                                    std::pair(NodeKind::kServer, settings.server_count)}) {
+    for (NodeId node{kind, 0}; node.index < count; ++node.index) {
+      if (!network_.is_connected(node, TrafficClass::kClient)) continue;
+      throw UnavailableError(fmt::format(
+          "{} is running, but no process sent a cluster map within {} ms; run `canopy status`",
+          format_node(node), timeout_ns / kMillisecond));
+    }
+  }
   throw UnavailableError(fmt::format("no server or controller answered within {} ms{}{}",
                                      timeout_ns / kMillisecond,
                                      last_network_error_.empty() ? "" : "; ", last_network_error_));

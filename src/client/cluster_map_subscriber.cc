@@ -26,7 +26,9 @@ ClusterMapSubscriber::ClusterMapSubscriber(const ClientSettings& settings, Netwo
     : network_(network) {
   const uint64_t offset = static_cast<uint32_t>(settings.random_seed);
   for (uint32_t index = 0; index < settings.server_count; ++index) {
-    candidates_.push_back({NodeKind::kServer, (offset + index) % settings.server_count});
+    const ServerId server = (offset + index) % settings.server_count;
+    if (!settings.servers_without_address.contains(server))
+      candidates_.push_back(make_server_node(server));
   }
   const auto position =
       static_cast<ptrdiff_t>(std::min(candidates_.size(), kServersBeforeControllers));

@@ -1,14 +1,16 @@
 #include "controller/controller.h"
 
 #include <absl/algorithm/container.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "controller/request_planner.h"
 #include "controller/stored_map.h"
 #include "model/admin_messages.h"
+#include "model/server_status.h"
 #include "replication/map_publisher.h"
 #include "runtime/trace_point.h"
 
@@ -31,6 +33,11 @@ bool is_report_ahead(const ServerReport& report, const ClusterMap& map) {
            return replica.shard >= map.shards.size() ||
                   std::max(replica.epoch, replica.last.epoch) > map.shards[replica.shard].epoch;
          });
+}
+
+bool is_waiting_for_change(const ServerReport& report) {
+  return !report.is_registered ||
+         absl::c_any_of(report.replicas, std::mem_fn(&ReplicaReport::suspects_primary));
 }
 
 }  // namespace
@@ -56,8 +63,8 @@ class Controller::Components {
 
   ControllerStatus get_status() const {
     ControllerStatus status = status_;
-    status.problem = failure_cause_.empty() && map_.version == 0 ? "there is no cluster map yet"
-                                                                 : failure_cause_;
+    status.problem = get_problem();
+    if (status.problem.empty() && map_.version == 0) status.problem = "there is no cluster map yet";
     return status;
   }
 
@@ -71,6 +78,9 @@ class Controller::Components {
       publisher_.add_subscriber(sender.node);
     } else if (type == MessageType::kControllerRequest && sender.node.kind == NodeKind::kClient) {
       handle_call({sender, decoder.read<uint64_t>(), decoder.read<ControllerRequest>()});
+    } else if (type == MessageType::kServerStatusRequest && sender.role != Role::kClient) {
+      status_calls_.emplace_back(sender.node, decoder.read_varint());
+      if (!failure_cause_.empty()) answer_status_calls(std::exchange(status_calls_, {}));
     } else {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
                                     static_cast<int>(type)));
@@ -99,6 +109,12 @@ class Controller::Components {
     } else if (std::exchange(needs_plan_, false) || now_ns >= takeover_deadline_ns_) {
       run_planner(now_ns);
     }
+    // An answer says that etcd was available after the question.
+    if (!is_request_pending_ && !status_calls_.empty()) {
+      read_map(find_server_ahead(), [this, calls = std::exchange(status_calls_, {})](bool) {
+        answer_status_calls(calls);
+      });
+    }
     return std::min(check_deadline_ns_, takeover_deadline_ns_);
   }
 
@@ -110,6 +126,24 @@ class Controller::Components {
     uint64_t id = 0;
     ControllerRequest request;
   };
+
+  using StatusCalls = std::vector<std::pair<NodeId, uint64_t>>;  // Clients and call ids.
+
+  // Why this controller cannot change the map, or empty.
+  std::string get_problem() const {
+    if (!failure_cause_.empty()) return failure_cause_;
+    // An etcd that has exceeded its quota still answers reads.
+    if (clock_.get_monotonic_ns() < write_failure_expiry_ns_) return logged_failure_cause_;
+    return map_.version == 0 ? missing_server_cause_ : "";
+  }
+
+  void answer_status_calls(const StatusCalls& calls) {
+    const ServerStatus status{.problem = get_status().problem, .map_version = map_.version};
+    for (const auto& [client, call_id] : calls) {
+      network_.send(client, TrafficClass::kClient,
+                    encode(MessageType::kServerStatus, call_id, status));
+    }
+  }
 
   void send_reply(const Call& call, const std::optional<AdminError>& error) {
     network_.send(call.client.node, TrafficClass::kClient,
@@ -149,7 +183,11 @@ class Controller::Components {
       // The call may have arrived before the map that revokes its key and closed its connection.
       if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
       try {
-        write_map(plan_request(call.request), [=, this](bool is_written) {
+        Plan plan = plan_request(call.request);
+        if (absl::c_binary_search(plan.map.revoked_key_ids, call.client.key_id) && is_rebuild) {
+          throw RequestRefusal("this key has been revoked");
+        }
+        write_map(std::move(plan), [=, this](bool is_written) {
           is_written ? send_reply(call, std::nullopt) : request_retry();
         });
       } catch (const RequestRefusal& refusal) {
@@ -167,6 +205,14 @@ class Controller::Components {
     if (report.cluster_id != settings_.cluster_id) {
       throw DecodeError(fmt::format("the report is for cluster {:016x}, expected {:016x}",
                                     report.cluster_id, settings_.cluster_id));
+    }
+    if (const IdClaim claim = monitor_.check_claim(server, report, map_);
+        claim != IdClaim::kGranted) {
+      return refuse_claim(server, report, claim);
+    }
+    if (const std::string problem = get_problem();
+        !problem.empty() && is_waiting_for_change(report)) {
+      send_to_server(server, ChangeRefusal{problem});
     }
     const ServerReport* previous = monitor_.find_report(server);
     if (previous == nullptr || previous->address != report.address) {
@@ -187,6 +233,36 @@ class Controller::Components {
     needs_plan_ |= monitor_.record_report(server, std::move(report));
   }
 
+  void refuse_claim(ServerId server, const ServerReport& report, IdClaim claim) {
+    const std::string& address = map_.servers[server].address;
+    if (claim == IdClaim::kPending) {
+      return send_to_server(
+          server, ChangeRefusal{fmt::format(
+                      "waiting for the previous process of server {}, at {:?}, to fall silent",
+                      server, address)});
+    }
+    const std::string cause = fmt::format(
+        "id {} belongs to the server that is running at {:?}, so the new process at {:?} cannot "
+        "have it; to add a server, set `id = {}` in its server.toml; to replace that one, stop it "
+        "first",
+        server, address, report.address, map_.servers.size());
+    settings_.log_event(cause);
+    send_to_server(server, ChangeRefusal{cause, report.incarnation});
+  }
+
+  std::string describe_missing_servers() const {
+    std::vector<ServerId> missing;
+    for (ServerId server = 0; server < settings_.initial_server_count; ++server) {
+      if (!monitor_.is_up(server)) missing.push_back(server);
+    }
+    if (missing.empty()) return "";
+    const size_t named_count = std::min<size_t>(missing.size(), 8);
+    return fmt::format(
+        "a new cluster starts once all of its {} servers run; waiting for server {}{}",
+        settings_.initial_server_count, fmt::join(std::span(missing).first(named_count), ", "),
+        named_count < missing.size() ? " and more" : "");
+  }
+
   std::optional<ServerId> find_server_ahead() const {
     for (const auto& [server, report] : monitor_.get_reports()) {
       if (is_report_ahead(report, map_)) return server;
@@ -200,7 +276,9 @@ class Controller::Components {
     const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
     if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
     monitor_.discard_superseded_reports(map_);
-    std::optional<Plan> plan = plan_next_map(map_, monitor_, settings_);
+    std::optional<Plan> plan =
+        plan_next_map(map_, monitor_, settings_, now_ns >= commit_record_deadline_ns_);
+    if (map_.version == 0) missing_server_cause_ = describe_missing_servers();
     const uint32_t distance = (settings_.index + settings_.controller_count -
                                map_.active_controller % settings_.controller_count) %
                               settings_.controller_count;
@@ -212,6 +290,9 @@ class Controller::Components {
       return;
     }
     if (distance > 0) mark_trace_point("controller.take_over");
+    if (now_ns >= commit_record_deadline_ns_) {
+      commit_record_deadline_ns_ = now_ns + settings_.commit_record_interval_ns;
+    }
     write_map(std::move(*plan));
   }
 
@@ -233,6 +314,7 @@ class Controller::Components {
                           const std::vector<std::string>& events) {
     if (!result) return report_failed_write();
     logged_failure_cause_.clear();
+    write_failure_expiry_ns_ = 0;
     mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
     if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
     finish_request(result->current);
@@ -260,7 +342,10 @@ class Controller::Components {
 
   void handle_read_result(const std::optional<VersionedValue>& result,
                           std::optional<ServerId> server_ahead) {
-    if (!result) return fail_request("cannot read from etcd: " + store_.get_failure_cause());
+    if (!result)
+      return fail_request(
+          fmt::format("cannot read from etcd ({}); check that etcd runs and has a quorum",
+                      store_.get_failure_cause()));
     // The result is at least as recent as every map that a server had seen before the read began.
     if (server_ahead && *result == stored_) return report_lost_map(*server_ahead);
     finish_request(*result);
@@ -269,35 +354,34 @@ class Controller::Components {
   // Planning on would reuse epochs, or start empty shards over the servers' data.
   void report_lost_map(ServerId server_ahead) {
     mark_trace_point("controller.detect_lost_map");
+    ShardId last_id = 0;
+    for (const auto& [server, report] : monitor_.get_reports()) {
+      last_id = std::max(last_id, server);
+      for (const ReplicaReport& replica : report.replicas)
+        last_id = std::max(last_id, replica.shard);
+    }
     const std::string cause = fmt::format(
         "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
         "is possible; configure the etcd that has the key {}, or see `canopy controller "
-        "rebuild-map`",
-        server_ahead, map_.version, key_);
+        "rebuild-map` ({} servers run, and the cluster has at least {})",
+        server_ahead, map_.version, key_, monitor_.get_reports().size(), last_id + 1);
     for (const auto& [server, report] : monitor_.get_reports()) {
       send_to_server(server, ChangeRefusal{cause});
     }
     fail_request(cause);
   }
 
-  // The servers that wait for a change show the cause in `canopy status`.
   void report_failed_write() {
-    const std::string cause =
-        fmt::format("controller {} cannot write to etcd; see its log, and run `etcdctl alarm list`",
-                    settings_.index);
-    for (const auto& [server, report] : monitor_.get_reports()) {
-      if (!report.is_registered ||
-          absl::c_any_of(report.replicas, std::mem_fn(&ReplicaReport::suspects_primary))) {
-        send_to_server(server, ChangeRefusal{cause});
-      }
-    }
-    fail_request(cause);
+    write_failure_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_timeout_ns;
+    fail_request(fmt::format("controller {} cannot write to etcd ({}); run `etcdctl alarm list`",
+                             settings_.index, store_.get_failure_cause()));
   }
 
   void fail_request(const std::string& cause) {
     mark_trace_point("controller.fail_request");
     failure_cause_ = cause;
     if (std::exchange(logged_failure_cause_, cause) != cause) settings_.log_event(cause);
+    answer_status_calls(std::exchange(status_calls_, {}));
     is_request_pending_ = false;
     read_deadline_ns_ = kImmediateDeadline;
     retry_deadline_ns_ = clock_.get_monotonic_ns() + settings_.retry_interval_ns;
@@ -335,6 +419,10 @@ class Controller::Components {
     const uint64_t previous_version = map_.version;
     ClusterMap next = current.revision == 0 ? ClusterMap{} : decode_stored_map(current.value);
     record_primary_changes(next);
+    if (previous_version == 0) {
+      monitor_.forget_committed_positions();  // They may be those of a cluster that was erased.
+      commit_record_deadline_ns_ = clock_.get_monotonic_ns() + settings_.commit_record_interval_ns;
+    }
     map_ = std::move(next);
     stored_ = current;
     if (map_.version <= previous_version) return;
@@ -368,10 +456,14 @@ class Controller::Components {
   MapPublisher publisher_;
 
   std::optional<Call> call_;  // Waits for the running etcd request.
+  StatusCalls status_calls_;  // Wait for the next etcd request.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
   std::string failure_cause_;         // Of the last request.
   std::string logged_failure_cause_;  // Since etcd last answered a write.
+  std::string missing_server_cause_;  // Of the last plan for a new cluster.
+  Nanoseconds write_failure_expiry_ns_ = 0;
+  Nanoseconds commit_record_deadline_ns_ = kNoDeadline;
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;  // No etcd request starts before it.

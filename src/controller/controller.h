@@ -28,6 +28,9 @@ struct ControllerSettings {
   Nanoseconds report_timeout_ns = 2 * kSecond;
   // The replicas of a server that has been down for this long are rebuilt on other servers.
   Nanoseconds replacement_delay_ns = 30 * kSecond;
+  // Between records of the shards' committed positions, which reveal old disks. The first commit of
+  // each epoch is recorded at once.
+  Nanoseconds commit_record_interval_ns = 60 * kSecond;
   Nanoseconds retry_interval_ns = 100 * kMillisecond;  // After an etcd error.
 
   EventLogger log_event = [](std::string_view) {};

@@ -55,10 +55,31 @@ void plan_shards(Plan& plan, const ServerMonitor& monitor) {
   while (plan.map.shards.size() < plan.map.servers.size()) planner.add_shard();
 }
 
+// Returns whether the plan has changed.
+bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_commits) {
+  bool is_changed = false;
+  for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
+    ShardEntry& entry = plan.map.shards[shard];
+    const LogPosition committed = monitor.get_committed_position(shard);
+    if (committed <= LogPosition{entry.committed_epoch, entry.committed_index} ||
+        committed.epoch > entry.epoch) {
+      continue;
+    }
+    const bool is_new_epoch = committed.epoch > entry.committed_epoch;
+    if (!is_new_epoch && !records_all_commits && entry.changed_version != plan.map.version)
+      continue;
+    entry.committed_epoch = committed.epoch;
+    entry.committed_index = committed.index;
+    plan.justifies_takeover |= is_new_epoch;
+    is_changed = true;
+  }
+  return is_changed;
+}
+
 }  // namespace
 
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
-                                  const ControllerSettings& settings) {
+                                  const ControllerSettings& settings, bool records_all_commits) {
   const bool is_new_cluster = map.version == 0;
   Plan plan{.map = map};
   ++plan.map.version;
@@ -77,7 +98,9 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
   } else {
     plan_shards(plan, monitor);
   }
-  if (plan.events.empty()) return std::nullopt;
+  const bool has_new_commits =
+      !is_new_cluster && record_commits(plan, monitor, records_all_commits);
+  if (plan.events.empty() && !has_new_commits) return std::nullopt;
   return plan;
 }
 

@@ -12,13 +12,14 @@ namespace canopy {
 struct Plan {
   ClusterMap map;                   // The next version.
   std::vector<std::string> events;  // One line per change, with its reason.
-  // False if the plan only changes ServerEntry::is_up, on which controllers may disagree.
+  // False if controllers may disagree on all of its changes, as on ServerEntry::is_up.
   bool justifies_takeover = false;
 };
 
 // Returns std::nullopt if `map` needs no change. Reports may be stale or missing: only the
-// activation of new members relies on one for safety, and what that one says stays true.
+// activation of new members relies on one for safety, and what that one says stays true. With
+// `records_all_commits`, a later committed position is a change too.
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
-                                  const ControllerSettings& settings);
+                                  const ControllerSettings& settings, bool records_all_commits);
 
 }  // namespace canopy

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "replication/membership.h"
 
 namespace canopy {
@@ -126,6 +128,11 @@ Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
   for (ServerId server = 0; server < request.server_count; ++server) {
     plan.map.servers.push_back(rebuild_server(server, request, monitor));
   }
+  std::set<uint64_t> revoked_key_ids;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    revoked_key_ids.insert(report.revoked_key_ids.begin(), report.revoked_key_ids.end());
+  }
+  plan.map.revoked_key_ids.assign(revoked_key_ids.begin(), revoked_key_ids.end());
   // The wall time exceeds the version that any running client has, and the epochs of an earlier
   // rebuild that was lost before it reached a log.
   plan.map.version = std::max<Nanoseconds>(wall_ns, 0) / kMillisecond;

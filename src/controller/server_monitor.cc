@@ -1,16 +1,57 @@
 #include "controller/server_monitor.h"
 
+#include "replication/membership.h"
+
 namespace canopy {
 
 ServerMonitor::ServerMonitor(const ControllerSettings& settings, const Clock& clock)
     : settings_(settings), detector_clock_(clock, get_check_interval_ns()) {}
 
+// A restart at the same address must be quick, so only a primary that hears the holder delays it.
+bool ServerMonitor::is_contested(ServerId server, const ServerReport& report,
+                                 const ClusterMap& map) const {
+  if (report.is_registered || server >= map.servers.size()) return false;
+  const ServerEntry& holder = map.servers[server];
+  if (holder.incarnation == report.incarnation || holder.address.empty()) return false;
+  const auto heard = holder_heard_ns_.find(server);
+  const Nanoseconds silence_ns =
+      checked_ns_ - (heard == holder_heard_ns_.end() ? 0 : heard->second);
+  if (holder.address != report.address && silence_ns < settings_.report_timeout_ns) return true;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    if (!contains_server(map.shards[shard].members, server)) continue;
+    const ReplicaReport* primary = find_replica(map.shards[shard].primary, shard);
+    if (primary != nullptr && contains_server(primary->ready_backups, server)) return true;
+  }
+  return false;
+}
+
+// Two processes with one id replace each other's connection, so a disconnect proves nothing.
+IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
+                                   const ClusterMap& map) {
+  const Nanoseconds now_ns = detector_clock_.read_ns();
+  if (server < map.servers.size() && map.servers[server].incarnation == report.incarnation) {
+    holder_heard_ns_[server] = now_ns;
+  }
+  if (!is_contested(server, report, map)) return IdClaim::kGranted;
+  const Nanoseconds start_ns =
+      claim_start_ns_.try_emplace(report.incarnation, now_ns).first->second;
+  // The margin is for the last reports of a process that has just ended.
+  return holder_heard_ns_[server] > start_ns + get_check_interval_ns() ? IdClaim::kRefused
+                                                                       : IdClaim::kPending;
+}
+
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
   heard_ns_[server] = detector_clock_.read_ns();
+  bool has_new_epoch = false;
+  for (const auto& [shard, committed] : std::exchange(report.commits, {})) {
+    LogPosition& position = committed_positions_[shard];
+    has_new_epoch |= committed.epoch > position.epoch;
+    position = std::max(position, committed);
+  }
   ServerReport& stored = reports_[server];
   // Every server reports each new version; planning for each would be quadratic.
   stored.map_version = report.map_version;
-  if (stored == report) return false;
+  if (stored == report) return has_new_epoch;
   stored = std::move(report);
   return true;
 }
@@ -22,12 +63,16 @@ void ServerMonitor::expire_reports() {
   std::erase_if(reports_, [&](const auto& report) {
     return get_silence_ns(report.first) >= settings_.report_timeout_ns;
   });
+  std::erase_if(claim_start_ns_, [&](const auto& claim) {
+    return checked_ns_ - claim.second >= 10 * settings_.report_timeout_ns;
+  });
 }
 
 void ServerMonitor::discard_superseded_reports(const ClusterMap& map) {
   std::erase_if(reports_, [&](const auto& report) {
-    return report.second.is_registered && report.first < map.servers.size() &&
-           report.second.address != map.servers[report.first].address;
+    return (report.second.is_registered && report.first < map.servers.size() &&
+            report.second.address != map.servers[report.first].address) ||
+           is_contested(report.first, report.second, map);
   });
 }
 
@@ -43,6 +88,11 @@ const ReplicaReport* ServerMonitor::find_replica(ServerId server, ShardId shard)
     if (replica.shard == shard) return &replica;
   }
   return nullptr;
+}
+
+LogPosition ServerMonitor::get_committed_position(ShardId shard) const {
+  const auto position = committed_positions_.find(shard);
+  return position == committed_positions_.end() ? LogPosition{} : position->second;
 }
 
 Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {

@@ -10,6 +10,12 @@
 
 namespace canopy {
 
+enum class IdClaim : uint8_t {
+  kGranted,
+  kPending,  // The process that has the id may still be running.
+  kRefused,  // It is running.
+};
+
 // Keeps the latest report of each server that is up.
 class ServerMonitor {
  public:
@@ -18,12 +24,16 @@ class ServerMonitor {
   // The owner calls expire_reports this often.
   Nanoseconds get_check_interval_ns() const { return settings_.report_timeout_ns / 4; }
 
+  // Decides whether the sender of `report` may have the id `server`. Call it for each report, and
+  // record only those that it grants.
+  IdClaim check_claim(ServerId server, const ServerReport& report, const ClusterMap& map);
   // Each returns whether the change can affect a plan.
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
   void expire_reports();
   // Forgets each process whose id was taken over at another address. It has missed what its
-  // successor acknowledged, so it must never be registered again. No report is ahead of `map`.
+  // successor acknowledged, so it must never be registered again. Also forgets each new process
+  // that check_claim would not grant its id under `map`. No report is ahead of `map`.
   void discard_superseded_reports(const ClusterMap& map);
 
   const std::map<ServerId, ServerReport>& get_reports() const { return reports_; }
@@ -41,8 +51,13 @@ class ServerMonitor {
   }
   // Whether the server has been down for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;
+  // The latest one that any primary has reported, even if it is down now.
+  LogPosition get_committed_position(ShardId shard) const;
+  void forget_committed_positions() { committed_positions_.clear(); }
 
  private:
+  // Whether `report` is from a new process, while the one that `map` names may still be running.
+  bool is_contested(ServerId server, const ServerReport& report, const ClusterMap& map) const;
   Nanoseconds get_silence_ns(ServerId server) const;
 
   const ControllerSettings& settings_;
@@ -50,6 +65,9 @@ class ServerMonitor {
   Nanoseconds checked_ns_ = 0;  // On the DetectorClock, as is `heard_ns_`.
   std::map<ServerId, ServerReport> reports_;
   std::map<ServerId, Nanoseconds> heard_ns_;
+  std::map<ServerId, Nanoseconds> holder_heard_ns_;  // From the process that the map named.
+  std::map<uint64_t, Nanoseconds> claim_start_ns_;   // By incarnation, while it is contested.
+  std::map<ShardId, LogPosition> committed_positions_;
 };
 
 }  // namespace canopy

@@ -116,7 +116,8 @@ ServerId ShardPlanner::choose_primary(ShardId shard,
   return choose_cheapest(candidates, [&](ServerId server) {
     const ReplicaReport* found = monitor_.find_replica(server, shard);
     const ReplicaReport replica = found == nullptr ? ReplicaReport{} : *found;
-    return std::tuple(!replica.is_eligible, !replica.is_intact, !is_active(server),
+    return std::tuple(!replica.is_eligible, !replica.is_intact,
+                      !monitor_.has_capacity(server, CapacityLevel::kFull), !is_active(server),
                       server != entry.preferred_members.front(), primary_counts_[server],
                       ~replica.last.epoch, ~replica.last.index);
   });

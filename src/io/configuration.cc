@@ -36,7 +36,8 @@ ClientConfiguration load_client_configuration(const std::filesystem::path& file)
   const TomlReader table(file, {"controllers", "servers", "tls"});
   ClientConfiguration result;
   result.controllers = table.read_addresses("controllers");
-  if (table.has_key("servers")) result.servers = table.read_addresses("servers");
+  if (table.has_key("servers"))
+    result.servers = table.read_addresses("servers", /*allows_gaps=*/true);
   result.tls = read_tls_files(table);
   return result;
 }

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <cstring>
 #include <deque>
@@ -19,6 +20,15 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kTruncationStepBytes = 16 << 20;
+constexpr std::chrono::milliseconds kSpaceRetryInterval(100);
+
+// The operation can be repeated.
+class NoSpaceError : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
+bool is_out_of_space(int error) { return error == ENOSPC || error == EDQUOT; }
 
 // An open file or directory. Every method throws DiskError.
 class OpenFile {
@@ -85,8 +95,13 @@ class OpenFile {
  private:
   void check_result(ssize_t result, std::string_view action) const {
     if (result >= 0) return;
-    const std::string cause = std::generic_category().message(errno);
-    throw DiskError(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
+    const int error = errno;
+    const std::string message = fmt::format("cannot {} {}: {}", action, path_.string(),
+                                            std::generic_category().message(error));
+    // After a failed sync, the kernel reports no error for the pages that it has dropped.
+    if (is_out_of_space(error) && (action == "open" || action == "write"))
+      throw NoSpaceError(message);
+    throw DiskError(message);
   }
 
   std::filesystem::path path_;
@@ -155,7 +170,24 @@ class FileDisk::Worker {
     condition_.notify_one();
   }
 
+  bool is_waiting_for_space() const { return is_waiting_for_space_; }
+
  private:
+  // Returns false if a stop is requested first.
+  bool execute_operation(const std::function<void()>& operation, const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kSpaceRetryInterval)) {
+      try {
+        const SlowStepLog log(thread_name_);
+        operation();
+        is_waiting_for_space_ = false;
+        return true;
+      } catch (const NoSpaceError&) {
+        is_waiting_for_space_ = true;
+      }
+    }
+    return false;
+  }
+
   // Returns an empty function once a stop is requested.
   std::function<void()> wait_for_operation(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
@@ -169,8 +201,7 @@ class FileDisk::Worker {
   void execute_operations(const std::stop_token& stop, const PostFunction& post) {
     try {
       while (const std::function<void()> operation = wait_for_operation(stop)) {
-        const SlowStepLog log(thread_name_);
-        operation();
+        if (!execute_operation(operation, stop)) return;
       }
     } catch (const std::exception& error) {
       post([message = std::string(error.what())] { throw DiskError(message); });
@@ -178,6 +209,7 @@ class FileDisk::Worker {
   }
 
   const char* thread_name_;
+  std::atomic<bool> is_waiting_for_space_ = false;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<std::function<void()>> operations_;
@@ -222,6 +254,10 @@ void FileDisk::run_load_tasks(const std::vector<std::function<void()>>& tasks) c
   for (auto& result : results) result.get();
 }
 
+bool FileDisk::is_waiting_for_space() const {
+  return std::any_of(workers_.begin(), workers_.end(), std::mem_fn(&Worker::is_waiting_for_space));
+}
+
 void FileDisk::write_file(DiskQueue queue, const std::string& name, uint64_t offset,
                           std::string bytes) {
   CHECK_INVARIANT(offset % kDiskBlockSize == 0 && bytes.size() % kDiskBlockSize == 0,
@@ -240,7 +276,12 @@ void FileDisk::rename_file(DiskQueue queue, const std::string& old_name,
   submit_operation(queue, [this, old_name, new_name] {
     directory_->close_file(old_name);
     directory_->close_file(new_name);
-    std::filesystem::rename(directory_->get_path() / old_name, directory_->get_path() / new_name);
+    try {
+      std::filesystem::rename(directory_->get_path() / old_name, directory_->get_path() / new_name);
+    } catch (const std::filesystem::filesystem_error& error) {
+      if (is_out_of_space(error.code().value())) throw NoSpaceError(error.what());
+      throw;
+    }
   });
 }
 

@@ -28,6 +28,7 @@ class FileDisk final : public Disk {
   std::string read_file(const std::string& name, uint64_t offset, size_t size) const override;
   void run_load_tasks(const std::vector<std::function<void()>>& tasks) const override;
 
+  bool is_waiting_for_space() const;
   void write_file(DiskQueue queue, const std::string& name, uint64_t offset,
                   std::string bytes) override;
   void sync_file(DiskQueue queue, const std::string& name) override;

@@ -8,8 +8,6 @@ namespace canopy {
 namespace {
 
 constexpr std::chrono::milliseconds kMeasurementInterval(250);
-// Twice the log that may be written before a small state gets a checkpoint.
-constexpr uint64_t kReservedDiskBytes = 512 << 20;
 
 }  // namespace
 
@@ -43,9 +41,9 @@ DiskUsageMonitor::DiskUsageMonitor(std::filesystem::path directory, uint64_t max
   });
 }
 
-ResourceUsage DiskUsageMonitor::get_usage() const {
+Capacity DiskUsageMonitor::get_capacity() const {
   const std::scoped_lock lock(mutex_);
-  return usage_;
+  return capacity_;
 }
 
 void DiskUsageMonitor::measure_usage() {
@@ -55,11 +53,12 @@ void DiskUsageMonitor::measure_usage() {
     const uint64_t file_size = entry.file_size(error);
     if (!error) used_bytes += file_size;  // The server renames and removes files meanwhile.
   }
-  const uint64_t total_bytes = used_bytes + std::filesystem::space(directory_, error).available;
+  const uint64_t free_bytes = std::filesystem::space(directory_, error).available;
   if (error) return;
-  const uint64_t limit_bytes = (total_bytes - std::min(total_bytes, kReservedDiskBytes)) / 3 * 2;
+  const uint64_t limit_bytes = compute_disk_limit(used_bytes, free_bytes);
   const std::scoped_lock lock(mutex_);
-  usage_ = {used_bytes, std::min(limit_bytes, max_limit_bytes_)};
+  capacity_ = {.disk = {used_bytes, std::min(limit_bytes, max_limit_bytes_)},
+               .free_disk_bytes = free_bytes};
 }
 
 }  // namespace canopy

@@ -20,7 +20,8 @@ class DiskUsageMonitor {
   // `directory` exists.
   DiskUsageMonitor(std::filesystem::path directory, uint64_t max_limit_bytes);
 
-  ResourceUsage get_usage() const;
+  // Sets the fields about the disk.
+  Capacity get_capacity() const;
 
  private:
   void measure_usage();
@@ -28,7 +29,7 @@ class DiskUsageMonitor {
   const std::filesystem::path directory_;
   const uint64_t max_limit_bytes_;
   mutable std::mutex mutex_;
-  ResourceUsage usage_;
+  Capacity capacity_;
   std::jthread thread_;
 };
 

@@ -70,17 +70,21 @@ std::string TomlReader::read_address(std::string_view key) const {
   return convert_address(get_node(key, toml::node_type::string), key);
 }
 
-std::vector<std::string> TomlReader::read_addresses(std::string_view key) const {
+std::vector<std::string> TomlReader::read_addresses(std::string_view key, bool allows_gaps) const {
   std::vector<std::string> addresses;
   std::set<std::string> distinct_addresses;
   for (const toml::node& element : *get_node(key, toml::node_type::array).as_array()) {
     check_type(element, key, toml::node_type::string);
+    if (allows_gaps && element.as_string()->get().empty()) {
+      addresses.emplace_back();
+      continue;
+    }
     const std::string& address = addresses.emplace_back(convert_address(element, key));
     if (!distinct_addresses.insert(address).second) {
       throw_error(element, key, fmt::format("duplicate address {:?}", address));
     }
   }
-  if (addresses.empty()) reject_value(key, "expected at least one address");
+  if (distinct_addresses.empty()) reject_value(key, "expected at least one address");
   return addresses;
 }
 

@@ -32,7 +32,8 @@ class TomlReader {
   std::filesystem::path read_path(std::string_view key) const;
   std::string read_address(std::string_view key) const;
   // The addresses are distinct, and there is at least one.
-  std::vector<std::string> read_addresses(std::string_view key) const;
+  // With `allows_gaps`, some elements may be empty.
+  std::vector<std::string> read_addresses(std::string_view key, bool allows_gaps = false) const;
 
   [[noreturn]] void reject_value(std::string_view key, std::string_view problem) const;
 

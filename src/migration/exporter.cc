@@ -16,7 +16,8 @@ constexpr uint64_t kHandoffOverheadRecordCount = 32;
 
 Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
                    Scheduler& scheduler, ChangeTracker& changes, const OwnedRecords& records,
-                   GrantIssuer& grant_issuer, GrantCache& grant_cache, RetryTable& retries)
+                   GrantIssuer& grant_issuer, GrantCache& grant_cache, RetryTable& retries,
+                   EvictionSource take_evictions)
     : transport_(transport),
       context_(transport.context),
       settings_(settings),
@@ -25,7 +26,8 @@ Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
       records_(records),
       grant_issuer_(grant_issuer),
       grant_cache_(grant_cache),
-      retries_(retries) {
+      retries_(retries),
+      take_evictions_(std::move(take_evictions)) {
   context_.get_state().scan_table(Table::kExport, {},
                                   [&](std::string_view, std::string_view value) {
                                     mark_trace_point("migration.recovered");
@@ -144,7 +146,7 @@ uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
       job.importer,
       Handoff{row, job.reason, slice.record_count, slice.records, std::move(slice.directory_times),
               retries_.export_records(row.range), transport_.clocks.get_retry_watermark_ms(),
-              transport_.clocks.get_allocated_inode_count()});
+              transport_.clocks.get_allocated_inode_count(), take_evictions_(job.importer)});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
   changes_.record_export();

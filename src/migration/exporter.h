@@ -16,10 +16,13 @@ namespace canopy {
 // one log entry removes the next slice, holds it in the outbox and records its new owner.
 class Exporter {
  public:
+  // Returns Handoff::evicted_clients for an importer.
+  using EvictionSource = std::function<std::vector<uint64_t>(ShardId)>;
+
   // Resumes the exports in Table::kExport.
   Exporter(ShardTransport& transport, const MigrationSettings& settings, Scheduler& scheduler,
            ChangeTracker& changes, const OwnedRecords& records, GrantIssuer& grant_issuer,
-           GrantCache& grant_cache, RetryTable& retries);
+           GrantCache& grant_cache, RetryTable& retries, EvictionSource take_evictions);
 
   // Makes `importer` fetch grants of the ancestors of `range` that this shard owns. Otherwise its
   // first requests would wait for another commit of this shard, after that of the handoff.
@@ -60,6 +63,7 @@ class Exporter {
   GrantIssuer& grant_issuer_;
   GrantCache& grant_cache_;
   RetryTable& retries_;
+  EvictionSource take_evictions_;
   std::vector<Export> exports_;
   ExportHistory history_{context_};
   bool is_retry_index_stale_ = true;

@@ -21,8 +21,10 @@ struct Handoff {
   uint64_t retry_watermark_ms = 0;
   // Keeps a shard that is added after a restore from repeating the old cluster's inode numbers.
   uint64_t allocated_inode_count = 0;
+  // The exporter's, unless it has sent them to this importer before. A new shard has missed them.
+  std::vector<uint64_t> evicted_clients;
 };
 CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_times,
-                         retry_records, retry_watermark_ms, allocated_inode_count)
+                         retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients)
 
 }  // namespace canopy

@@ -66,7 +66,8 @@ struct MoveRange {
   KeyRange range;
   ShardId importer = 0;
   // Unless 0, identifies the operator's command. Once CancelMoves has stopped an export with this
-  // id, the request starts nothing, and returns that export.
+  // id, the request starts nothing, and returns that export. Likewise, it returns a kReplaced
+  // export if a command with a higher id has moved any of `range` to another shard.
   uint64_t move_id = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(MoveRange, range, importer, move_id)
@@ -141,11 +142,11 @@ struct ShardStatus {
   uint64_t cached_grant_count = 0;
   ShardCounters counters;
   bool is_balancer_paused = false;
-  std::vector<uint64_t> evicted_clients;  // Oldest first. Only GetShardStatus returns them.
+  uint64_t highest_move_id = 0;  // Only GetShardStatus returns it.
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts,
                          waiting_count, cached_grant_count, counters, is_balancer_paused,
-                         evicted_clients)
+                         highest_move_id)
 
 struct KeyValue {
   std::string key;

@@ -58,11 +58,16 @@ struct ShardEntry {
   std::optional<MemberChange> change;
   uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
   uint64_t failover_count = 0;   // For monitoring.
+  // A log position that was committed; a shard whose logs all end before it has old disks. These
+  // two advance without `changed_version`, so they are current only in the map that sets that.
+  Epoch committed_epoch = 0;
+  uint64_t committed_index = 0;
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
-                         preferred_members, change, changed_version, failover_count)
+                         preferred_members, change, changed_version, failover_count,
+                         committed_epoch, committed_index)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {

@@ -39,6 +39,7 @@ struct ReplicaStatus {
 CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
                          namespace_digest, entry_count, problem, executed_digests)
 
+// A controller answers with one too, in which it sets only `problem` and `map_version`.
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;
   Nanoseconds busy_ns = 0;  // Clock::get_busy_ns.
@@ -50,10 +51,11 @@ struct ServerStatus {
   std::string problem;  // What blocks its registration or a failover and what to do, or empty.
   Capacity capacity;
   uint64_t map_version = 0;
-  Nanoseconds clock_offset_ns = 0;  // Of its wall clock from the median that it uses instead.
+  Nanoseconds clock_offset_ns = 0;       // Of its wall clock from the median that it uses instead.
+  bool has_unsaved_revocations = false;  // Some of those in its map are not on its disk yet.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
-                         clock_offset_ns)
+                         clock_offset_ns, has_unsaved_revocations)
 
 }  // namespace canopy

@@ -7,9 +7,10 @@
 
 namespace canopy {
 
-Candidate::Candidate(ReplicaContext& context, std::vector<ServerId> members)
+Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry)
     : context_(context),
-      members_(std::move(members)),
+      members_(entry.members),
+      recorded_commit_{entry.committed_epoch, entry.committed_index},
       started_ns_(context.process.detector_clock.read_ns()) {
   mark_trace_point("replication.begin_seal");
   const ReplicaStore& store = context_.store;
@@ -57,6 +58,7 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
 }
 
 bool Candidate::is_sealed() const {
+  if (context_.store.get_log().get_last_position() < recorded_commit_) return false;
   size_t promise_count = 0;
   size_t eligible_count = 0;
   size_t intact_count = 0;
@@ -71,7 +73,12 @@ bool Candidate::is_sealed() const {
 }
 
 Nanoseconds Candidate::finish_turn() {
-  if (context_.process.is_heartbeat_due) send_seal_requests();
+  if (!context_.process.is_heartbeat_due) return kNoDeadline;
+  send_seal_requests();
+  if (context_.process.has_timed_out(started_ns_)) {
+    const std::string problem = describe_problem();
+    if (std::exchange(logged_problem_, problem) != problem) context_.log_event(problem);
+  }
   return kNoDeadline;
 }
 
@@ -82,6 +89,12 @@ void Candidate::fill_report(ReplicaReport& report) const {
     most_recent = promise.last;
     report.successor = member;
   }
+}
+
+LogPosition Candidate::find_most_recent_position() const {
+  LogPosition most_recent = context_.store.get_log().get_last_position();
+  for (const auto& [member, promise] : promises_) most_recent = std::max(most_recent, promise.last);
+  return most_recent;
 }
 
 std::string Candidate::describe_problem() const {
@@ -107,6 +120,15 @@ std::string Candidate::describe_problem() const {
         "recovery needs {} replicas that have caught up since their start, or else all {}; start "
         "or reconnect server {} (with an empty data directory if its disk is lost)",
         quorum, members_.size(), fmt::join(missing, " and server "));
+  }
+  if (const LogPosition last = find_most_recent_position(); last < recorded_commit_) {
+    return fmt::format(
+        "the data directories of servers {} are old copies: their logs end at entry {} of epoch "
+        "{}, but entry {} of epoch {} was committed, so acknowledged writes may be missing; "
+        "restore "
+        "the current data directories",
+        fmt::join(members_, ", "), last.index, last.epoch, recorded_commit_.index,
+        recorded_commit_.epoch);
   }
   return "a replica with a more recent log must become primary; check that all replicas, etcd and "
          "a controller are running";

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "model/cluster_map.h"
 #include "replication/replica_role.h"
 
 namespace canopy {
@@ -11,8 +12,8 @@ namespace canopy {
 // Asks the members to promise the epoch, and adopts each log that is more recent than its own.
 class Candidate : public ReplicaRole {
  public:
-  // `members` is empty for a new shard, and otherwise contains this server.
-  Candidate(ReplicaContext& context, std::vector<ServerId> members);
+  // The members of `entry` are empty for a new shard, and otherwise contain this server.
+  Candidate(ReplicaContext& context, const ShardEntry& entry);
 
   // Whether no earlier epoch can commit anything that the log lacks.
   bool is_sealed() const;
@@ -32,10 +33,13 @@ class Candidate : public ReplicaRole {
   void handle_seal_reply(ServerId sender, const SealReply& reply);
   void send_seal_request(ServerId member);
   void send_seal_requests();
+  LogPosition find_most_recent_position() const;
   std::string describe_problem() const;
 
   ReplicaContext& context_;
   std::vector<ServerId> members_;
+  LogPosition recorded_commit_;  // From the cluster map.
+  std::string logged_problem_;
   std::map<ServerId, Promise> promises_;
   Nanoseconds started_ns_;  // On the DetectorClock.
 };

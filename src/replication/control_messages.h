@@ -38,6 +38,14 @@ CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
                          silent_backups)
 
+struct CommitReport {
+  ShardId shard = 0;
+  LogPosition committed;
+
+  bool operator==(const CommitReport&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(CommitReport, shard, committed)
+
 // A server's whole state, so any report replaces all earlier ones. Sent to every controller.
 struct ServerReport {
   uint64_t cluster_id = 0;
@@ -48,17 +56,22 @@ struct ServerReport {
   std::vector<ReplicaReport> replicas;
   bool is_registered = false;  // Some map has named `incarnation`.
   CapacityLevel capacity_level = CapacityLevel::kNormal;
+  std::vector<CommitReport> commits;      // Of its serving primaries. A change causes no report.
+  std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
-                         map_version, replicas, is_registered, capacity_level)
+                         map_version, replicas, is_registered, capacity_level, commits,
+                         revoked_key_ids)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {
   std::string cause;
+  // This process must exit, because its id belongs to a running server.
+  std::optional<uint64_t> refused_incarnation;
 };
-CANOPY_EXTENSIBLE_FIELDS(ChangeRefusal, cause)
+CANOPY_EXTENSIBLE_FIELDS(ChangeRefusal, cause, refused_incarnation)
 
 using ControllerMessage = NumberedVariant<Alternative<0, MapUpdate>, Alternative<1, ChangeRefusal>>;
 

@@ -61,14 +61,20 @@ uint64_t Primary::get_uncommitted_bytes() const {
 }
 
 CapacityLevel Primary::get_capacity_level() const {
-  CapacityLevel level = context_.process.capacity.get_level();
+  const CapacityLevel own_level = context_.process.capacity.get_level();
+  CapacityLevel level = own_level;
   for (const auto& [backup, link] : links_) {
     if (link.get_capacity_level() > level && contains_server(voters_, backup) &&
         !link.is_silent()) {
       level = link.get_capacity_level();
     }
   }
-  return level;
+  if (level != CapacityLevel::kExhausted) return level;
+  const auto can_write = [](const BackupLink& link) {
+    return link.get_capacity_level() != CapacityLevel::kExhausted && !link.is_silent();
+  };
+  return find_quorum_value(own_level == level ? 0 : 1, can_write) == 1 ? CapacityLevel::kFull
+                                                                       : level;
 }
 
 OutputBarrier Primary::append_turn(Changes changes, bool has_output) {
@@ -219,7 +225,8 @@ void Primary::fill_status(ReplicaStatus& status) const {
         "the members are not recorded in the cluster map yet; check that etcd and a controller "
         "are running";
   } else if (is_disk_stalled_) {
-    status.problem = "the disk of this server completes no sync; check the device";
+    status.problem =
+        "the disk of this server completes no sync; check the device and its free space";
   }
 }
 

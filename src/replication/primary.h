@@ -30,7 +30,11 @@ class Primary : public ReplicaRole {
   // False while too few voters answer.
   bool has_majority() const { return has_majority_; }
   uint64_t get_uncommitted_bytes() const;
-  // The highest level of the voters that are not silent.
+  LogPosition get_committed_position() const {
+    return context_.store.get_log().get_position(context_.store.get_committed_index());
+  }
+  // The highest level of the voters that are not silent, but kExhausted only if no majority of them
+  // can write to its log.
   CapacityLevel get_capacity_level() const;
 
   // Logs the changes that one turn made to the state, if any. Requires is_serving().

@@ -46,7 +46,7 @@ void Replica::become_backup(Epoch epoch, ServerId primary) {
 void Replica::become_candidate(Epoch epoch) {
   begin_epoch(epoch);
   context_.log_event(fmt::format("primary; sealing servers [{}]", fmt::join(entry_.members, ", ")));
-  candidate_ = assume_role<Candidate>(entry_.members);
+  candidate_ = assume_role<Candidate>(entry_);
 }
 
 void Replica::apply_entry(const ShardEntry& entry) {

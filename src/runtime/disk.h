@@ -42,8 +42,9 @@ class Disk {
   // Runs `tasks`, possibly in parallel, and waits for them. Rethrows the first task's exception.
   virtual void run_load_tasks(const std::vector<std::function<void()>>& tasks) const = 0;
 
-  // Asynchronous calls. When an operation fails, its queue executes nothing more and the process is
-  // stopped, so a completion always means success.
+  // Asynchronous calls. An operation that finds no space waits for it, and so does its queue. When
+  // one fails otherwise, its queue executes nothing more and the process is stopped, so a
+  // completion always means success.
 
   // Creates the file if it does not exist. The bytes are durable after sync_file.
   virtual void write_file(DiskQueue queue, const std::string& name, uint64_t offset,

@@ -15,6 +15,12 @@ bool is_waiting_for_controller(const ReplicaReport& report) {
 
 }  // namespace
 
+ControllerLink::ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network,
+                               RevocationFile& revocations)
+    : settings_(settings), clock_(clock), network_(network), revocations_(revocations) {
+  network_.set_revoked_keys(revocations_.get_key_ids());
+}
+
 bool ControllerLink::has_own_incarnation() const {
   return settings_.server < map_.servers.size() &&
          map_.servers[settings_.server].incarnation == settings_.random_seed;
@@ -28,6 +34,7 @@ std::string ControllerLink::describe_problem() const {
 }
 
 void ControllerLink::check_not_superseded() const {
+  if (is_id_refused_) throw SupersededError(refusal_cause_);
   if (!is_registered_ || map_.servers[settings_.server].address == settings_.address) return;
   throw SupersededError(fmt::format("the cluster map assigns id {} to address {:?}, not to {}",
                                     settings_.server, map_.servers[settings_.server].address,
@@ -47,7 +54,8 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
   }
   apply_map_update(map_, update);
   map_request_deadlines_ns_.clear();
-  network_.set_revoked_keys(map_.revoked_key_ids);
+  revocations_.add_key_ids(map_.revoked_key_ids);
+  network_.set_revoked_keys(revocations_.get_key_ids());
   if (!is_registered_ && has_own_incarnation()) {
     mark_trace_point("server.complete_registration");
     is_registered_ = true;
@@ -58,7 +66,13 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
 }
 
 std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage& message) {
+  if (is_id_refused_) return std::nullopt;
   if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
+    if (refusal->refused_incarnation) {
+      if (is_registered_ || refusal->refused_incarnation != settings_.random_seed)
+        return std::nullopt;
+      is_id_refused_ = true;
+    }
     refusal_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_interval_ns;
     if (std::exchange(refusal_cause_, refusal->cause) != refusal->cause) {
       settings_.log_event(refusal->cause);
@@ -90,7 +104,8 @@ void ControllerLink::send_map_update(NodeId peer, uint64_t base_version) {
                 encode(MessageType::kClusterMapUpdate, make_map_update(map_, base_version)));
 }
 
-void ControllerLink::send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,
+void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
+                                 std::vector<CommitReport> commits, CapacityLevel capacity_level,
                                  bool is_heartbeat_due) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const bool is_waiting =
@@ -102,14 +117,18 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas, CapacityLe
   reported_replicas_ = replicas;
   report_deadline_ns_ = now_ns + settings_.report_interval_ns;
   const std::string message =
-      encode(MessageType::kControl, ServerReport{.cluster_id = settings_.cluster_id,
-                                                 .incarnation = settings_.random_seed,
-                                                 .address = settings_.address,
-                                                 .failure_domain = settings_.failure_domain,
-                                                 .map_version = map_.version,
-                                                 .replicas = std::move(replicas),
-                                                 .is_registered = is_registered_,
-                                                 .capacity_level = capacity_level});
+      encode(MessageType::kControl,
+             ServerReport{.cluster_id = settings_.cluster_id,
+                          .incarnation = settings_.random_seed,
+                          .address = settings_.address,
+                          .failure_domain = settings_.failure_domain,
+                          .map_version = map_.version,
+                          .replicas = std::move(replicas),
+                          .is_registered = is_registered_,
+                          .capacity_level = capacity_level,
+                          .commits = std::move(commits),
+                          .revoked_key_ids = map_.version == 0 ? revocations_.get_key_ids()
+                                                               : std::vector<uint64_t>()});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

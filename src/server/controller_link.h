@@ -8,6 +8,7 @@
 
 #include "replication/control_messages.h"
 #include "server/server.h"
+#include "storage/revocation_file.h"
 
 namespace canopy {
 
@@ -20,10 +21,12 @@ struct MapChange {
 // Sends reports, and keeps the cluster map and the servers' Network addresses current.
 class ControllerLink {
  public:
-  ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network)
-      : settings_(settings), clock_(clock), network_(network) {}
+  ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network,
+                 RevocationFile& revocations);
 
   const ClusterMap& get_map() const { return map_; }
+  // Until then the id may belong to another process, whose connections this one would replace.
+  bool is_registered() const { return is_registered_; }
   // For ServerStatus::problem.
   std::string describe_problem() const;
   // Throws SupersededError.
@@ -39,8 +42,8 @@ class ControllerLink {
   void send_map_update(NodeId peer, uint64_t base_version);
   // Sends a report if it differs from the last one, or if one is due. Call at least once per
   // heartbeat.
-  void send_report(std::vector<ReplicaReport> replicas, CapacityLevel capacity_level,
-                   bool is_heartbeat_due);
+  void send_report(std::vector<ReplicaReport> replicas, std::vector<CommitReport> commits,
+                   CapacityLevel capacity_level, bool is_heartbeat_due);
 
  private:
   bool has_own_incarnation() const;
@@ -49,10 +52,12 @@ class ControllerLink {
   const ServerSettings& settings_;
   const Clock& clock_;
   Network& network_;
+  RevocationFile& revocations_;
   ClusterMap map_;
   // A map has named this incarnation. That map was written after the process started, so receiving
   // it is a linearizable read of every shard's epoch.
   bool is_registered_ = false;
+  bool is_id_refused_ = false;
   std::string refusal_cause_;
   Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
   std::vector<ReplicaReport> reported_replicas_;

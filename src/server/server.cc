@@ -31,6 +31,7 @@ class Server::Components {
   Components(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk)
       : settings_(settings),
         network_(network),
+        revocations_(disk, settings.cluster_id),
         log_store_(settings.log, clock, disk),
         process_{.server = settings.server,
                  .incarnation = settings.random_seed,
@@ -40,7 +41,7 @@ class Server::Components {
                  .log_store = log_store_,
                  .log_event = settings.log_event},
         cluster_clock_(clock, network),
-        controller_link_(settings_, clock, network),
+        controller_link_(settings_, clock, network, revocations_),
         publisher_(get_map(), network),
         router_(settings.server, get_map(), network) {
     for (RecoveredReplica& replica :
@@ -69,6 +70,7 @@ class Server::Components {
     status.capacity = process_.capacity;
     status.map_version = get_map().version;
     status.clock_offset_ns = cluster_clock_.get_local_offset_ns();
+    status.has_unsaved_revocations = !revocations_.is_durable();
     settings_.add_process_usage(status);
     return status;
   }
@@ -99,6 +101,7 @@ class Server::Components {
     publisher_.remove_subscriber(node);
     if (node.kind != NodeKind::kServer) return;
     for (const auto& [shard, host] : hosts_) host->handle_disconnect(node.index);
+    process_.is_report_stale = true;
   }
 
   Nanoseconds finish_turn() {
@@ -107,9 +110,8 @@ class Server::Components {
     if (process_.is_heartbeat_due) {
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
       connect_to_next_peers();
-      cluster_clock_.send_due_queries();
-      process_.capacity = settings_.measure_capacity();
-      log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
+      if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
+      update_capacity();
       controller_link_.check_not_superseded();
     }
     deliver_local_messages();
@@ -256,6 +258,7 @@ class Server::Components {
 
   // Keeps the handshake between two backups out of a failover.
   void connect_to_members(const ShardEntry& entry) {
+    if (!controller_link_.is_registered()) return;
     for (const ServerId member : entry.members) {
       if (member == settings_.server || !get_map().servers[member].is_up) continue;
       network_.open_connection(make_server_node(member), TrafficClass::kReplication);
@@ -265,6 +268,7 @@ class Server::Components {
   // Keeps handshakes out of bursts, in which every shard may forward to the same owner. A link
   // serves both directions, so half of the ring is enough.
   void connect_to_next_peers() {
+    if (!controller_link_.is_registered()) return;
     const std::vector<ServerEntry>& servers = get_map().servers;
     const size_t peer_count = servers.size() / 2;
     for (size_t step = 0; step < std::min(peer_count, kConnectionsPerHeartbeat); ++step) {
@@ -274,6 +278,16 @@ class Server::Components {
       network_.open_connection(make_server_node(peer), TrafficClass::kShard);
       network_.open_connection(make_server_node(peer), TrafficClass::kForward);
     }
+  }
+
+  void update_capacity() {
+    const bool was_exhausted = process_.capacity.is_disk_exhausted();
+    process_.capacity = settings_.measure_capacity();
+    log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
+    if (process_.capacity.is_disk_exhausted() == was_exhausted) return;
+    settings_.log_event(was_exhausted
+                            ? "the data directory has free space again"
+                            : "the file system of the data directory is full; free some space");
   }
 
   void deliver_local_messages() {
@@ -287,9 +301,16 @@ class Server::Components {
   void send_report() {
     std::vector<ReplicaReport> reports;
     reports.reserve(hosts_.size());
-    for (const auto& [shard, host] : hosts_) reports.push_back(host->get_replica().make_report());
-    controller_link_.send_report(std::move(reports), process_.capacity.get_level(),
-                                 process_.is_heartbeat_due);
+    std::vector<CommitReport> commits;
+    for (const auto& [shard, host] : hosts_) {
+      reports.push_back(host->get_replica().make_report());
+      const Primary* primary = host->get_replica().find_primary();
+      if (primary != nullptr && primary->is_serving()) {
+        commits.push_back({shard, primary->get_committed_position()});
+      }
+    }
+    controller_link_.send_report(std::move(reports), std::move(commits),
+                                 process_.capacity.get_level(), process_.is_heartbeat_due);
   }
 
   void update_backpressure() {
@@ -303,6 +324,7 @@ class Server::Components {
 
   const ServerSettings settings_;
   Network& network_;
+  RevocationFile revocations_;
   LogStore log_store_;
   ProcessContext process_;
   ClusterClock cluster_clock_;

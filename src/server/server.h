@@ -49,7 +49,7 @@ struct ServerSettings {
   std::function<void(ServerStatus&)> add_process_usage = [](ServerStatus&) {};
 };
 
-// Another process has registered with this server's id at another address. The process must exit.
+// This server's id belongs to another process. This one must exit.
 class SupersededError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

@@ -36,7 +36,10 @@ AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) cons
     status.pins.push_back(decode<Pin>(value));
     return true;
   });
-  status.evicted_clients = controls_.load_evictions();
+  status.highest_move_id = moves_.get_highest_id();
+  for (const Export& job : exporter_.get_history()) {
+    status.highest_move_id = std::max(status.highest_move_id, job.move_id);
+  }
   return status;
 }
 
@@ -59,6 +62,12 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
       return ShardStatus{.exports = {job}};
     }
   }
+  if (const std::optional<ShardId> importer = moves_.find_later_importer(request)) {
+    return ShardStatus{
+        .exports = {
+            {.range = request.range, .importer = *importer, .state = ExportState::kReplaced}}};
+  }
+  moves_.add_move(request);
   exporter_.start_export(request.range, request.importer, MoveReason::kOperator, request.move_id);
   balancer_.record_operator_move(request.range);
   return describe_range(request.range);

@@ -3,6 +3,7 @@
 
 #include "balancer/balancer.h"
 #include "migration/exporter.h"
+#include "shard/operator_moves.h"
 #include "shard/request_sampler.h"
 #include "shard/shard.h"
 #include "shard/shard_controls.h"
@@ -52,6 +53,7 @@ class AdminService {
   Balancer& balancer_;
   ShardControls& controls_;
   const RequestSampler& sampler_;
+  OperatorMoves moves_;
 };
 
 }  // namespace canopy

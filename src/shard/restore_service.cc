@@ -51,7 +51,7 @@ AdminReply RestoreService::execute_request(const RestoreRecords& request) {
   if (state_ != RestoreState{RestorePhase::kLoading, request.backup_id}) {
     return AdminError{false, "no restore of this backup is in progress"};
   }
-  if (transport_.context.capacity_level == CapacityLevel::kFull) {
+  if (transport_.context.capacity_level >= CapacityLevel::kFull) {
     return AdminError{false, fmt::format("shard {} has reached a memory or disk limit; raise the "
                                          "limit and run the restore again",
                                          transport_.context.shard)};

@@ -207,6 +207,8 @@ class Shard::Components : public BalancerHost {
 
   Status execute_operation(const Request& request, Execution& execution, Response& response) {
     if (restore_.is_fenced()) return {EBUSY};
+    // The request has entered at a shard that was added after the eviction.
+    if (controls_.is_evicted(execution.get_route().client.index)) return {kClientEvicted};
     const Status status = namespace_.execute_request(request, execution, response);
     if (status.error != kBlocked) record_linked_inodes(execution);
     placement_announcer_.record_run(execution, status);
@@ -245,6 +247,7 @@ class Shard::Components : public BalancerHost {
         return dispatcher_.route_message(decoder.read<KeyedMessage>());
       case PeerMessageType::kHandoff: {
         const auto handoff = decoder.read<Handoff>();
+        controls_.import_evictions(handoff.evicted_clients);
         import_handoff(transport_, retries_, handoff);
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
@@ -305,8 +308,16 @@ class Shard::Components : public BalancerHost {
       grant_issuer_, limiter_,
       gate_,         std::bind_front(&Components::execute_operation, this)};
 
-  Exporter exporter_{transport_, settings_.migration, scheduler_,   changes_,
-                     records_,   grant_issuer_,       grant_cache_, retries_};
+  ShardControls controls_{transport_.context};
+  Exporter exporter_{transport_,
+                     settings_.migration,
+                     scheduler_,
+                     changes_,
+                     records_,
+                     grant_issuer_,
+                     grant_cache_,
+                     retries_,
+                     std::bind_front(&ShardControls::take_unsent_evictions, &controls_)};
   Balancer balancer_;
 
   RequestSampler sampler_{transport_.context.clock.get_monotonic_ns()};
@@ -315,7 +326,6 @@ class Shard::Components : public BalancerHost {
                              gate_,      driver_,    batch_,   balancer_,     sampler_};
   SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
   RestoreService restore_{transport_, records_, changes_};
-  ShardControls controls_{transport_.context};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
                               exporter_,  balancer_,  controls_,    sampler_};
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.gossip,

@@ -1,5 +1,7 @@
 #include "shard/shard_controls.h"
 
+#include <absl/algorithm/container.h>
+
 namespace canopy {
 namespace {
 
@@ -23,6 +25,7 @@ void ShardControls::set_balancer_paused(bool is_paused) {
 
 void ShardControls::evict_client(uint64_t client) {
   if (!evicted_.insert(client).second) return;
+  informed_importers_.clear();
   std::vector<uint64_t> evictions = load_evictions();
   evictions.push_back(client);
   if (evictions.size() > kMaxEvictedCount) {
@@ -32,6 +35,22 @@ void ShardControls::evict_client(uint64_t client) {
   context_.store.put_record(Table::kAdministration, kEvictionsKey, encode(evictions));
   context_.output.disconnect_client({NodeKind::kClient, client},
                                     "an administrator evicted this client");
+}
+
+std::vector<uint64_t> ShardControls::take_unsent_evictions(ShardId importer) {
+  return informed_importers_.insert(importer).second ? load_evictions() : std::vector<uint64_t>();
+}
+
+void ShardControls::import_evictions(const std::vector<uint64_t>& clients) {
+  std::vector<uint64_t> added;
+  for (const uint64_t client : clients) {
+    if (evicted_.size() < kMaxEvictedCount && evicted_.insert(client).second)
+      added.push_back(client);
+  }
+  if (added.empty()) return;
+  informed_importers_.clear();
+  absl::c_copy(load_evictions(), std::back_inserter(added));
+  context_.store.put_record(Table::kAdministration, kEvictionsKey, encode(added));
 }
 
 std::vector<uint64_t> ShardControls::load_evictions() const {

@@ -18,12 +18,18 @@ class ShardControls {
   void evict_client(uint64_t client);
   // On the critical path.
   bool is_evicted(uint64_t client) const { return !evicted_.empty() && evicted_.contains(client); }
+  // For Handoff::evicted_clients.
+  std::vector<uint64_t> take_unsent_evictions(ShardId importer);
+  // Ends no eviction of this shard to make room.
+  void import_evictions(const std::vector<uint64_t>& clients);
+
+ private:
   // Oldest first.
   std::vector<uint64_t> load_evictions() const;
 
- private:
   ShardContext& context_;
   absl::flat_hash_set<uint64_t> evicted_;
+  absl::flat_hash_set<ShardId> informed_importers_;
 };
 
 }  // namespace canopy

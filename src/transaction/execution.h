@@ -82,7 +82,7 @@ class Execution {
   bool is_slot_vacant(std::string_view key) const;
   // Whether `key` is local and this shard has CapacityLevel::kFull.
   bool is_full_at(std::string_view key) const {
-    return transport_.context.capacity_level == CapacityLevel::kFull &&
+    return transport_.context.capacity_level >= CapacityLevel::kFull &&
            transport_.ownership.owns_key(key);
   }
 
@@ -106,6 +106,7 @@ class Execution {
   // Promises that this run will write nothing, so that its remote reads need no locks.
   void declare_read_only() { is_read_only_ = true; }
 
+  const ClientRoute& get_route() const { return transaction_.route; }
   const ClientRequest& get_client_request() const { return transaction_.client_request; }
   // The timestamp of the operation's writes.
   Nanoseconds get_time_ns();

@@ -45,6 +45,15 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     send_reply(transaction, ReplyStatus::kExpired, {});
     return Admission::kHandled;
   }
+  // Sessions must not expire. Another attempt may still arrive, and this refusal is not logged.
+  if (transport_.context.capacity_level == CapacityLevel::kExhausted &&
+      request.request.operation != Operation::kMountCall) {
+    mark_trace_point("transaction.refused_on_full_disks");
+    send_reply(transaction,
+               request.id.attempt == 0 ? ReplyStatus::kExecuted : ReplyStatus::kOverLimit,
+               {.error = ENOSPC});
+    return Admission::kHandled;
+  }
   if (!record && !limiter_.may_add_lane(transaction.route.client)) {
     refuse_transaction(transaction);
     return Admission::kHandled;

@@ -110,28 +110,50 @@ TEST_F(OperationsTest, FailedCommandsLeaveServersActive) {
   EXPECT_THAT(check_canopy({"status"}), Not(AnyOf(HasSubstr("restarting"), HasSubstr("drained"))));
 }
 
-TEST_F(OperationsTest, ReplacedServerExitsWithConfigurationError) {
+TEST_F(OperationsTest, CopiedConfigurationReplacesOnlyServerThatIsSilent) {
   start_cluster(3);
   const std::filesystem::path file = get_cluster_directory() / "server-2/server.toml";
   const std::filesystem::path other_file = file.parent_path() / "other.toml";
   const PortReservation ports = reserve_ports(2);
+  const std::string other_address = format_loopback_address(ports.first_port);
   const auto configuration = load_server_configuration(file);
   write_private_file(
       other_file,
-      absl::StrReplaceAll(
-          read_small_file(file),
-          {{configuration.address, format_loopback_address(ports.first_port)},
-           {configuration.metrics_address, format_loopback_address(ports.first_port + 1)},
-           {R"("data")", R"("other-data")"}}));
-  Subprocess other = start_canopy({"server", "run", "--config", other_file});
-  ASSERT_TRUE(other.wait_for_error_text("caught up"));
+      absl::StrReplaceAll(read_small_file(file), {{configuration.address, other_address},
+                                                  {configuration.metrics_address,
+                                                   format_loopback_address(ports.first_port + 1)},
+                                                  {R"("data")", R"("other-data")"}}));
+  const Arguments run_other = {"server", "run", "--config", other_file};
+  EXPECT_THAT(run_canopy(run_other), fails_with(3, "id 2 belongs to the server that is running"));
   const Daemon original = ClusterLayout::load_from(get_cluster_directory()).get_servers()[2];
-  ASSERT_TRUE(wait_until([&] { return !original.is_running(); }));
+  ASSERT_TRUE(original.is_running());
   wait_until_healthy();
 
-  start_server(2);
-  EXPECT_THAT(other.wait_for_exit(), fails_with(3, "the cluster map assigns id 2"));
+  send_signal("server-2", SIGSTOP);
+  Subprocess other = start_canopy(run_other);
+  ASSERT_TRUE(other.wait_for_error_text("caught up"));
+  send_signal("server-2", SIGCONT);
+  ASSERT_TRUE(wait_until([&] { return !original.is_running(); }));
+  EXPECT_THAT(read_log("server-2"), HasSubstr("the cluster map assigns id 2"));
   wait_until_healthy();
+  EXPECT_THAT(run_canopy({"server", "run", "--config", file}),
+              fails_with(3, "id 2 belongs to the server that is running"));
+
+  const std::filesystem::path key = get_scratch().get_path() / "key";
+  check_canopy(
+      {"key", "issue", "new", "--keys", get_cluster_directory() / "keys", "--output", key});
+  EXPECT_EQ(load_client_configuration(key / "client.toml").servers.at(2), other_address);
+}
+
+TEST_F(OperationsTest, IssuedKeyNamesNoDrainedServer) {
+  start_cluster(4);
+  check_canopy({"server", "drain", "0"});
+  const std::filesystem::path key = get_scratch().get_path() / "key";
+  check_canopy(
+      {"key", "issue", "new", "--keys", get_cluster_directory() / "keys", "--output", key});
+  EXPECT_EQ(load_client_configuration(key / "client.toml").servers.at(0), "");
+  Daemon::stop_all(ClusterLayout::load_from(get_cluster_directory()).get_controllers());
+  check_canopy({"fs", "stat", "/", "--config", key / "client.toml"});
 }
 
 TEST_F(OperationsTest, MemoryLimitOfBackupRefusesCreatesUntilUnlinks) {

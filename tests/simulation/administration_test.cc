@@ -133,6 +133,43 @@ TEST_F(AdministrationTest, EvictionFollowsMoveToShardThatWasAddedLater) {
   EXPECT_EQ(evicted.execute_request(make_stat("/b/absent")).error, kClientEvicted);
 }
 
+TEST_F(AdministrationTest, EvictionHoldsAtNewShardWithoutAnOperatorsMove) {
+  SimulatedClient& evicted = cluster.add_client();
+  client.call_all_shards(EvictClient{evicted.get_node().index});
+  cluster.add_server();
+  cluster.run_for(2 * kSecond);
+  const NodeId node = evicted.get_node();
+  cluster.get_network().add_filter(FilterAction::kDrop, [node](const MessageView& message) {
+    return message.sender == node && message.destination != make_server_node(3) &&
+           get_message_type(message) == MessageType::kClientRequest;
+  });
+  // Shard 3 first forwards the request, and then owns its key.
+  EXPECT_EQ(evicted.execute_request(make_stat("/b/absent")).error, kClientEvicted);
+  cluster.move_subtree("/", 3);
+  EXPECT_EQ(evicted.execute_request(make_stat("/b/absent")).error, kClientEvicted);
+}
+
+TEST_F(AdministrationTest, LaterMoveReplacesRunningOne) {
+  BlockingClient other_client = cluster.add_client().make_blocking_client();
+  const FilterId filter =
+      cluster.get_network().add_filter(FilterAction::kHold, [](const MessageView& message) {
+        return get_message_type(message) == MessageType::kShardMessages &&
+               message.destination == make_server_node(1);
+      });
+  bool has_started = false;
+  client.set_progress_observer([&](std::string_view) {
+    if (cluster.get_trace_point_count("migration.started") == 0 || std::exchange(has_started, true))
+      return;
+    cluster.get_network().remove_filter(filter);
+    move_subtree(other_client, "/a", 2);
+  });
+  EXPECT_THAT(
+      [&] { move_subtree(client, "/a", 1); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a later move to shard 2")));
+  EXPECT_THAT(find_subtree_owners(client, "/a").shards, ElementsAre(2));
+  move_subtree(client, "/a", 1);
+}
+
 TEST_F(AdministrationTest, MoveSurvivesCrashOfExporterAndOfImporter) {
   for (const auto& [importer, crashed] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
     bool has_crashed = false;

@@ -184,5 +184,16 @@ TEST_F(ServerLifecycleTest, RefusesUnsafeRebuilds) {
   call_controller(*client, RebuildMap{4});
 }
 
+TEST_F(ServerLifecycleTest, RebuildKeepsRevocationThatAnyDiskHolds) {
+  const SimulatedDisk::Snapshot earlier_disk = cluster->get_disk(0).take_snapshot();
+  for (const uint64_t key_id : {7, 5}) call_controller(*client, RevokeKey{key_id});
+  cluster->run_for(100 * kMillisecond);
+  lose_etcd_and_restart({1, 2});
+  restart_with_disk(0, earlier_disk);
+  cluster->restart_server(3);
+  call_controller(*client, RebuildMap{4});
+  EXPECT_THAT(cluster->get_cluster_map().revoked_key_ids, testing::ElementsAre(5, 7));
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -195,10 +195,6 @@ void SimulatedCluster::restart_server(ServerId server) {
 ServerId SimulatedCluster::add_server(const SimulatedDisk::Snapshot& files) {
   const ServerId server = get_server_count();
   servers_.push_back(std::make_unique<ServerMachine>(*this, server));
-  get_disk(server).set_failure_handler([this, server](const DiskError& error) {
-    log_event(error.what());
-    scheduler_.schedule_after(0, [this, server] { crash_server(server); });
-  });
   if (!files.empty()) get_disk(server).restore_snapshot(files);
   restart_server(server);
   return server;
@@ -235,6 +231,11 @@ void SimulatedCluster::set_disk_stalled(ServerId server, bool is_stalled) {
 
 void SimulatedCluster::set_memory_percent(ServerId server, uint64_t percent) {
   servers_.at(server)->capacity.memory = {percent, 100};
+}
+
+void SimulatedCluster::set_disk_full(ServerId server, bool is_full) {
+  get_disk(server).set_full(is_full);
+  servers_.at(server)->capacity.free_disk_bytes = is_full ? 0 : UINT64_MAX;
 }
 
 void SimulatedCluster::isolate_node(NodeId node) {

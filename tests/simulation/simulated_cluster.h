@@ -98,6 +98,8 @@ class SimulatedCluster {
   void restart_controller(uint32_t index);
   // A stalled disk finishes no operation. A crash ends the stall.
   void set_disk_stalled(ServerId server, bool is_stalled);
+  // Also lets the server measure that, unlike SimulatedDisk::set_full.
+  void set_disk_full(ServerId server, bool is_full);
   // Sets the server's memory usage, relative to its limit.
   void set_memory_percent(ServerId server, uint64_t percent);
   // Blocks all links from and to `node`, until NetworkFabric::heal_partitions.

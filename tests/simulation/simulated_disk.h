@@ -31,9 +31,9 @@ class SimulatedDisk final : public Disk {
   void crash() {
     for (Queue& queue : queues_) {
       const size_t count = draw_number(queue.operations.size() + 1);
-      for (size_t index = 0; index < count && !queue.has_failed; ++index) {
+      for (size_t index = 0; index < count && !queue.is_waiting; ++index) {
         const Operation& operation = queue.operations[index];
-        queue.has_failed = operation.execute && !operation.execute();
+        queue.is_waiting = operation.execute && !operation.execute();
       }
       queue = {};
     }
@@ -81,17 +81,18 @@ class SimulatedDisk final : public Disk {
     return name;
   }
 
-  // While the disk is full, a write that extends a file fails.
-  void set_full(bool is_full) { is_full_ = is_full; }
+  // While the disk is full, a write that extends a file waits.
+  void set_full(bool is_full) {
+    is_full_ = is_full;
+    for (Queue& queue : queues_) {
+      queue.is_waiting = false;
+      schedule_next_operation(queue);
+    }
+  }
   // Each sync takes a random time in this interval. Other operations take a tenth of that.
   void set_latency(Nanoseconds minimum_ns, Nanoseconds maximum_ns) {
     minimum_latency_ns_ = minimum_ns;
     maximum_latency_ns_ = maximum_ns;
-  }
-  // `handler` runs in a scheduled function when an operation fails, and must stop the process. The
-  // default throws the error.
-  void set_failure_handler(std::function<void(const DiskError&)> handler) {
-    failure_handler_ = std::move(handler);
   }
 
   std::string get_path() const override { return "simulated-disk"; }
@@ -173,7 +174,7 @@ class SimulatedDisk final : public Disk {
     std::shared_ptr<File> file;
   };
 
-  // Has either `execute`, which returns false if it fails, or `completion`.
+  // Has either `execute`, which returns false if it finds no space, or `completion`.
   struct Operation {
     std::function<bool()> execute;
     bool is_sync = false;
@@ -183,7 +184,7 @@ class SimulatedDisk final : public Disk {
   struct Queue {
     std::deque<Operation> operations;
     bool is_scheduled = false;
-    bool has_failed = false;
+    bool is_waiting = false;  // For space.
   };
 
   static const std::shared_ptr<File>& get_file(const FileMap& files, const std::string& name) {
@@ -238,7 +239,7 @@ class SimulatedDisk final : public Disk {
   }
 
   void schedule_next_operation(Queue& queue) {
-    if (queue.is_scheduled || queue.has_failed || queue.operations.empty()) return;
+    if (queue.is_scheduled || queue.is_waiting || queue.operations.empty()) return;
     queue.is_scheduled = true;
     const auto spread_ns = static_cast<uint64_t>(maximum_latency_ns_ - minimum_latency_ns_);
     const auto sync_ns = minimum_latency_ns_ + static_cast<Nanoseconds>(draw_number(spread_ns + 1));
@@ -249,23 +250,17 @@ class SimulatedDisk final : public Disk {
   }
 
   void execute_next_operation(Queue& queue) {
+    queue.is_scheduled = false;
+    queue.is_waiting = queue.operations.front().execute && !queue.operations.front().execute();
+    if (queue.is_waiting) return;
     const Operation operation = std::move(queue.operations.front());
     queue.operations.pop_front();
-    queue.is_scheduled = false;
-    queue.has_failed = operation.execute && !operation.execute();
     schedule_next_operation(queue);
-    if (queue.has_failed) {
-      failure_handler_(DiskError("cannot write to simulated-disk: No space left on device"));
-    } else if (operation.completion) {
-      operation.completion();
-    }
+    if (operation.completion) operation.completion();
   }
 
   std::mt19937_64 random_;
   ScheduleFunction schedule_;
-  std::function<void(const DiskError&)> failure_handler_ = [](const DiskError& error) {
-    throw error;
-  };
   Nanoseconds minimum_latency_ns_ = 100 * kMicrosecond;
   Nanoseconds maximum_latency_ns_ = kMillisecond;
   bool is_full_ = false;

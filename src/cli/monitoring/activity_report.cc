@@ -266,7 +266,8 @@ ReportJson ActivityReporter::make_report() {
   for (const Move& move : moves) keys.push_back(move.state.range.begin);
   if (auto names = fetch_available_names(client_, sample, keys)) names_ = std::move(*names);
 
-  ReportJson report = make_health_json(assess_health(sample.map, sample.servers));
+  ReportJson report =
+      make_health_json(assess_health(sample.map, sample.servers, sample.controllers));
   report["request_rate"] = total_rate;
   add_servers(report, previous_, sample);
   report["shards"] = make_shards_json(sample, ranges, names_);

@@ -34,8 +34,10 @@ std::vector<ShardId> ClusterSample::list_silent_shards() const {
 ClusterSample take_cluster_sample(BlockingClient& client,
                                   const std::vector<AdminRequest>& requests) {
   client.wait_for_cluster_map();
-  ClusterSample sample{.time_ns = client.get_monotonic_ns(),
-                       .servers = client.fetch_server_statuses(kPollTimeout)};
+  ClusterSample sample{.time_ns = client.get_monotonic_ns()};
+  ProcessStatuses statuses = client.fetch_process_statuses(kPollTimeout);
+  sample.servers = std::move(statuses.servers);
+  sample.controllers = std::move(statuses.controllers);
   sample.map = client.wait_for_cluster_map();
   sample.servers.resize(sample.map.servers.size());
   for (ShardId shard = 0; shard < sample.map.shards.size(); ++shard) {

@@ -20,6 +20,7 @@ struct ClusterSample {
   ClusterMap map;
   std::vector<std::optional<ServerStatus>> servers;  // Indexed like those of `map`.
   std::vector<ShardSample> shards;
+  std::vector<std::optional<ServerStatus>> controllers;
 
   std::vector<ShardId> list_silent_shards() const;
 };

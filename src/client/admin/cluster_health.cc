@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "client/admin/replica_checker.h"
 
@@ -44,6 +45,84 @@ void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& status
                       choose_next_step(shard, entry, statuses)});
 }
 
+void assess_capacity(ServerId server, const Capacity& capacity,
+                     std::vector<HealthFinding>& findings) {
+  const auto add_finding = [&](const std::string& cause, const std::string& effect,
+                               std::string next_step) {
+    findings.push_back({Health::kDegraded,
+                        fmt::format("server {} {}, so its shards {}", server, cause, effect),
+                        std::move(next_step)});
+  };
+  const auto describe_effect = [](const ResourceUsage& usage) {
+    return usage.get_level() == CapacityLevel::kFull ? "refuse creates" : "shed ranges";
+  };
+  const auto assess_limit = [&](const char* name, const ResourceUsage& usage) {
+    if (usage.get_level() < CapacityLevel::kShedding) return;
+    add_finding(fmt::format("uses {} MiB of its {} limit of {} MiB", usage.used_bytes >> 20, name,
+                            usage.limit_bytes >> 20),
+                describe_effect(usage),
+                "delete files, add servers, unpin subtrees or raise the limit");
+  };
+  assess_limit("memory", capacity.memory);
+  const char* next_step =
+      "free space on the file system of its data directory; no restart is needed";
+  if (capacity.is_disk_exhausted()) {
+    add_finding("has a full file system",
+                "refuse creates, and all changes unless two members have space", next_step);
+  } else if (capacity.disk.limit_bytes <
+             compute_disk_limit(capacity.disk.used_bytes, capacity.free_disk_bytes)) {
+    assess_limit("disk", capacity.disk);
+  } else if (capacity.disk.get_level() >= CapacityLevel::kShedding) {
+    add_finding(fmt::format("has only {} MiB of free disk space beside its {} MiB of data, too "
+                            "little for the next checkpoint",
+                            capacity.free_disk_bytes >> 20, capacity.disk.used_bytes >> 20),
+                describe_effect(capacity.disk), next_step);
+  }
+}
+
+// Controllers with the same problem share a finding.
+void assess_controllers(const Statuses& controllers, std::vector<HealthFinding>& findings) {
+  std::map<std::string, std::vector<size_t>> indexes_by_problem;
+  std::vector<size_t> silent_indexes;
+  size_t faulty_count = 0;
+  for (size_t index = 0; index < controllers.size(); ++index) {
+    const std::optional<ServerStatus>& status = controllers[index];
+    if (status && status->problem.empty()) continue;
+    (status ? indexes_by_problem[status->problem] : silent_indexes).push_back(index);
+    ++faulty_count;
+  }
+  if (faulty_count > 0 && faulty_count == controllers.size()) {
+    findings.push_back(
+        {Health::kDegraded,
+         "no controller can change the cluster map, so no failover or restart is possible",
+         "stop no server until this is repaired"});
+  }
+  if (!silent_indexes.empty()) {
+    findings.push_back(
+        {Health::kDegraded,
+         fmt::format("controller {} does not answer", fmt::join(silent_indexes, ", ")),
+         "check its log and its network, and restart it"});
+  }
+  for (const auto& [problem, indexes] : indexes_by_problem) {
+    findings.push_back(
+        {Health::kDegraded,
+         fmt::format("controller {} is blocked: {}", fmt::join(indexes, ", "), problem),
+         "see its log"});
+  }
+}
+
+HealthFinding describe_missing_map(const Statuses& servers, const Statuses& controllers) {
+  const auto count_answers = [](const Statuses& statuses) {
+    return absl::c_count_if(statuses, [](const auto& status) { return status.has_value(); });
+  };
+  return {
+      Health::kUnavailable,
+      fmt::format(
+          "{} of {} controllers and {} of {} configured servers answer, but none has a cluster map",
+          count_answers(controllers), controllers.size(), count_answers(servers), servers.size()),
+      "repair what the next findings name"};
+}
+
 void assess_server(ServerId server, const ServerEntry& entry,
                    const std::optional<ServerStatus>& status,
                    std::vector<HealthFinding>& findings) {
@@ -59,15 +138,10 @@ void assess_server(ServerId server, const ServerEntry& entry,
                     server));
   }
   if (!status->problem.empty()) add_finding("is blocked: " + status->problem, "read its log");
-  for (const auto& [name, usage] :
-       {std::pair("memory", status->capacity.memory), std::pair("disk", status->capacity.disk)}) {
-    if (usage.get_level() < CapacityLevel::kShedding) continue;
-    add_finding(
-        fmt::format("uses {} MiB of its {} limit of {} MiB, so its shards {}",
-                    usage.used_bytes >> 20, name, usage.limit_bytes >> 20,
-                    usage.get_level() == CapacityLevel::kFull ? "refuse creates" : "shed ranges"),
-        "delete files, add servers, unpin subtrees or raise the limit");
+  if (!entry.is_up) {
+    add_finding("answers, but the controllers do not hear it", "check its network to them");
   }
+  assess_capacity(server, status->capacity, findings);
   for (const ReplicaStatus& replica : status->replicas) {
     if (!replica.problem.empty() && replica.state != ReplicaState::kRecovering) {
       add_finding(fmt::format("reports for shard {}: {}", replica.shard, replica.problem),
@@ -81,12 +155,15 @@ void assess_server(ServerId server, const ServerEntry& entry,
 
 }  // namespace
 
-std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& statuses) {
+std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& statuses,
+                                         const Statuses& controllers) {
   std::vector<HealthFinding> findings;
+  if (map.shards.empty()) findings.push_back(describe_missing_map(statuses, controllers));
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     assess_shard(shard, map.shards[shard], statuses, findings);
   }
-  for (ServerId server = 0; server < statuses.size(); ++server) {
+  assess_controllers(controllers, findings);
+  for (ServerId server = 0; server < std::min(statuses.size(), map.servers.size()); ++server) {
     const auto is_member = [&](const ShardEntry& entry) {
       return absl::c_linear_search(entry.members, server);
     };

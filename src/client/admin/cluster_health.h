@@ -12,7 +12,7 @@ namespace canopy {
 
 enum class Health : uint8_t {
   kHealthy,
-  kDegraded,     // Every shard serves, with reduced redundancy.
+  kDegraded,     // Every shard serves, with reduced redundancy or without failovers.
   kUnavailable,  // A shard does not serve.
 };
 
@@ -22,10 +22,11 @@ struct HealthFinding {
   std::string next_step;
 };
 
-// `statuses` is indexed by server. The result is sorted by descending severity; it is empty for a
-// healthy cluster.
-std::vector<HealthFinding> assess_health(const ClusterMap& map,
-                                         const std::vector<std::optional<ServerStatus>>& statuses);
+// `statuses` is indexed by server, and `controllers` by controller. `map` is empty if no process
+// has one. The result is sorted by descending severity; it is empty for a healthy cluster.
+std::vector<HealthFinding> assess_health(
+    const ClusterMap& map, const std::vector<std::optional<ServerStatus>>& statuses,
+    const std::vector<std::optional<ServerStatus>>& controllers = {});
 // The name of the highest severity in the result of `assess_health`.
 const char* get_health_name(const std::vector<HealthFinding>& findings);
 

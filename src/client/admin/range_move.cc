@@ -39,6 +39,11 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
         if (running.state == ExportState::kCancelled) {
           throw std::runtime_error("an administrator cancelled the move");
         }
+        if (running.state == ExportState::kReplaced) {
+          throw std::runtime_error(fmt::format(
+              "a later move to shard {} has replaced this one, for all or a part of the subtree",
+              running.importer));
+        }
         KeyRange remainder{running.cursor, running.range.end};
         if (!remainder.overlaps(range)) continue;
         parts.push_back(std::move(remainder));

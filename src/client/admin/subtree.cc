@@ -50,15 +50,13 @@ void copy_missing_pins(BlockingClient& client, const std::vector<ShardStatus>& s
   client.call_shards(calls);
 }
 
-// Likewise for evictions. Shard 0 has existed since the start, so it has received every one.
-void copy_missing_evictions(BlockingClient& client, const std::vector<ShardStatus>& statuses,
-                            ShardId importer) {
-  const std::vector<uint64_t>& present = statuses.at(importer).evicted_clients;
-  std::vector<ShardCall> calls;
-  for (const uint64_t evicted : statuses.front().evicted_clients) {
-    if (!absl::c_linear_search(present, evicted)) calls.push_back({importer, EvictClient{evicted}});
-  }
-  client.call_shards(calls);
+// Exceeds the id of every earlier move. The low bits distinguish concurrent ones.
+uint64_t make_move_id(const BlockingClient& client, const std::vector<ShardStatus>& statuses) {
+  constexpr uint64_t kLowMask = (1 << 20) - 1;
+  uint64_t highest_id = 0;
+  for (const ShardStatus& status : statuses)
+    highest_id = std::max(highest_id, status.highest_move_id);
+  return (highest_id | kLowMask) + 1 + (client.get_monotonic_ns() & kLowMask);
 }
 
 // Removes from `pins`, and returns, those made under `path` or for the directory at `placement`.
@@ -145,8 +143,7 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   const std::string placement = find_directory_placement(client, path);
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
   copy_missing_pins(client, statuses, importer);
-  copy_missing_evictions(client, statuses, importer);
-  const uint64_t move_id = client.get_monotonic_ns();
+  const uint64_t move_id = make_move_id(client, statuses);
   start_moving_own_range(client, statuses, placement, importer, move_id);
   KeyRangeSet subtree = find_subtree_ranges(client, placement);
   std::vector<std::string> skipped_pins =

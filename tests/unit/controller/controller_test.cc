@@ -30,6 +30,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
     const auto message = decode<ControllerMessage>(bytes.substr(1));
     if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
       refusal_cause = refusal->cause;
+      refused_incarnation = refusal->refused_incarnation;
     }
   }
   bool is_connected(NodeId, TrafficClass) const override { return true; }
@@ -53,6 +54,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
 
   Nanoseconds now_ns = kSecond;
   std::string refusal_cause;
+  std::optional<uint64_t> refused_incarnation;
   VersionedValue stored;
   std::optional<VersionedValue> stale_value;  // The result of every read.
   bool is_over_quota = false;
@@ -238,11 +240,42 @@ TEST_F(ControllerTest, NeverRegistersReplacedProcessAgain) {
   run_for(5 * kSecond);
   ServerReport replaced = make_report(4);
   replaced.is_registered = true;
+  down_servers.insert(4);
+  run_for(3 * kSecond);
   send_report(4, {.incarnation = 2, .address = "replacement:4"});
   run_turns();
   send_report(4, replaced);
   run_turns();
   EXPECT_EQ(get_map().servers[4].incarnation, 2);
+}
+
+TEST_F(ControllerTest, RefusesNewProcessWithIdOfRunningServer) {
+  run_for(5 * kSecond);
+  uint64_t incarnation = 1;
+  for (const char* address : {"copy:4", "host:4"}) {
+    ++incarnation;
+    for (int step = 0; step < 4; ++step) {
+      controller.handle_disconnect(make_server_node(4), "the peer reconnected");
+      send_report(4, {.incarnation = incarnation, .address = address});
+      run_turns();
+      run_for(500 * kMillisecond);
+      ASSERT_EQ(get_map().servers[4].incarnation, 1);
+    }
+    EXPECT_EQ(environment.refused_incarnation, incarnation);
+    EXPECT_THAT(environment.refusal_cause, HasSubstr(R"(is running at "host:4")"));
+  }
+}
+
+TEST_F(ControllerTest, KeepsIdOfServerThatOnlyItsPeersHear) {
+  run_for(5 * kSecond);
+  for (int step = 0; step < 10; ++step, environment.now_ns += 500 * kMillisecond) {
+    for (ServerId server = 0; server < kServerCount; ++server) {
+      send_report(server, server == 4 ? ServerReport{.incarnation = 2, .address = "copy:4"}
+                                      : make_report(server));
+    }
+    run_turns();
+  }
+  EXPECT_EQ(get_map().servers[4].incarnation, 1);
 }
 
 TEST_F(ControllerTest, KeepsMalformedEtcdValue) {

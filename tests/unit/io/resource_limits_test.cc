@@ -24,10 +24,10 @@ TEST(ResourceLimitsTest, LimitsDiskByConfigurationAndFileSystem) {
   const TemporaryDirectory directory;
   directory.write_file("first", "123");
   directory.write_file("second", "4567");
-  const ResourceUsage usage = DiskUsageMonitor(directory.get_path(), 5).get_usage();
+  const ResourceUsage usage = DiskUsageMonitor(directory.get_path(), 5).get_capacity().disk;
   EXPECT_EQ(usage.used_bytes, 7);
   EXPECT_EQ(usage.limit_bytes, 5);
-  EXPECT_LT(DiskUsageMonitor(directory.get_path(), UINT64_MAX).get_usage().limit_bytes,
+  EXPECT_LT(DiskUsageMonitor(directory.get_path(), UINT64_MAX).get_capacity().disk.limit_bytes,
             space(directory.get_path()).capacity / 3 * 2);
 }
 

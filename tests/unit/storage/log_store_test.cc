@@ -267,12 +267,14 @@ TEST_F(LogStoreTest, DoesNotPaceSequentialWrites) {
   EXPECT_LT(get_monotonic_ns() - start_ns, settings.sync_interval_ns);  // In simulated time.
 }
 
-TEST_F(LogStoreTest, FailedWriteIsNeverReportedAsDurable) {
+TEST_F(LogStoreTest, WriteToFullDiskIsDurableOnlyOnceThereIsSpace) {
   disk.set_full(true);
   const LogSequence sequence = log->append_entry(0, {1, 1}, 0, std::string(1 << 20, 'x'));
-  EXPECT_THROW(run_until_idle(), DiskError);
   run_until_idle();
   EXPECT_LT(log->get_durable_sequence(), sequence);
+  disk.set_full(false);
+  wait_until_durable(sequence);
+  EXPECT_EQ(crash_and_recover().at(0).entries.size(), 1);
 }
 
 }  // namespace

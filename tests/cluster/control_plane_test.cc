@@ -1,0 +1,174 @@
+// Outages of etcd and the controllers, and full disks, against real processes.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+#include <sys/mount.h>
+
+#include <fstream>
+#include <future>
+
+#include "cli/cluster/cluster_layout.h"
+#include "cluster/cluster_fixture.h"
+
+namespace canopy {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+class ControlPlaneTest : public ClusterTest {
+ protected:
+  ClusterLayout get_layout() const { return ClusterLayout::load_from(get_cluster_directory()); }
+
+  // Does not wait for them. The daemons of a ClusterLayout would run this test program instead.
+  void start_processes(const std::string& kind, std::initializer_list<int> indexes) const {
+    for (const int index : indexes) {
+      const auto directory = get_cluster_directory() / fmt::format("{}-{}", kind, index);
+      Daemon(directory, {CANOPY_PROGRAM, kind, "run", "--config", directory / (kind + ".toml")})
+          .start();
+    }
+  }
+
+  // Returns the first report that contains `text`, or else the last one.
+  std::string wait_for_status(const std::string& text) const {
+    std::string report;
+    EXPECT_TRUE(wait_until([&] {
+      report = run_canopy({"status"}).output;
+      return report.find(text) != std::string::npos;
+    })) << report;
+    return report;
+  }
+};
+
+TEST_F(ControlPlaneTest, StatusIsDegradedWithoutEtcdOrControllers) {
+  start_cluster(3);
+  const auto is_degraded_by = [](const char* cause) {
+    return AllOf(HasSubstr("health: degraded"), HasSubstr(cause));
+  };
+  send_signal("etcd", SIGSTOP);
+  EXPECT_THAT(check_canopy({"status"}), is_degraded_by("no failover or restart is possible"));
+  send_signal("etcd", SIGKILL);
+  EXPECT_THAT(wait_for_status("cannot connect"), is_degraded_by("cannot read from etcd"));
+  get_layout().get_etcd().start();
+  wait_until_healthy();
+
+  send_signal("controller-1", SIGKILL);
+  EXPECT_THAT(wait_for_status("controller 1 does not"), testing::Not(HasSubstr("no failover")));
+  Daemon::stop_all(get_layout().get_controllers());
+  EXPECT_THAT(check_canopy({"status"}), is_degraded_by("controller 0, 1, 2 does not answer"));
+}
+
+TEST_F(ControlPlaneTest, StatusNamesWhyNoProcessHasClusterMap) {
+  start_cluster(3);
+  const std::filesystem::path keys = get_cluster_directory() / "keys";
+  const std::filesystem::path key = get_scratch().get_path() / "key";
+  check_canopy({"key", "issue", "old", "--role", "administrator", "--keys", keys, "--output", key});
+  check_canopy({"key", "revoke", "old", "--keys", keys});
+  const ClusterLayout layout = get_layout();
+  stop_cluster();
+  start_processes("controller", {0, 1, 2});
+  start_processes("server", {0, 1, 2});
+  EXPECT_THAT(wait_for_status("3 of 3 controllers and 3 of 3 configured servers answer"),
+              AllOf(HasSubstr("health: unavailable"), HasSubstr("cannot read from etcd")));
+  EXPECT_THAT(read_log("server-0"), HasSubstr("cannot read from etcd"));
+
+  remove_all(layout.directory / "etcd/data");
+  layout.get_etcd().start();
+  wait_for_status("rebuild-map` (3 servers run, and the cluster has at least 3)");
+  const Arguments rebuild = {"controller", "rebuild-map", "--servers", "3", "--config"};
+  const auto run_rebuild = [&](const std::filesystem::path& configuration) {
+    Arguments arguments = rebuild;
+    arguments.push_back(configuration);
+    return run_canopy(arguments);
+  };
+  EXPECT_THAT(run_rebuild(key / "client.toml").errors, HasSubstr("revoked"));
+  ASSERT_EQ(run_rebuild(get_client_configuration()).exit_code, 0);
+  wait_until_healthy();
+  EXPECT_THAT(run_canopy({"fs", "stat", "/", "--config", key / "client.toml"}),
+              fails_with(3, "revoked"));
+}
+
+TEST_F(ControlPlaneTest, StatusNamesServerThatNewClusterWaitsFor) {
+  start_cluster(3);
+  const ClusterLayout layout = get_layout();
+  stop_cluster();
+  for (const char* name : {"etcd", "server-0", "server-1", "server-2"})
+    remove_all(layout.directory / name / "data");
+  layout.get_etcd().start();
+  start_processes("server", {0, 1});
+  start_processes("controller", {0, 1, 2});
+  wait_for_status("all of its 3 servers run; waiting for server 2");
+}
+
+TEST_F(ControlPlaneTest, ServersRefuseChangesOnFullDisksAndResume) {
+  const std::filesystem::path disk = get_scratch().get_path() / "disk";
+  create_directory(disk);
+  if (unshare(CLONE_NEWNS) != 0 ||
+      mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=2g") != 0) {
+    GTEST_SKIP() << "needs CAP_SYS_ADMIN";
+  }
+  const absl::Cleanup unmount = [&] { umount2(disk.c_str(), MNT_DETACH); };
+  const auto resize_disk = [&](const char* option) {
+    ASSERT_EQ(mount(nullptr, disk.c_str(), nullptr, MS_REMOUNT, option), 0);
+  };
+  start_cluster(3);
+  stop_cluster();
+  for (const char* name : {"server-0", "server-1", "server-2"}) {
+    const std::filesystem::path data_directory = get_cluster_directory() / name / "data";
+    copy(data_directory, disk / name);
+    remove_all(data_directory);
+    create_directory_symlink(disk / name, data_directory);
+  }
+  start_cluster(3);
+  check_canopy({"fs", "create", "/file"});
+  resize_disk("size=64m");
+  EXPECT_THAT(wait_for_status("MiB of free disk space"), testing::Not(HasSubstr("limit of 0 MiB")));
+  for (std::ofstream filler(disk / "filler"); filler;) filler << std::string(1 << 20, 'x');
+  wait_for_status("server 2 has a full file system");
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(run_canopy({"fs", "chmod", "600", "/file"}),
+                          fails_with(1, "No space left"));
+  }));
+  check_canopy({"fs", "stat", "/file"});
+
+  // The new directory cannot be initialized until there is space.
+  Daemon::stop_all(std::vector{get_layout().get_servers()[2]});
+  rename(disk / "server-2", disk / "previous");
+  create_directory(disk / "server-2");
+  start_processes("server", {2});
+  wait_for_status("server 2 is catching up");
+
+  remove(disk / "filler");
+  resize_disk("size=2g");
+  wait_until_healthy();
+  check_canopy({"fs", "create", "/other"});
+  check_canopy({"fsck"});
+}
+
+TEST_F(ControlPlaneTest, ConcurrentMovesOfOnePathEndWithOneOwner) {
+  start_cluster(4, {"--balancer", "off"});
+  check_canopy({"fs", "mkdir", "/a"});
+  Arguments create = {"fs", "create"};
+  for (int index = 0; index < 20'000; ++index) create.push_back(fmt::format("/a/{}", index));
+  check_canopy(create);
+  std::vector<std::future<CommandResult>> moves;
+  for (const char* importer : {"1", "2", "3"}) {
+    moves.push_back(std::async(std::launch::async, [=, this] {
+      return run_canopy({"subtree", "move", "/a", "--to", importer});
+    }));
+  }
+  int success_count = 0;
+  for (std::future<CommandResult>& move : moves) {
+    const CommandResult result = move.get();
+    if (result.exit_code == 0) {
+      ++success_count;
+    } else {
+      EXPECT_THAT(result, fails_with(1, "has replaced this one"));
+    }
+  }
+  EXPECT_GE(success_count, 1);
+  check_canopy({"fsck"});
+}
+
+}  // namespace
+}  // namespace canopy

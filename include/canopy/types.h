@@ -24,6 +24,9 @@ inline constexpr uint32_t kUnchangedId = UINT32_MAX;
 inline constexpr int kOutcomeUnknown = ETIMEDOUT;
 // An administrator has evicted this client. The request had no effect.
 inline constexpr int kClientEvicted = ESHUTDOWN;
+// The request has an operation, a flag or a field that a server does not know, because that server
+// runs an earlier release. The request had no effect.
+inline constexpr int kUnsupportedRequest = EOPNOTSUPP;
 
 // Opaque reference to an inode, valid on every client. The empty handle is the root directory.
 // A handle follows its inode through migrations and renames, and yields ESTALE once the last link
@@ -96,6 +99,7 @@ enum RequestFlag : uint32_t {
   // returns in `entries` the results before the first failure. Fails if the first lookup does.
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
+  kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
 
 struct Request {

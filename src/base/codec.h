@@ -60,6 +60,18 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Input from a later release, which this one can neither interpret nor ignore.
+class UnsupportedError : public DecodeError {
+ public:
+  using DecodeError::DecodeError;
+};
+
+// A receiver skips an unknown message whose type number is optional, and refuses any other.
+template <typename Number>
+constexpr bool is_optional_type(Number number) {
+  return static_cast<uint64_t>(number) >= 64;
+}
+
 enum class StructLayout : uint8_t { kPositional, kExtensible, kRecord };
 
 template <typename T>
@@ -244,24 +256,24 @@ std::string encode(const Ts&... values) {
 // buffer. Every method throws DecodeError on invalid input. Enum values are not range-checked.
 class Decoder {
  public:
-  explicit Decoder(std::string_view input) : input_(input) {}
+  explicit Decoder(std::string_view input)
+      : position_(input.data()), end_(input.data() + input.size()) {}
 
-  bool is_at_end() const { return input_.empty(); }
-  std::string_view get_remainder() const { return input_; }
+  bool is_at_end() const { return position_ == end_; }
+  std::string_view get_remainder() const { return {position_, end_}; }
+  // Whether it has skipped a field that is not zero or empty. Fields inside a type that defines
+  // `void handle_unknown_fields(T&)` do not count; that function is called instead.
+  bool has_unknown_fields() const { return last_unknown_field_ != nullptr; }
 
-  [[gnu::always_inline]] uint64_t read_varint() {
-    if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) return read_long_varint();
-    const auto value = static_cast<uint8_t>(input_.front());
-    input_.remove_prefix(1);
-    return value;
+  void require_end() const {
+    if (!is_at_end()) reject_input("unexpected bytes after the last field");
+  }
+  void require_known_fields() const {
+    if (has_unknown_fields()) throw UnsupportedError("a field of a later release is set");
   }
 
-  std::string_view read_bytes(uint64_t size) {
-    if (size > input_.size()) reject_input("string length exceeds the remaining input");
-    const std::string_view bytes(input_.data(), size);
-    input_.remove_prefix(size);
-    return bytes;
-  }
+  [[gnu::always_inline]] uint64_t read_varint() { return take_varint(position_, end_); }
+  std::string_view read_bytes(uint64_t size) { return take_bytes(position_, end_, size); }
 
   template <typename T>
   T read() {
@@ -278,56 +290,157 @@ class Decoder {
       if (read_earlier_format(*this, value)) return;
     }
     if constexpr (kLayoutOf<T> == StructLayout::kRecord) {
-      read_present_fields(std::exchange(input_, {}), value, FieldIndexes<T>());
+      read_present_fields(std::exchange(position_, end_), end_, value, FieldIndexes<T>());
     } else {
-      read_value(value);
+      position_ = read_value(position_, end_, value);
     }
   }
 
  private:
-  template <VarintEncoded T>
-  [[gnu::always_inline]] void read_value(T& value) {
-    const uint64_t raw = read_varint();
-    value = static_cast<T>(raw);
-    if (static_cast<uint64_t>(value) != raw) reject_input("integer out of range");
+  // The functions below read from [position, end). Those that are not inlined return the new
+  // position, so that it stays in a register.
+  using Position = const char*;
+
+  [[noreturn, gnu::cold, gnu::noinline]] static void reject_input(const char* cause) {
+    throw DecodeError(cause);
+  }
+
+  // Requires that the input does not start with a one-byte varint.
+  [[gnu::noinline]] static std::pair<uint64_t, Position> read_long_varint(Position position,
+                                                                          Position end) {
+    const size_t size = end - position;
+    if (size >= 2 && static_cast<uint8_t>(position[1]) < 0x80) {
+      return {(position[0] & 0x7f) | position[1] << 7, position + 2};
+    }
+    uint64_t value = 0;
+    size_t index = 0;
+    if (uint64_t word = 0; size >= sizeof(word)) {
+      std::memcpy(&word, position, sizeof(word));
+      if (const uint64_t last_bits = ~word & kContinuationBits) {
+        return {gather_varint_bits(word & (last_bits ^ (last_bits - 1))),
+                position + std::countr_zero(last_bits) / 8 + 1};
+      }
+      value = gather_varint_bits(word);
+      if (size > sizeof(word) && static_cast<uint8_t>(position[sizeof(word)]) < 0x80) {  // A time.
+        return {value | static_cast<uint64_t>(position[sizeof(word)]) << 56,
+                position + sizeof(word) + 1};
+      }
+      index = sizeof(word);
+    }
+    for (; index < std::min(kMaxVarintSize, size); ++index) {
+      const auto byte = static_cast<uint8_t>(position[index]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
+      if (byte < 0x80) return {value, position + index + 1};
+    }
+    reject_input("truncated or overlong integer");
+  }
+
+  [[gnu::always_inline]] static uint64_t take_varint(Position& position, Position end) {
+    if (position != end && static_cast<uint8_t>(*position) < 0x80) [[likely]] {
+      return static_cast<uint8_t>(*position++);
+    }
+    const auto [value, next_position] = read_long_varint(position, end);
+    position = next_position;
+    return value;
+  }
+
+  [[gnu::always_inline]] static std::string_view take_bytes(Position& position, Position end,
+                                                            uint64_t size) {
+    if (size > static_cast<size_t>(end - position))
+      reject_input("a size exceeds the remaining input");
+    return {std::exchange(position, position + size), size};
   }
 
   template <typename T>
-  void read_value(T& value) {
+  [[gnu::always_inline]] Position read_value(Position position, Position end, T& value) {
+    if constexpr (VarintEncoded<T>) {
+      const uint64_t raw = take_varint(position, end);
+      value = static_cast<T>(raw);
+      if (static_cast<uint64_t>(value) != raw) reject_input("integer out of range");
+    } else if constexpr (kIsInstanceOf<T, std::vector> || kIsInstanceOf<T, std::optional>) {
+      return read_elements(position, end, value);
+    } else if constexpr (kIsInstanceOf<T, NumberedVariant>) {
+      const uint64_t number = take_varint(position, end);
+      return read_alternative<0>(position, end, value, number);
+    } else if constexpr (kIsByteString<T> || std::is_empty_v<T> ||
+                         kLayoutOf<T> != StructLayout::kPositional) {
+      const uint64_t size = take_varint(position, end);
+      read_sized_value(take_bytes(position, end, size), value);
+    } else {
+      return read_all_fields(position, end, value, FieldIndexes<T>());
+    }
+    return position;
+  }
+
+  template <typename T>
+  [[gnu::always_inline]] void read_sized_value(std::string_view bytes, T& value) {
     if constexpr (std::is_same_v<T, std::string_view>) {
-      value = read_bytes(read_varint());
+      value = bytes;
     } else if constexpr (std::is_same_v<T, std::string>) {
       value.clear();
-      if (const uint64_t size = read_varint()) value.append(read_bytes(size));
-    } else if constexpr (kIsInstanceOf<T, std::vector>) {
-      uint64_t count = read_varint();
-      if (count > input_.size()) reject_input("element count exceeds the remaining input");
-      for (value.clear(); count > 0; --count) read_value(value.emplace_back());
-    } else if constexpr (kIsInstanceOf<T, std::optional>) {
-      value.reset();
-      if (read<bool>()) read_value(value.emplace());
-    } else if constexpr (kIsInstanceOf<T, NumberedVariant>) {
-      read_alternative<0>(value, read_varint());
+      if (!bytes.empty()) value.append(bytes);
     } else if constexpr (std::is_empty_v<T>) {
-      read_bytes(read_varint());
-    } else if constexpr (kLayoutOf<T> == StructLayout::kPositional) {
-      std::apply([this](auto&... fields) { (this->read_value(fields), ...); }, tie_fields(value));
+      skip_fields(bytes);
     } else {
-      read_present_fields(read_bytes(read_varint()), value, FieldIndexes<T>());
+      read_present_fields(bytes.data(), bytes.data() + bytes.size(), value, FieldIndexes<T>());
+    }
+  }
+
+  template <typename T>
+  Position read_elements(Position position, Position end, std::vector<T>& values) {
+    uint64_t count = take_varint(position, end);
+    if (count > static_cast<size_t>(end - position))
+      reject_input("element count exceeds the remaining input");
+    for (values.clear(); count > 0; --count)
+      position = read_value(position, end, values.emplace_back());
+    return position;
+  }
+
+  template <typename T>
+  Position read_elements(Position position, Position end, std::optional<T>& value) {
+    bool is_present = false;
+    position = read_value(position, end, is_present);
+    value.reset();
+    return is_present ? read_value(position, end, value.emplace()) : position;
+  }
+
+  template <size_t kIndex, typename Variant>
+  Position read_alternative(Position position, Position end, Variant& value, uint64_t number) {
+    if constexpr (kIndex < Variant::kNumbers.size()) {
+      if (number != Variant::kNumbers[kIndex])
+        return read_alternative<kIndex + 1>(position, end, value, number);
+      return read_value(position, end, value.template emplace<kIndex>());
+    } else {
+      if constexpr (std::is_same_v<std::variant_alternative_t<0, typename Variant::Variant>,
+                                   std::monostate>) {
+        if (is_optional_type(number)) return read_value(position, end, value.template emplace<0>());
+      }
+      throw UnsupportedError("unknown message type " + std::to_string(number));
     }
   }
 
   template <typename T, size_t... kIndexes>
-  static void read_present_fields(std::string_view input, T& object,
-                                  std::index_sequence<kIndexes...> indexes) {
-    Decoder decoder(input);
+  Position read_all_fields(Position position, Position end, T& object,
+                           std::index_sequence<kIndexes...> /*indexes*/) {
     const auto fields = tie_fields(object);
-    size_t field_count = 0;
-    const bool is_complete =
-        ((!decoder.is_at_end() &&
-          (decoder.read_value(std::get<kIndexes>(fields)), ++field_count, true)) &&
-         ...);
-    if (!is_complete) reset_missing_fields(object, field_count, indexes);
+    ((position = read_value(position, end, std::get<kIndexes>(fields))), ...);
+    return position;
+  }
+
+  template <typename T, size_t... kIndexes>
+  void read_present_fields(Position position, Position end, T& object,
+                           std::index_sequence<kIndexes...> indexes) {
+    [[maybe_unused]] const Position earlier_unknown_field = last_unknown_field_;
+    const auto fields = tie_fields(object);
+    (void)((position != end
+                ? (position = read_value(position, end, std::get<kIndexes>(fields)), true)
+                : (reset_missing_fields(object, kIndexes, indexes), false)) &&
+           ...);
+    skip_fields({position, end});
+    if constexpr (requires { handle_unknown_fields(object); }) {
+      if (std::exchange(last_unknown_field_, earlier_unknown_field) != earlier_unknown_field)
+        handle_unknown_fields(object);
+    }
   }
 
   template <typename T, size_t... kIndexes>
@@ -342,45 +455,14 @@ class Decoder {
      ...);
   }
 
-  [[noreturn, gnu::cold, gnu::noinline]] static void reject_input(const char* cause) {
-    throw DecodeError(cause);
+  void skip_fields(std::string_view fields) {
+    if (fields.find_first_not_of('\0') != std::string_view::npos) [[unlikely]]
+      last_unknown_field_ = fields.data();
   }
 
-  [[gnu::noinline]] uint64_t read_long_varint() {
-    uint64_t value = 0;
-    size_t index = 0;
-    if (uint64_t word = 0; input_.size() >= sizeof(word)) {
-      std::memcpy(&word, input_.data(), sizeof(word));
-      if (const uint64_t last_bits = ~word & kContinuationBits) {
-        input_.remove_prefix(std::countr_zero(last_bits) / 8 + 1);
-        return gather_varint_bits(word & (last_bits ^ (last_bits - 1)));
-      }
-      value = gather_varint_bits(word);
-      index = sizeof(word);
-    }
-    for (; index < std::min(kMaxVarintSize, input_.size()); ++index) {
-      const auto byte = static_cast<uint8_t>(input_[index]);
-      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
-      if (byte < 0x80) {
-        input_.remove_prefix(index + 1);
-        return value;
-      }
-    }
-    reject_input("truncated or overlong integer");
-  }
-
-  template <size_t kIndex, typename Variant>
-  void read_alternative(Variant& value, uint64_t number) {
-    if constexpr (kIndex == Variant::kNumbers.size()) {
-      throw DecodeError("unknown message type " + std::to_string(number));
-    } else if (number == Variant::kNumbers[kIndex]) {
-      read_value(value.template emplace<kIndex>());
-    } else {
-      read_alternative<kIndex + 1>(value, number);
-    }
-  }
-
-  std::string_view input_;
+  Position position_;
+  Position end_;
+  Position last_unknown_field_ = nullptr;
 };
 
 // Decodes all of `input` into `value`. Throws DecodeError.
@@ -388,13 +470,24 @@ template <typename T>
 void decode_into(std::string_view input, T& value) {
   Decoder decoder(input);
   decoder.read_into(value);
-  if (!decoder.is_at_end()) throw DecodeError("unexpected bytes after the last field");
+  decoder.require_end();
 }
 
 template <typename T>
 T decode(std::string_view input) {
   T value{};
   decode_into(input, value);
+  return value;
+}
+
+// As decode, for a value whose fields must not be ignored or dropped. Throws UnsupportedError if
+// one that this release does not know is set.
+template <typename T>
+T decode_strictly(std::string_view input) {
+  Decoder decoder(input);
+  T value = decoder.read<T>();
+  decoder.require_end();
+  decoder.require_known_fields();
   return value;
 }
 

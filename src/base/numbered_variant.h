@@ -14,7 +14,8 @@ struct Alternative {
   using Type = T;
 };
 
-// Never reuse the number of a removed alternative.
+// Never reuse the number of a removed alternative. If the first alternative is std::monostate, it
+// stands for the unknown ones with an optional number (is_optional_type).
 template <typename... Alternatives>
 struct NumberedVariant : std::variant<typename Alternatives::Type...> {
   using Variant = std::variant<typename Alternatives::Type...>;

@@ -20,7 +20,10 @@ ClusterMap decode_stored_map(std::string_view value) {
         version, kMapFormatVersion));
   }
   ClusterMap map = has_marker ? decoder.read<ClusterMap>() : format1::read_cluster_map(decoder);
-  if (!decoder.is_at_end()) throw DecodeError("unexpected bytes after the last field");
+  decoder.require_end();
+  if (decoder.has_unknown_fields()) {
+    throw UnsupportedError("it has a field of a later release; upgrade this controller");
+  }
   return map;
 }
 

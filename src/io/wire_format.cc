@@ -5,6 +5,17 @@
 #include "io/certificates.h"
 
 namespace canopy {
+namespace {
+
+void check_sender_version(uint64_t version, uint32_t min_version) {
+  if (version >= min_version) return;
+  throw DecodeError(
+      fmt::format("protocol version mismatch: the sender uses {}, but the receiver needs at least "
+                  "{}; upgrade the sender",
+                  version, min_version));
+}
+
+}  // namespace
 
 std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size) {
   FrameHeader header = 0;
@@ -24,11 +35,11 @@ std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size
 ControlFrame decode_control_frame(std::string_view body) {
   Decoder prefix(body);
   const bool is_hello = prefix.read_varint() == ControlFrame(Hello()).get_number();
-  if (const uint64_t version = prefix.read_varint(); is_hello && version != kProtocolVersion) {
-    throw DecodeError(fmt::format("protocol version mismatch: the sender uses {}, the receiver {}",
-                                  version, kProtocolVersion));
-  }
-  return decode<ControlFrame>(body);
+  // The layout of an earlier Hello differs after its version.
+  if (is_hello)
+    check_sender_version(prefix.read_varint(),
+                         std::min(kMinClientProtocolVersion, kMinServerProtocolVersion));
+  return Decoder(body).read<ControlFrame>();
 }
 
 void validate_hello(const Hello& hello, Role peer_role, NodeId self) {
@@ -36,6 +47,16 @@ void validate_hello(const Hello& hello, Role peer_role, NodeId self) {
   if (hello.source.kind > NodeKind::kClient || hello.traffic_class > TrafficClass::kClient ||
       (is_client && hello.traffic_class != TrafficClass::kClient)) {
     throw DecodeError("invalid node kind or traffic class");
+  }
+  check_sender_version(hello.version,
+                       is_client ? kMinClientProtocolVersion : kMinServerProtocolVersion);
+  const uint32_t min_version =
+      self.kind == NodeKind::kClient ? hello.min_client_version : hello.min_server_version;
+  if (kProtocolVersion < min_version) {
+    throw DecodeError(
+        fmt::format("protocol version mismatch: the receiver uses {}, but the sender needs at "
+                    "least {}; upgrade the receiver",
+                    kProtocolVersion, min_version));
   }
   if (!is_client && peer_role != Role::kServer) {
     throw DecodeError(fmt::format("a key with the role '{}' cannot identify {}",

@@ -15,23 +15,30 @@
 
 namespace canopy {
 
-// Raise it with each incompatible change to any message.
+// See docs/protocol.md for when to raise these. The minimums are the earliest versions of a client,
+// and of a server or controller, that this release works with.
 inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kMinClientProtocolVersion = 6;
+inline constexpr uint32_t kMinServerProtocolVersion = 6;
 
 using FrameHeader = uint32_t;
 static_assert(std::endian::native == std::endian::little);
 inline constexpr FrameHeader kControlFlag = 1U << 31;
 inline constexpr size_t kMaxControlFrameSize = 4096;
 
+// A later version may append fields; decode_control_frame ignores them.
 struct Hello {
   uint32_t version = kProtocolVersion;  // The first field in every version.
+  uint32_t min_client_version = kMinClientProtocolVersion;
+  uint32_t min_server_version = kMinServerProtocolVersion;
   NodeId source;
   NodeId destination;
   TrafficClass traffic_class = TrafficClass::kClient;
   uint64_t incarnation = 0;  // Random for each TlsNetwork.
   uint64_t sequence = 0;     // Rises with each Hello of an incarnation.
 };
-CANOPY_FIELDS(Hello, version, source, destination, traffic_class, incarnation, sequence)
+CANOPY_FIELDS(Hello, version, min_client_version, min_server_version, source, destination,
+              traffic_class, incarnation, sequence)
 
 // Tells the peer why the connection is being closed. The same in every version.
 struct CloseNotice {
@@ -58,10 +65,11 @@ struct Frame {
 // announces an oversized frame.
 std::optional<Frame> take_frame(std::string_view& input, size_t max_message_size);
 
-// Throws DecodeError, also for a Hello of another version.
+// Throws DecodeError, also for a Hello of a version below both minimums.
 ControlFrame decode_control_frame(std::string_view body);
 
-// Throws DecodeError unless a peer with `peer_role` may send `hello` to `self`.
+// Throws DecodeError unless a peer with `peer_role` may send `hello` to `self`, and each side
+// accepts the version of the other.
 void validate_hello(const Hello& hello, Role peer_role, NodeId self);
 
 // Returns, for example, "server 3".

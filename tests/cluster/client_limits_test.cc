@@ -103,11 +103,11 @@ TEST_F(ClientLimitsTest, RefusesOversizedMessage) {
   expect_service();
 }
 
-TEST_F(ClientLimitsTest, RefusesOtherProtocolVersion) {
+TEST_F(ClientLimitsTest, RefusesEarlierProtocolVersion) {
   const ClientConfiguration configuration = load_client_configuration(key_);
   for (const std::string& address : {configuration.servers[0], configuration.controllers[0]}) {
-    EXPECT_THAT(fetch_close_cause(configuration.tls, address, encode(0, kProtocolVersion + 1),
-                                  kControlFlag),
+    EXPECT_THAT(fetch_close_cause(configuration.tls, address,
+                                  encode(0, kMinClientProtocolVersion - 1), kControlFlag),
                 testing::HasSubstr("protocol version mismatch"));
   }
   expect_service();

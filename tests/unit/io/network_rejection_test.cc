@@ -112,9 +112,35 @@ TEST_F(NetworkRejectionTest, RejectsOversizedMessage) {
   EXPECT_THAT(server_->messages, IsEmpty());
 }
 
-TEST_F(NetworkRejectionTest, RejectsOtherProtocolVersion) {
-  const std::string hello = encode(0, kProtocolVersion + 1, std::string("another layout"));
-  EXPECT_THAT(get_close_cause(hello, kControlFlag), HasSubstr("protocol version mismatch"));
+TEST_F(NetworkRejectionTest, RejectsVersionBelowItsMinimum) {
+  const std::string hello = encode(0, 5, std::string("another layout"));
+  EXPECT_THAT(get_close_cause(hello, kControlFlag),
+              AllOf(HasSubstr("the sender uses 5"), HasSubstr("upgrade the sender")));
+}
+
+TEST_F(NetworkRejectionTest, RejectsPeerWhoseMinimumIsAboveItsVersion) {
+  const Hello hello{.version = kProtocolVersion + 1,
+                    .min_server_version = kProtocolVersion + 1,
+                    .source = make_client_node(),
+                    .destination = kServer};
+  EXPECT_THAT(get_close_cause(encode(ControlFrame(hello)), kControlFlag),
+              HasSubstr("upgrade the receiver"));
+}
+
+TEST(HelloTest, ClientAcceptsLaterServerThatSupportsIt) {
+  Hello hello{.version = kProtocolVersion + 2,
+              .min_client_version = kProtocolVersion,
+              .min_server_version = kProtocolVersion + 1,
+              .source = make_server_node(0),
+              .destination = make_client_node()};
+  const auto validate_encoded_hello = [&] {
+    const ControlFrame frame =
+        decode_control_frame(encode(ControlFrame(hello), std::string("added field")));
+    validate_hello(std::get<Hello>(frame), Role::kServer, hello.destination);
+  };
+  EXPECT_NO_THROW(validate_encoded_hello());
+  ++hello.min_client_version;
+  EXPECT_THROW(validate_encoded_hello(), DecodeError);
 }
 
 TEST_F(NetworkRejectionTest, RejectsMalformedHello) {

@@ -13,7 +13,7 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 	libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev mold ninja-build \
 	nlohmann-json3-dev pkgconf spin
 # For `canopy mount`, and the programs that its tests run.
-PACKAGES += attr fuse3 git libfuse3-dev nftables rsync sqlite3
+PACKAGES += attr fuse3 git libfuse3-dev nftables openssl rsync sqlite3
 # For the Debian package, and the tests of deployment.
 PACKAGES += dpkg-dev file iproute2 jq systemd
 ifneq ($(PRESET),release)
@@ -30,9 +30,9 @@ LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find python tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
-	$(wildcard tests/deployment/*.sh scripts/*.sh spec/*.sh)
+	$(wildcard tests/*/*.sh scripts/*.sh spec/*.sh)
 
-.PHONY: build build-all test demo bench package lint format configure install-packages clean
+.PHONY: build build-all test test-upgrade demo bench package lint format configure install-packages clean
 .NOTPARALLEL:
 
 build: configure
@@ -44,6 +44,9 @@ build-all: configure
 test: build-all
 	@scripts/install-packages.sh $(TEST_PACKAGES)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
+
+test-upgrade: build
+	tests/upgrade/two_builds_test.sh $(BUILD_DIRECTORY)/bin/canopy build/next-release $(JOBS)
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/bin/canopy $(BUILD_DIRECTORY)

@@ -156,7 +156,7 @@ shorten a write, and would add sends on a machine that is short of CPU.
 
 ## Migration, no balancer, and static hashing
 
-[docs/performance.md](../docs/performance.md#migration-against-the-alternatives) has the table. Static hashing
+[The runs of release 0.1](runs-of-0.1.md#migration-against-the-alternatives) have the table. Static hashing
 (67093f2, reverted) places each directory by the hash of its path.
 
 It is a stronger rival than expected. It needs no reaction, so its onset is as good or better, above all at

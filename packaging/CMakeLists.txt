@@ -31,7 +31,8 @@ install(DIRECTORY ../python/canopy DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME canopy)
-install(DIRECTORY ../docs/ examples ../deploy DESTINATION share/doc/canopy)
+# In the layout of the source tree, so that relative links hold.
+install(DIRECTORY ../docs examples ../deploy DESTINATION share/doc/canopy)
 install(FILES ../CHANGELOG.md DESTINATION share/doc/canopy)
 
 set(CPACK_GENERATOR DEB)

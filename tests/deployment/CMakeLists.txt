@@ -1,4 +1,6 @@
-# Tests of the package and of docs/operations.md.
+# Tests of the package and of the documents.
+add_test(NAME Deployment.Links
+         COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/check_links.py ${PROJECT_SOURCE_DIR})
 add_test(NAME Deployment.OperationsGuide
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/operations_guide_test.sh $<TARGET_FILE:canopy>)
 # COST starts it first. Its mount namespace keeps a copy of each mount that exists at its start, so

@@ -3,7 +3,8 @@
 # Usage: package_test.sh BUILD_DIRECTORY
 set -euxo pipefail
 
-consumer_source=$(dirname "$(realpath "$0")")/consumer
+test_directory=$(dirname "$(realpath "$0")")
+consumer_source=$test_directory/consumer
 work_directory=$(mktemp -d)
 clean_up() {
   if [[ -d $work_directory/cluster ]]; then canopy cluster down "$work_directory/cluster"; fi
@@ -18,6 +19,9 @@ dpkg-deb --extract canopy_*.deb root
 prefix=$PWD/root/usr
 PATH=$prefix/bin:$PATH
 library_directory=$prefix/lib/$(c++ -print-multiarch)
+
+python3 "$test_directory/check_links.py" "$prefix/share/doc/canopy"
+sed -n 's|^Documentation=file:|root|p' "$prefix"/lib/systemd/system/* | xargs ls
 
 canopy cluster up cluster
 cmake -S "$consumer_source" -B consumer -G Ninja -DCMAKE_PREFIX_PATH="$prefix"

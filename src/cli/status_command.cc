@@ -4,6 +4,7 @@
 #include "cli/client_session.h"
 #include "cli/monitoring/activity_report.h"
 #include "client/admin/replica_checker.h"
+#include "model/enumerator_name.h"
 
 namespace canopy {
 namespace {
@@ -18,8 +19,7 @@ struct ClusterStatus : ClusterSample {
 
 const char* get_state_name(const ReplicaStatus* replica) {
   if (replica == nullptr) return "unreachable";
-  return std::array{"catching_up", "backup", "recovering", "serving"}.at(
-      static_cast<size_t>(replica->state));
+  return get_enumerator_name(replica->state, {"catching_up", "backup", "recovering", "serving"});
 }
 
 const char* get_server_state_name(const ClusterStatus& cluster, ServerId server) {

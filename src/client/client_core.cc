@@ -104,6 +104,7 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
       return state_->handle_epoch_changes(
           state_->subscriber.handle_update(sender.node, decoder.read<MapUpdate>()));
     default:
+      if (is_optional_type(type)) return;
       throw DecodeError(
           fmt::format("a client does not accept message type {}", static_cast<int>(type)));
   }

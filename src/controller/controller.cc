@@ -77,11 +77,12 @@ class Controller::Components {
     } else if (type == MessageType::kSubscribeClusterMap && sender.node.kind == NodeKind::kClient) {
       publisher_.add_subscriber(sender.node);
     } else if (type == MessageType::kControllerRequest && sender.node.kind == NodeKind::kClient) {
-      handle_call({sender, decoder.read<uint64_t>(), decoder.read<ControllerRequest>()});
+      const auto call_id = decoder.read<uint64_t>();
+      handle_call({sender, call_id}, decoder.get_remainder());
     } else if (type == MessageType::kServerStatusRequest && sender.role != Role::kClient) {
       status_calls_.emplace_back(sender.node, decoder.read_varint());
       if (!failure_cause_.empty()) answer_status_calls(std::exchange(status_calls_, {}));
-    } else {
+    } else if (!is_optional_type(type)) {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
                                     static_cast<int>(type)));
     }
@@ -150,7 +151,13 @@ class Controller::Components {
                   encode(MessageType::kControllerReply, call.id, error));
   }
 
-  void handle_call(Call call) {
+  void handle_call(Call call, std::string_view request) {
+    try {
+      call.request = decode_strictly<ControllerRequest>(request);
+    } catch (const UnsupportedError& error) {
+      return send_reply(
+          call, AdminError{false, fmt::format("{}; upgrade the controllers", error.what())});
+    }
     if (call.client.role == Role::kClient) {
       send_reply(call, AdminError{false, "this request needs an administrator key"});
     } else if (call_ || (std::holds_alternative<RebuildMap>(call.request) &&

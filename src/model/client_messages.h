@@ -30,9 +30,10 @@ enum class MessageType : uint8_t {
   kControllerRequest = 12,   // Call id, ControllerRequest.
   kControllerReply = 13,     // Call id, std::optional<AdminError>.
   kClusterMapUpdate = 14,    // MapUpdate.
-  kSubscribeHints = 15,      // ShardId, subscription id. Has no reply.
-  kPushedHints = 16,         // Subscription id, PushedHints.
   kClockSample = 17,         // ClockSample. Between servers.
+  // Optional (is_optional_type).
+  kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
+  kPushedHints = 65,     // Subscription id, PushedHints.
 };
 
 CANOPY_FIELDS(Location, base, path)
@@ -43,6 +44,13 @@ CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, s
                          atime_ns, mtime_ns, ctime_ns)
 CANOPY_EXTENSIBLE_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
 CANOPY_EXTENSIBLE_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
+
+inline constexpr uint32_t kKnownRequestFlags = std::bit_ceil<uint32_t>(kRequestFlagEnd) - 1;
+// Marks a request from which a server has dropped a field. No release knows this flag, so the
+// request fails wherever it is forwarded or travels.
+inline constexpr uint32_t kHasDroppedField = 1U << 31;
+static_assert((kKnownRequestFlags & kHasDroppedField) == 0);
+inline void handle_unknown_fields(Request& request) { request.flags |= kHasDroppedField; }
 
 // A lane has one request outstanding at a time, with rising sequence numbers, and a shard keeps one
 // retry record per lane: the next request acknowledges the previous result. A client must never
@@ -96,6 +104,10 @@ struct ClientRequest {
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
                          is_region_unknown, hints_after_ms, request, root)
 
+// A server may drop an added field of ClientRequest itself. One that matters belongs in Request.
+inline void handle_unknown_fields(ClientRequest& /*request*/) {}
+
+// A client treats an unknown status as kNotPrimary.
 enum class ReplyStatus : uint8_t {
   kExecuted = 0,
   kNotPrimary = 1,  // This attempt was not executed: the shard is failing over.
@@ -128,8 +140,8 @@ struct ReplyHeader {
 
   // False for the replies that are exempt from output commit.
   bool has_times() const {
-    return status != ReplyStatus::kNotPrimary && status != ReplyStatus::kMispredicted &&
-           status != ReplyStatus::kForwarded;
+    return status == ReplyStatus::kExecuted || status == ReplyStatus::kExpired ||
+           status == ReplyStatus::kOverLimit || status == ReplyStatus::kEvicted;
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplyHeader, id, status, forward_count, shard, logical_time_ms,

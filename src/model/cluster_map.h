@@ -1,12 +1,12 @@
 // The cluster map that controllers keep in etcd.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "model/enumerator_name.h"
 
 namespace canopy {
 
@@ -18,7 +18,7 @@ enum class ServerMode : uint8_t {
 };
 
 inline const char* get_mode_name(ServerMode mode) {
-  return std::array{"active", "restarting", "drained"}.at(static_cast<size_t>(mode));
+  return get_enumerator_name(mode, {"active", "restarting", "drained"});
 }
 
 struct ServerEntry {

@@ -41,6 +41,7 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
+  decoder.require_known_fields();  // The next write of the inode would drop them.
   return record;
 }
 

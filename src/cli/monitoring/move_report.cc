@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "model/enumerator_name.h"
+
 namespace canopy {
 namespace {
 
 const char* get_state_name(ExportState state) {
-  return std::array{"running", "finished", "replaced", "cancelled"}.at(static_cast<size_t>(state));
+  return get_enumerator_name(state, {"running", "finished", "replaced", "cancelled"});
 }
 
 }  // namespace
@@ -29,8 +31,7 @@ std::string format_range(const KeyRange& range, const RangePath& location) {
 }
 
 const char* get_reason_name(MoveReason reason) {
-  return std::array{"operator", "heat", "size", "merge", "capacity"}.at(
-      static_cast<size_t>(reason));
+  return get_enumerator_name(reason, {"operator", "heat", "size", "merge", "capacity"});
 }
 
 ReportJson make_move_json(const Move& move) {

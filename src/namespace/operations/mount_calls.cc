@@ -5,7 +5,9 @@ namespace canopy {
 Status execute_mount_call(OperationContext& context) {
   MountCall call;
   try {
-    decode_into(context.request.value, call);
+    call = decode_strictly<MountCall>(context.request.value);
+  } catch (const UnsupportedError&) {
+    return {kUnsupportedRequest};
   } catch (const DecodeError&) {
     return {EINVAL};
   }

@@ -296,6 +296,17 @@ TEST_F(ClientCoreTest, AdminRequestFollowsFailover) {
   EXPECT_EQ(std::get<ShardStatus>(replies[0]).epoch, 2U);
 }
 
+TEST_F(ClientCoreTest, SkipsOnlyOptionalMessagesAndRetriesAfterUnknownStatus) {
+  warm_cache({1, 1});
+  core.handle_message({}, encode(100, std::string("hint")));
+  EXPECT_THROW(core.handle_message({}, encode(63)), DecodeError);
+  submit_create("/file");
+  send_reply(requests.back(), {.status = ReplyStatus{63}});
+  advance_time(100 * kMillisecond);
+  send_reply(requests.at(1));
+  EXPECT_THAT(responses, SizeIs(1));
+}
+
 TEST_F(ClientCoreTest, ServerStatusFailsOnDisconnectOrTimeout) {
   publish_map();
   std::vector<ServerId> failed_servers;

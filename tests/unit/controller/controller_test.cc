@@ -26,7 +26,11 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   Nanoseconds get_busy_ns() const override { return 0; }
 
   void set_address(NodeId, const std::string&) override {}
-  void send(NodeId, TrafficClass, std::string_view bytes) override {
+  void send(NodeId destination, TrafficClass, std::string_view bytes) override {
+    if (destination.kind == NodeKind::kClient) {
+      client_message = bytes;
+      return;
+    }
     const auto message = decode<ControllerMessage>(bytes.substr(1));
     if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
       refusal_cause = refusal->cause;
@@ -53,6 +57,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
   }
 
   Nanoseconds now_ns = kSecond;
+  std::string client_message;
   std::string refusal_cause;
   std::optional<uint64_t> refused_incarnation;
   VersionedValue stored;
@@ -293,6 +298,22 @@ TEST_F(ControllerTest, KeepsMapOfLaterFormatAndNamesThatFormat) {
   EXPECT_THAT(controller.get_status().problem, HasSubstr("it has format 3"));
   Decoder decoder(value);
   EXPECT_THROW(format1::read_cluster_map(decoder), DecodeError);  // As in release 0.1.0.
+}
+
+TEST_F(ControllerTest, KeepsMapWithFieldOfLaterRelease) {
+  const std::string fields = decode<std::string>(encode(ClusterMap{7})) + encode(1);
+  environment.stored = {std::string(kMapFormatMarker) + encode(kMapFormatVersion, fields), 3};
+  run_for(5 * kSecond);
+  EXPECT_EQ(environment.stored.revision, 3);
+  EXPECT_THAT(controller.get_status().problem, HasSubstr("upgrade this controller"));
+}
+
+TEST_F(ControllerTest, SkipsOptionalMessageAndAnswersUnknownRequest) {
+  const Peer client{{NodeKind::kClient, 1}, Role::kAdministrator};
+  controller.handle_message(client, encode(100, std::string("hint")));
+  EXPECT_THROW(controller.handle_message(client, encode(63)), DecodeError);
+  controller.handle_message(client, encode(MessageType::kControllerRequest, 1, 63, std::string()));
+  EXPECT_THAT(environment.client_message, HasSubstr("upgrade the controllers"));
 }
 
 // A failure means that ClusterMap has changed: add a format, and keep a decoder for these bytes.

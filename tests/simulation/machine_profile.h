@@ -8,10 +8,18 @@
 
 namespace canopy::simulation {
 
+struct MachineKind {
+  PacketQueueSettings packets;
+  Nanoseconds minimum_sync_ns = 0;
+  Nanoseconds maximum_sync_ns = 0;
+};
+
 struct MachineProfile {
   CpuSettings server_cpu;
-  Nanoseconds packet_ns = 0;  // In a machine's PacketQueue.
   NetworkSettings network;
+  // Each element stands for an equal share of the machines, which the seed selects.
+  std::vector<MachineKind> servers;
+  std::vector<MachineKind> clients;
 };
 
 // By name.

@@ -28,6 +28,10 @@ class Random {
     const int64_t lower = minimum << draw_index(std::ilogb(maximum / minimum) + 1);
     return draw_between(lower, std::min(maximum, 2 * lower));
   }
+  // May differ between platforms in its last digit.
+  int64_t draw_exponential(int64_t mean) {
+    return std::llround(-std::log1p((engine_() >> 11) * -0x1p-53) * mean);
+  }
   bool draw_percent(uint32_t percent) { return draw_index(100U) < percent; }
 
   template <typename Container>

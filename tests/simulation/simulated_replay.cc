@@ -6,6 +6,8 @@ namespace canopy::simulation {
 namespace {
 
 constexpr size_t kSetupBatchSize = 4096;
+constexpr Nanoseconds kMeanKindDuration =
+    60 * kSecond;  // The load of a host's other tenants varies.
 
 void require_result(bool is_expected, std::string_view path, int error) {
   if (!is_expected) throw SimulationFailure(fmt::format("{}: unexpected error {}", path, error));
@@ -20,22 +22,48 @@ ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
           .network = options.profile.network};
 }
 
+std::vector<MachineKind> draw_machines(const std::vector<MachineKind>& kinds, size_t count,
+                                       Random& random) {
+  std::vector<MachineKind> machines;
+  for (size_t index = 0; index < count; ++index) {
+    machines.push_back(kinds[index * kinds.size() / count]);
+    std::swap(machines.back(), random.draw_element(machines));
+  }
+  return machines;
+}
+
 }  // namespace
 
 SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
                                  const std::filesystem::path& workload)
     : options_(options),
+      random_(options.seed),
       cluster_(make_cluster_options(options)),
+      server_kinds_(draw_machines(options.profile.servers, options.server_count, random_)),
       trace_(read_operations_file(workload / "ops.tsv")),
       recorder_(trace_) {
-  for (ServerId server = 0; server < options.server_count; ++server) {
-    cluster_.get_host(make_server_node(server))
-        .get_network()
-        .set_packet_queue(std::make_shared<PacketQueue>(options.profile.packet_ns));
-  }
+  for (ServerId server = 0; server < options.server_count; ++server) apply_server_kind(server);
+  swap_server_kinds();
   load_tree(read_setup_file(workload / "setup.tsv").entries);
   add_client_processes();
   cluster_.run_for(kSecond);
+}
+
+void SimulatedReplay::apply_server_kind(ServerId server) {
+  const MachineKind& kind = server_kinds_[server];
+  cluster_.get_disk(server).set_latency(kind.minimum_sync_ns, kind.maximum_sync_ns);
+  SimulatedNetwork& network = cluster_.get_host(make_server_node(server)).get_network();
+  network.get_packet_queue().apply_settings(kind.packets, random_, cluster_.get_now_ns());
+}
+
+void SimulatedReplay::swap_server_kinds() {
+  const ServerId first = random_.draw_index(options_.server_count);
+  const ServerId second = random_.draw_index(options_.server_count);
+  std::swap(server_kinds_[first], server_kinds_[second]);
+  apply_server_kind(first);
+  apply_server_kind(second);
+  cluster_.get_scheduler().schedule_after(2 * kMeanKindDuration / options_.server_count,
+                                          [this] { swap_server_kinds(); });
 }
 
 void SimulatedReplay::add_client_processes() {
@@ -44,10 +72,13 @@ void SimulatedReplay::add_client_processes() {
       options_.process_count = std::max(options_.process_count, operation.client + 1);
     }
   }
-  std::vector<std::shared_ptr<PacketQueue>> machines(
-      options_.client_machine_count > 0 ? options_.client_machine_count : options_.process_count);
-  for (auto& machine : machines)
-    machine = std::make_shared<PacketQueue>(options_.profile.packet_ns);
+  const uint32_t machine_count =
+      options_.client_machine_count > 0 ? options_.client_machine_count : options_.process_count;
+  std::vector<std::shared_ptr<PacketQueue>> machines;
+  for (const MachineKind& kind : draw_machines(options_.profile.clients, machine_count, random_)) {
+    machines.push_back(std::make_shared<PacketQueue>());
+    machines.back()->apply_settings(kind.packets, random_, cluster_.get_now_ns());
+  }
   for (uint32_t index = 0; index < options_.process_count; ++index) {
     SimulatedClient& client = cluster_.add_client();
     client.share_range_catalog(cluster_.get_client());

@@ -37,6 +37,8 @@ class SimulatedReplay {
     CounterSeries series;
   };
 
+  void apply_server_kind(ServerId server);
+  void swap_server_kinds();
   void add_client_processes();
   void load_tree(std::vector<TreeEntry> entries);
   void wait_for_replies();
@@ -47,7 +49,9 @@ class SimulatedReplay {
   Report make_cost_figures(int64_t begin_us, int64_t end_us) const;
 
   SimulatedReplayOptions options_;
+  Random random_;
   SimulatedCluster cluster_;
+  std::vector<MachineKind> server_kinds_;
   const OperationTrace trace_;
   SummaryRecorder recorder_;
   Nanoseconds start_ns_ = 0;

@@ -37,8 +37,27 @@ TEST_F(SimulatedReplayTest, CountsTheRequestTheReplyAndItsAck) {
 }
 
 TEST_F(SimulatedReplayTest, RequestsQueueBeyondThePacketRateOfAMachine) {
-  profile_.packet_ns = 600 * kMicrosecond;  // 555 requests/s, without any replication.
+  profile_.servers[0].packets.packet_ns =
+      600 * kMicrosecond;  // 555 requests/s, without any replication.
   EXPECT_GT(replay_workload(profile_)["run"]["median_read_ms"], 50);
+}
+
+TEST(PacketQueueTest, StallsTakeTheirShareOfTheThroughputAndDelayIdlePackets) {
+  Random random(1);
+  const PacketQueueSettings settings{kMicrosecond, 40, kMillisecond};
+  PacketQueue saturated_queue;
+  PacketQueue idle_queue;
+  saturated_queue.apply_settings(settings, random, 0);
+  idle_queue.apply_settings(settings, random, 0);
+  Nanoseconds delay_ns = 0;
+  for (int count = 0; count < 6'000'000; count += 10)
+    delay_ns = saturated_queue.enqueue_packets(0, 10);
+  EXPECT_NEAR(delay_ns, 10 * kSecond, 0.5 * kSecond);
+  int delayed_count = 0;
+  for (Nanoseconds now_ns = 0; now_ns < 100 * kSecond; now_ns += 10 * kMillisecond) {
+    delayed_count += idle_queue.enqueue_packets(now_ns, 1) > kMicrosecond;
+  }
+  EXPECT_NEAR(delayed_count, 4000, 200);
 }
 
 }  // namespace

@@ -20,8 +20,21 @@ Only the last was built.
 The before-images live in a second `StateStore`, which can be freed over many turns. A message carries the number only while its
 sender's cut is open; otherwise every new primary would take a cut for a snapshot that ended long ago.
 
-Clients do not carry the number. So the cut respects every dependency through records, but not the order of one client's operations
-on unrelated shards during the round trip in which the cuts are taken.
+## Real-time order
+
+That cut respects every dependency through records, but a backup could hold `/b/done` without the `/a/output` that was created before it.
+
+| Option | Why not |
+| --- | --- |
+| Clients carry the number | Orders one process. A scheduler that starts a job on another host carries nothing. |
+| Cut at a common wall time, after a commit wait | Needs a bound on clock error. |
+| Pause execution everywhere, then cut | Correct, but the queued requests run in one burst, and writers wait for two round trips. |
+| Hold each shard's replies from its cut until the reader has heard of all cuts | Chosen. Execution continues, and the first page request is the release. |
+
+A shard that takes its cut from a peer's message holds replies only if that peer still does; otherwise every new primary would hold them for
+the whole timeout during a long backup. The answer to `OpenSnapshot` skips the output commit, since the first page confirms the epoch anyway. So a
+slow disk does not prolong the hold. In the simulator the longest create during 50 backups stays under 10 ms, and under 300 ms when one cut comes 1 s late.
+`fsck` needs no such order and holds nothing.
 
 ## What the simulation found
 
@@ -46,6 +59,13 @@ fsck lost one check: a transaction that waits forever but still has all its reco
 
 Replaying creates cannot keep inode numbers or ctimes, so shards accept raw records behind a durable fence. Raising the existing shards' inode
 counters is not enough, because a shard that is added later can have the id of a shard of the old cluster. Each handoff therefore carries the counter.
+
+The first loader closed a request after the record that took it past 128 KiB, so an inode with 4,000 locks and a large xattr made a request above the limit of 256 KiB.
+Checking first would not have sufficed: an inode's registrations have no limit, and 40,000 of them take 480 KB. Large batches now travel in parts that the shard
+collects in memory; after a failover it reports offset 0. Raising the limit for administrators would have needed a second limit in the transport.
+
+An abort erases page by page, and lifts the fence only after every shard has left the erasing phase; otherwise a repeated abort could erase what
+clients had written meanwhile. The restore moves ranges before it loads, because a move of loaded directories leaves grants that an abort could not revoke.
 
 ## Measurements
 

@@ -30,9 +30,20 @@ void run_restore(ClientSession& session, const BackupArguments& arguments) {
   session.print_line(format_summary("restored", summary, arguments.is_json));
 }
 
+void run_abort(ClientSession& session, const BackupArguments& /*arguments*/) {
+  switch (abort_restore(session.get_client())) {
+    case AbortResult::kNoRestore:
+      return session.print_line("no restore is in progress");
+    case AbortResult::kAborted:
+      return session.print_line("aborted the restore and erased what it had loaded");
+    case AbortResult::kFinished:
+      return session.print_line("finished the restore, because it had loaded every record");
+  }
+}
+
 void run_verify(const BackupArguments& arguments) {
   const BackupSummary summary =
-      read_backup_file(arguments.file, [](Table, std::string_view, std::string_view) {});
+      verify_backup(arguments.file, [](Table, std::string_view, std::string_view) {});
   fmt::print("{}\n", format_summary("verified", summary, arguments.is_json));
 }
 
@@ -43,8 +54,9 @@ void add_backup_commands(CLI::App& program, const GlobalOptions& global_options)
       "create", "Write a consistent copy of the running cluster to a new file", run_create);
   CLI::App* restore =
       group.add_report("restore", "Load a backup into an empty cluster", run_restore);
-  CLI::App* verify =
-      group.parent->add_subcommand("verify", "Check that a backup is complete; needs no cluster");
+  group.add_command("abort-restore", "Erase what an unfinished restore has loaded", run_abort);
+  CLI::App* verify = group.parent->add_subcommand(
+      "verify", "Check that a backup can be restored; needs no cluster");
   verify->callback([arguments = group.arguments] { run_verify(*arguments); });
   verify->add_flag("--json", group.arguments->is_json, "Print JSON");
   for (CLI::App* command : {create, restore, verify}) {

@@ -124,7 +124,8 @@ using AdminRequest =
                     Alternative<8, RestoreRecords>, Alternative<9, CancelMoves>,
                     Alternative<10, GetExportHistory>, Alternative<11, GetShardActivity>,
                     Alternative<12, GetBlockedRequests>, Alternative<13, SetBalancerPaused>,
-                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>>;
+                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>,
+                    Alternative<20, RestoreRecordsPart>, Alternative<21, EraseRestoredRecords>>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
@@ -174,6 +175,6 @@ using AdminReply =
                     Alternative<4, SnapshotLost>, Alternative<5, RestoreState>,
                     Alternative<6, RestoreRecords>, Alternative<7, std::vector<Export>>,
                     Alternative<8, ShardActivity>, Alternative<9, std::vector<BlockedRequest>>,
-                    Alternative<10, OwnedRecordPage>>;
+                    Alternative<10, OwnedRecordPage>, Alternative<20, RestoreProgress>>;
 
 }  // namespace canopy

@@ -63,8 +63,15 @@ struct CloseSnapshot {
 };
 CANOPY_EXTENSIBLE_FIELDS(CloseSnapshot, number)
 
-// Every operation fails with EBUSY in kFenced and kLoading.
-enum class RestorePhase : uint8_t { kNone = 0, kFenced = 1, kLoading = 2, kFinished = 3 };
+// Every operation fails with EBUSY in kFenced, kLoading and kErasing. A restore passes through the
+// first four phases; an abort leads from kLoading through kErasing and kFenced to kNone.
+enum class RestorePhase : uint8_t {
+  kNone = 0,
+  kFenced = 1,
+  kLoading = 2,
+  kFinished = 3,
+  kErasing = 4
+};
 
 struct RestoreState {
   RestorePhase phase = RestorePhase::kNone;
@@ -90,6 +97,29 @@ struct RestoreRecords {
   std::string records;  // A MutationBatch of entries, inodes and directory times.
 };
 CANOPY_EXTENSIBLE_FIELDS(RestoreRecords, backup_id, records)
+
+// A part of RestoreRecords::records that exceed one request. Returns the result of the whole
+// RestoreRecords, or RestoreProgress with the offset of the next part. A failover resets that to 0.
+struct RestoreRecordsPart {
+  uint64_t backup_id = 0;
+  uint64_t checksum = 0;  // Identifies the whole.
+  uint64_t total_size = 0;
+  uint64_t offset = 0;
+  std::string bytes;
+};
+CANOPY_EXTENSIBLE_FIELDS(RestoreRecordsPart, backup_id, checksum, total_size, offset, bytes)
+
+// Erases some records of the namespace, in kErasing, and resets the root directory. Returns
+// RestoreProgress with the number of the other records that remain.
+struct EraseRestoredRecords {};
+
+struct RestoreProgress {
+  uint64_t count = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(RestoreProgress, count)
+
+// Throws DecodeError unless this is a well-formed entry, inode or directory time.
+void validate_backup_record(Table table, std::string_view key, std::string_view value);
 
 // The key whose owner stores a restored record.
 inline std::string make_routing_key(Table table, std::string_view key) {

@@ -54,19 +54,23 @@ Status execute_operation(OperationContext& context) {
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
                      OwnedRecords& records, const GrantIssuer& grant_issuer)
-    : clocks_(transport.clocks),
+    : transport_(transport),
       settings_(settings),
       records_(records),
       grant_issuer_(grant_issuer),
       inode_sweeper_(transport.context.store, Table::kInode) {
+  create_missing_root();
+}
+
+void Namespace::create_missing_root() {
   const std::string& key = get_root_inode_key();
-  if (!transport.ownership.owns_key(key) || !records.find_value(key).empty()) return;
-  const Nanoseconds now_ns = transport.clocks.issue_hybrid_time();
-  const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings.root_uid,
-                                  settings.root_gid, 0, 0, now_ns, now_ns, now_ns},
+  if (!transport_.ownership.owns_key(key) || !records_.find_value(key).empty()) return;
+  const Nanoseconds now_ns = transport_.clocks.issue_hybrid_time();
+  const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings_.root_uid,
+                                  settings_.root_gid, 0, 0, now_ns, now_ns, now_ns},
                    .parent = {kRootInodeNumber, key},
                    .mtime_set_ns = now_ns};
-  records.write_record(key, {encode_record(root)});
+  records_.write_record(key, {encode_record(root)});
 }
 
 Status Namespace::execute_request(const Request& request, Execution& execution,
@@ -99,7 +103,7 @@ Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {
         const auto* forwarding = std::get_if<Forwarding>(&record);
         if (forwarding == nullptr ||
             forwarding->logical_time_ms + retention_ns / kMillisecond >=
-                clocks_.get_logical_time_ms() ||
+                transport_.clocks.get_logical_time_ms() ||
             records_.find_lock_holder(key) || grant_issuer_.has_sharers(key)) {
           return false;
         }

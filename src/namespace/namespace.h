@@ -15,6 +15,8 @@ class Namespace {
   Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
             const GrantIssuer& grant_issuer);
 
+  // Writes the root directory of a new cluster, if this shard owns its key and has none.
+  void create_missing_root();
   // The OperationFunction for every request.
   Status execute_request(const Request& request, Execution& execution, Response& response);
   // Drops a bounded number of expired forwarding records. Returns the time of the next call.
@@ -22,9 +24,9 @@ class Namespace {
   const PathCache& get_path_cache() const { return path_cache_; }
 
  private:
-  const ShardClocks& clocks_;
+  ShardTransport& transport_;
   const NamespaceSettings& settings_;
-  const OwnedRecords& records_;
+  OwnedRecords& records_;
   const GrantIssuer& grant_issuer_;
   PathCache path_cache_;
   TableSweeper inode_sweeper_;

@@ -2,33 +2,36 @@
 
 #include <fmt/core.h>
 
-#include "model/record.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
 namespace {
 
-constexpr std::string_view kStateKey = "restore";  // In Table::kCounters.
+constexpr std::string_view kStateKey = "restore";   // In Table::kCounters.
+constexpr size_t kErasedBytesPerTable = 256 << 10;  // By one request.
 
-void validate_record(const StoreMutation& record) {
-  const bool is_time = record.table == Table::kDirectoryTime;
-  const bool is_valid =
-      is_time ? get_placement(record.key) == record.key && record.operand.size() == sizeof(uint64_t)
-              : is_record_key(record.key) && get_record_table(record.key) == record.table;
-  if (!is_valid || record.kind != StoreMutationKind::kPut) {
-    throw DecodeError("cannot restore the invalid record " + format_key(record.key));
-  }
-  if (!is_time) decode_record(record.operand);
+void erase_first_records(LoggedStore& store, Table table) {
+  std::string end(kKeySpaceEnd);
+  size_t byte_count = 0;
+  store.get_state().scan_range(table, "", kKeySpaceEnd,
+                               [&](std::string_view key, std::string_view value) {
+                                 const bool is_erased = byte_count < kErasedBytesPerTable;
+                                 if (!is_erased) end = key;
+                                 byte_count += key.size() + value.size();
+                                 return is_erased;
+                               });
+  store.erase_range(table, "", end);
 }
 
 }  // namespace
 
 RestoreService::RestoreService(ShardTransport& transport, OwnedRecords& records,
-                               ChangeTracker& changes)
+                               ChangeTracker& changes, Namespace& file_system)
     : transport_(transport),
       records_(records),
       changes_(changes),
+      file_system_(file_system),
       store_(transport_.context.store) {
   if (const auto value = store_.get_state().find_value(Table::kCounters, kStateKey)) {
     state_ = decode<RestoreState>(*value);
@@ -39,7 +42,8 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   if (state_ != request.expected || state_ == request.desired) return state_;
   state_ = request.desired;
   store_.put_record(Table::kCounters, kStateKey, encode(state_));
-  transport_.clocks.observe_peer_times(request.hybrid_time_ns, 0);
+  partial_records_ = std::string();
+  transport_.clocks.observe_hybrid_time(request.hybrid_time_ns);
   transport_.clocks.raise_allocated_inode_count(request.allocated_inode_count);
   if (state_.phase == RestorePhase::kLoading) {
     store_.erase_range(Table::kDirectoryTime, "", kKeySpaceEnd);
@@ -47,17 +51,22 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   return state_;
 }
 
-AdminReply RestoreService::execute_request(const RestoreRecords& request) {
-  if (state_ != RestoreState{RestorePhase::kLoading, request.backup_id}) {
+std::optional<AdminError> RestoreService::check_may_load(uint64_t backup_id) const {
+  if (state_ != RestoreState{RestorePhase::kLoading, backup_id}) {
     return AdminError{false, "no restore of this backup is in progress"};
   }
   if (transport_.context.capacity_level >= CapacityLevel::kFull) {
-    return AdminError{false, fmt::format("shard {} has reached a memory or disk limit; raise the "
-                                         "limit and run the restore again",
+    return AdminError{false, fmt::format("shard {} has reached a memory or disk limit",
                                          transport_.context.shard)};
   }
+  return std::nullopt;
+}
+
+AdminReply RestoreService::execute_request(const RestoreRecords& request) {
+  if (auto error = check_may_load(request.backup_id)) return *error;
   for (MutationReader reader(request.records); const auto record = reader.read_mutation();) {
-    validate_record(*record);
+    if (record->kind != StoreMutationKind::kPut) throw DecodeError("cannot restore an erasure");
+    validate_backup_record(record->table, record->key, record->operand);
   }
   mark_trace_point("restore.loaded");
   MutationBatch unowned;
@@ -73,6 +82,30 @@ AdminReply RestoreService::execute_request(const RestoreRecords& request) {
     }
   }
   return RestoreRecords{request.backup_id, unowned.take_bytes()};
+}
+
+AdminReply RestoreService::execute_request(const RestoreRecordsPart& request) {
+  if (auto error = check_may_load(request.backup_id)) return *error;
+  if (std::exchange(partial_checksum_, request.checksum) != request.checksum) {
+    partial_records_.clear();
+  }
+  mark_trace_point("restore.received_part");
+  if (request.offset == partial_records_.size()) partial_records_ += request.bytes;
+  if (partial_records_.size() < request.total_size) return RestoreProgress{partial_records_.size()};
+  return execute_request(RestoreRecords{request.backup_id, std::exchange(partial_records_, {})});
+}
+
+AdminReply RestoreService::execute_request(const EraseRestoredRecords& /*request*/) {
+  if (state_.phase == RestorePhase::kNone) return RestoreProgress{};  // Added during the restore.
+  if (state_.phase != RestorePhase::kErasing) return AdminError{false, "no abort is in progress"};
+  uint64_t remaining_count = 0;
+  for (const Table table : {Table::kEntry, Table::kInode, Table::kDirectoryTime}) {
+    erase_first_records(store_, table);
+    remaining_count += store_.get_state().get_record_count(table);
+  }
+  changes_.record_change(get_root_inode_key());
+  file_system_.create_missing_root();
+  return RestoreProgress{remaining_count};
 }
 
 }  // namespace canopy

@@ -325,7 +325,7 @@ class Shard::Components : public BalancerHost {
   TaskDispatcher dispatcher_{transport_, scheduler_, records_, grant_issuer_, probe_responder_,
                              gate_,      driver_,    batch_,   balancer_,     sampler_};
   SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
-  RestoreService restore_{transport_, records_, changes_};
+  RestoreService restore_{transport_, records_, changes_, namespace_};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
                               exporter_,  balancer_,  controls_,    sampler_};
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.gossip,

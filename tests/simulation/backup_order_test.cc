@@ -60,7 +60,7 @@ class BackupOrderTest : public ScriptedTest {
     const size_t returned_count = created_count;
     create_backup(client, directory.get_path() / "backup");
     std::set<size_t> numbers;
-    read_backup_file(directory.get_path() / "backup", [&](Table table, std::string_view key, auto) {
+    verify_backup(directory.get_path() / "backup", [&](Table table, std::string_view key, auto) {
       if (table != Table::kEntry) return;
       const std::string name(split_record_key(key).suffix);
       if (std::isdigit(name.front()) != 0) numbers.insert(std::stoul(name));

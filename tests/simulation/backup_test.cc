@@ -6,6 +6,8 @@
 
 #include "client/admin/fsck.h"
 #include "client/admin/snapshot_reader.h"
+#include "model/record.h"
+#include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
 #include "simulation/random_workload.h"
@@ -143,6 +145,32 @@ class BackupTest : public testing::Test {
     });
   }
 
+  // Writes a backup of the cluster in which each regular file has `registration_count` mounts.
+  void create_backup_with_registrations(uint64_t registration_count) {
+    const std::filesystem::path plain_file = directory.get_path() / "plain";
+    const BackupSummary summary = create_backup(*client, plain_file);
+    BackupWriter writer(file);
+    read_backup_file(plain_file, [&](Table table, std::string_view key, std::string_view value) {
+      if (table != Table::kEntry) return writer.add_record(table, key, value);
+      auto inode = std::get<Inode>(decode_record(value));
+      for (uint64_t index = 0; index < registration_count && !inode.is_directory(); ++index) {
+        if (!inode.file_state) inode.file_state.emplace();
+        inode.file_state->registrations.push_back({index + 1, UINT64_MAX});
+      }
+      writer.add_record(table, key, encode_record(inode));
+    });
+    writer.commit_file(summary.hybrid_time_ns, summary.allocated_inode_count);
+  }
+
+  // Runs `command` until it reports a step that starts with `step_prefix`.
+  void interrupt_at(std::string_view step_prefix, const std::function<void()>& command) {
+    client->set_progress_observer([&](std::string_view step) {
+      if (step.starts_with(step_prefix)) throw std::logic_error("interrupted");
+    });
+    EXPECT_THROW(command(), std::logic_error);
+    client->set_progress_observer(nullptr);
+  }
+
   std::string read_loss_cause(uint64_t number) {
     const ReadSnapshot request{number, cluster->fetch_shard_status(0).epoch};
     const AdminReply reply = cluster->get_client().execute_admin_request(0, request);
@@ -232,11 +260,7 @@ TEST_F(BackupTest, InterruptedRestoreRefusesOperationsUntilResumed) {
   const Tree expected_tree = read_tree(*cluster);
 
   start_cluster(5);
-  client->set_progress_observer([](std::string_view step) {
-    if (step.starts_with("restored")) throw std::logic_error("interrupted");
-  });
-  EXPECT_THROW(restore_backup(*client, file), std::logic_error);
-  client->set_progress_observer(nullptr);
+  interrupt_at("restored", [&] { restore_backup(*client, file); });
   cluster->crash_server(0);
   EXPECT_EQ(cluster->execute_request(make_stat("/")).error, EBUSY);
   EXPECT_EQ(cluster->execute_request(make_create("/new")).error, EBUSY);
@@ -248,6 +272,121 @@ TEST_F(BackupTest, InterruptedRestoreRefusesOperationsUntilResumed) {
   for (const ShardStatus& status : client->call_all_shards(GetShardStatus{})) {
     EXPECT_NEAR(status.record_counts[static_cast<size_t>(Table::kEntry)], kFileCount / 5.0, 2);
   }
+}
+
+using Records = std::map<std::string, std::string, std::less<>>;
+
+Records read_entries(const std::filesystem::path& file) {
+  Records records;
+  read_backup_file(file, [&](Table table, std::string_view key, std::string_view value) {
+    if (table == Table::kEntry) records.emplace(key, value);
+  });
+  return records;
+}
+
+class LargeRecordTest : public BackupTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LargeRecordTest, RestoresAcrossFailovers) {
+  start_cluster(3);
+  for (int index = 0; index < 6; ++index) {
+    cluster->require_success(make_create(fmt::format("/{}", index)));
+  }
+  create_backup_with_registrations(GetParam());
+
+  start_cluster(3);
+  int part_count = 0;
+  cluster->set_trace_point_listener([&](NodeId node, std::string_view name) {
+    if (name != "restore.received_part" || ++part_count != 3) return;
+    cluster->get_scheduler().schedule_after(0, [=, this] { cluster->crash_server(node.index); });
+  });
+  restore_backup(*client, file);
+  cluster->set_trace_point_listener(nullptr);
+  create_backup(*client, directory.get_path() / "copy");
+  EXPECT_TRUE(read_entries(directory.get_path() / "copy") == read_entries(file));
+}
+
+// Records of about 120 KB, 240 KB, 480 KB and 2.6 MB.
+INSTANTIATE_TEST_SUITE_P(RegistrationCounts, LargeRecordTest,
+                         testing::Values(10'000, 20'000, 40'000, 200'000));
+
+TEST_F(BackupTest, VerificationRefusesWhatRestoreWouldRefuse) {
+  start_cluster(1);
+  const auto expect_refusal = [&](const std::vector<KeyValue>& entries, const char* cause) {
+    std::filesystem::remove(file);
+    BackupWriter writer(file);
+    for (const auto& [key, value] : entries) writer.add_record(Table::kEntry, key, value);
+    writer.commit_file(1, 1);
+    const auto refuses = ThrowsMessage<std::runtime_error>(HasSubstr(cause));
+    EXPECT_THAT([&] { verify_backup(file, [](Table, auto, auto) {}); }, refuses);
+    EXPECT_THAT([&] { restore_backup(*client, file); }, refuses);
+  };
+  expect_refusal({}, "no root directory");
+  expect_refusal({{"key", encode_record(Inode{})}}, "invalid record");
+  expect_refusal({{make_entry_key("", "name"), "\xff"}}, "invalid record");
+  cluster->require_success(make_create("/new"));
+}
+
+TEST_F(BackupTest, AbortEmptiesAClusterThatIsTooSmall) {
+  start_cluster(3);
+  create_files();
+  cluster->require_success(make_chmod("/", 0700));
+  create_backup_with_registrations(1000);
+  const Tree expected_tree = read_tree(*cluster);
+
+  start_cluster(3);
+  interrupt_at("restored", [&] { restore_backup(*client, file); });
+  cluster->set_memory_percent(1, 100);
+  cluster->run_for(kSecond);
+  EXPECT_THAT([&] { restore_backup(*client, file); },
+              ThrowsMessage<UnavailableError>(HasSubstr("canopy backup abort-restore")));
+  interrupt_at("erasing", [&] { abort_restore(*client); });
+  cluster->crash_server(0);
+  EXPECT_EQ(cluster->execute_request(make_stat("/")).error, EBUSY);
+  EXPECT_THAT([&] { restore_backup(*client, file); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("unfinished abort")));
+
+  EXPECT_EQ(abort_restore(*client), AbortResult::kAborted);
+  cluster->restart_server(0);
+  cluster->set_memory_percent(1, 0);
+  cluster->run_for(kSecond);
+  for (const ShardStatus& status : client->call_all_shards(GetShardStatus{})) {
+    EXPECT_EQ(status.record_counts[static_cast<size_t>(Table::kEntry)], 0);
+  }
+  restore_backup(*client, file);
+  EXPECT_EQ(read_tree(*cluster), expected_tree);
+  EXPECT_EQ(abort_restore(*client), AbortResult::kNoRestore);
+  EXPECT_EQ(read_tree(*cluster), expected_tree);
+}
+
+TEST_F(BackupTest, AbortedRestoreLeavesAUsableNewCluster) {
+  start_cluster(3);
+  create_files();
+  cluster->require_success(make_chmod("/", 0700));
+  create_backup(*client, file);
+
+  start_cluster(4);
+  interrupt_at("restored", [&] { restore_backup(*client, file); });
+  EXPECT_EQ(abort_restore(*client), AbortResult::kAborted);
+  EXPECT_EQ(cluster->require_success(make_stat("/")).attributes.mode, S_IFDIR | 0755);
+  EXPECT_THAT(cluster->list_directory("/"), IsEmpty());
+  create_files();
+  verify_cluster(*cluster);
+}
+
+TEST_F(BackupTest, AbortErasesNothingBeforeTheLoadOrAfterIt) {
+  start_cluster(3);
+  create_files();
+  const Tree expected_tree = read_tree(*cluster);
+  client->call_shards({{1, SwapRestoreState{{}, {RestorePhase::kFenced, 5}}},
+                       {2, SwapRestoreState{{}, {RestorePhase::kFenced, 6}}}});
+  EXPECT_EQ(abort_restore(*client), AbortResult::kAborted);
+  EXPECT_EQ(read_tree(*cluster), expected_tree);
+
+  const RestoreState loading{RestorePhase::kLoading, 5};
+  client->call_shards({{0, SwapRestoreState{{}, {RestorePhase::kFinished, 5}}},
+                       {1, SwapRestoreState{{}, loading}}});
+  EXPECT_EQ(abort_restore(*client), AbortResult::kFinished);
+  EXPECT_EQ(read_tree(*cluster), expected_tree);
 }
 
 TEST_F(BackupTest, ShardAddedAfterRestoreReusesNoInodeNumber) {

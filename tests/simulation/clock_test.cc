@@ -93,6 +93,16 @@ TEST_P(OneWrongClockTest, RestartedServerTakesNoTimeFromItsClockAlone) {
   expect_true_times_on_all_shards("later");
 }
 
+TEST_P(OneWrongClockTest, HealthNamesOnlyThatServer) {
+  run_for(kSettlingNs);
+  EXPECT_THAT(fetch_findings(),
+              ElementsAre(Field(&HealthFinding::cause,
+                                AllOf(HasSubstr("server 1 has a clock"),
+                                      HasSubstr(GetParam() > 0 ? "ahead" : "behind")))));
+  get_host(make_server_node(kShardA)).shift_wall_clock(-GetParam());
+  EXPECT_THAT(fetch_findings(), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Offsets, OneWrongClockTest,
                          testing::Values(kYear, 30 * kSecond, -30 * kSecond, -kYear));
 

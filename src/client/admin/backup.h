@@ -1,4 +1,4 @@
-// Backup and restore of the whole namespace. See docs/backup.md. Both functions throw
+// Backup and restore of the whole namespace. See docs/backup.md. The functions throw
 // UnavailableError, or std::runtime_error for a problem with `file` or a refusal.
 #pragma once
 
@@ -10,8 +10,20 @@ namespace canopy {
 // Writes a consistent snapshot to `file`, which must not exist.
 BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file);
 
+// Checks every record of `file` as a restore does, and then visits it.
+BackupSummary verify_backup(const std::filesystem::path& file, NamespaceVisitor visit);
+
 // Loads `file` into an empty cluster, or resumes an interrupted restore of the same file. Changes
 // nothing unless the whole file is intact.
 BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path& file);
+
+enum class AbortResult : uint8_t {
+  kNoRestore,
+  kAborted,   // The cluster is as it was before the restore.
+  kFinished,  // All records had been loaded, and clients may have used them.
+};
+
+// Ends an unfinished restore and lifts its fence. Can be repeated after an interruption.
+AbortResult abort_restore(BlockingClient& client);
 
 }  // namespace canopy

@@ -12,6 +12,8 @@
 namespace canopy {
 namespace {
 
+constexpr Nanoseconds kMaxClockOffsetNs = kSecond;
+
 using Statuses = std::vector<std::optional<ServerStatus>>;
 
 std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
@@ -140,6 +142,12 @@ void assess_server(ServerId server, const ServerEntry& entry,
   if (!status->problem.empty()) add_finding("is blocked: " + status->problem, "read its log");
   if (!entry.is_up) {
     add_finding("answers, but the controllers do not hear it", "check its network to them");
+  }
+  if (std::abs(status->clock_offset_ns) > kMaxClockOffsetNs) {
+    add_finding(fmt::format("has a clock that is {:.1f} s {} those of its peers",
+                            static_cast<double>(std::abs(status->clock_offset_ns)) / kSecond,
+                            status->clock_offset_ns > 0 ? "ahead of" : "behind"),
+                "synchronize the clocks; meanwhile timestamps follow the majority");
   }
   assess_capacity(server, status->capacity, findings);
   for (const ReplicaStatus& replica : status->replicas) {

@@ -2,6 +2,7 @@
 
 #include "client/admin/backup.h"
 #include "client/admin/range_move.h"
+#include "client/admin/record_loader.h"
 #include "client/admin/snapshot_reader.h"
 
 namespace canopy {
@@ -11,8 +12,7 @@ namespace {
 // data directory can still have them.
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 35;
 constexpr size_t kMaxSampleCount = 1 << 16;
-constexpr size_t kRequestSizeThreshold = 128 << 10;
-constexpr size_t kRequestsPerShard = 8;  // In one round, on average.
+constexpr std::string_view kAbortAdvice = "empty the cluster with `canopy backup abort-restore`";
 
 // Keeps an evenly spaced, bounded sample of a sequence of keys.
 class KeySampler {
@@ -44,73 +44,6 @@ class KeySampler {
   uint64_t stride_ = 1;
 };
 
-// Sends records to their owners, which a move may change meanwhile.
-class RecordLoader {
- public:
-  RecordLoader(BlockingClient& client, uint64_t backup_id)
-      : client_(client), backup_id_(backup_id) {
-    fetch_owners();
-  }
-
-  void add_record(Table table, std::string_view key, std::string_view value) {
-    queue_record(table, key, value);
-    ++record_count_;
-    if (calls_.size() >= kRequestsPerShard * batches_.size()) flush_records();
-  }
-
-  // Returns when every record added so far is durable.
-  void flush_records() {
-    const Nanoseconds start_ns = client_.get_monotonic_ns();
-    for (std::string refused; !(refused = send_requests()).empty();) {
-      if (client_.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
-        throw UnavailableError("some keys have no stable owner; run `canopy status`");
-      }
-      client_.wait_poll_interval(start_ns);
-      fetch_owners();
-      for (MutationReader reader(refused); const auto record = reader.read_mutation();) {
-        queue_record(record->table, record->key, record->operand);
-      }
-    }
-    client_.report_progress(fmt::format("restored {} records", record_count_));
-  }
-
- private:
-  void fetch_owners() {
-    const std::vector<ShardStatus> statuses = client_.call_all_shards(GetShardStatus{});
-    owners_ = make_owner_map(statuses);
-    batches_.resize(statuses.size());
-  }
-
-  void queue_record(Table table, std::string_view key, std::string_view value) {
-    const ShardId shard = owners_.find_owner(make_routing_key(table, key)).shard;
-    batches_[shard].add_put(table, key, value);
-    if (batches_[shard].get_size() >= kRequestSizeThreshold) seal_batch(shard);
-  }
-
-  void seal_batch(ShardId shard) {
-    calls_.push_back({shard, RestoreRecords{backup_id_, batches_[shard].take_bytes()}});
-  }
-
-  // Returns a MutationBatch of the records that went to the wrong shard.
-  std::string send_requests() {
-    for (ShardId shard = 0; shard < batches_.size(); ++shard) {
-      if (batches_[shard].get_size() > 0) seal_batch(shard);
-    }
-    std::string refused;
-    for (const auto& reply : client_.call_shards_for<RestoreRecords>(std::exchange(calls_, {}))) {
-      refused += reply.records;
-    }
-    return refused;
-  }
-
-  BlockingClient& client_;
-  uint64_t backup_id_;
-  RangeMap owners_;
-  std::vector<MutationBatch> batches_;  // By shard.
-  std::vector<ShardCall> calls_;
-  uint64_t record_count_ = 0;
-};
-
 [[noreturn]] void refuse_cluster(std::string_view cause) {
   throw std::runtime_error(fmt::format("the cluster {}; restore into a new cluster", cause));
 }
@@ -136,30 +69,44 @@ std::vector<RestoreState> swap_states(BlockingClient& client, const SwapRestoreS
   return client.call_all_shards<RestoreState>(request);
 }
 
-// Takes every shard to `request.desired`, and returns their number.
-size_t advance_phase(BlockingClient& client, SwapRestoreState request) {
+// Shard 0 changes its phase first, and so decides between concurrent commands. Returns the state
+// that shard 0 has afterwards.
+RestoreState swap_first_state(BlockingClient& client, const SwapRestoreState& request) {
+  return client.call_shards_for<RestoreState>({{0, request}}).front();
+}
+
+[[noreturn]] void refuse_other_restore() {
+  throw std::runtime_error(fmt::format(
+      "the cluster has an unfinished restore of another backup, or an unfinished abort; {}",
+      kAbortAdvice));
+}
+
+// Takes every shard to `request.desired`.
+void advance_phase(BlockingClient& client, SwapRestoreState request) {
+  if (swap_first_state(client, request) != request.desired) refuse_other_restore();
   swap_states(client, request);
   request.expected = {};  // For shards that were added during the restore.
-  const std::vector<RestoreState> states = swap_states(client, request);
-  for (const RestoreState& state : states) {
-    if (state != request.desired) refuse_cluster("is the target of another restore");
+  for (const RestoreState& state : swap_states(client, request)) {
+    if (state != request.desired) refuse_other_restore();
   }
-  return states.size();
 }
 
 // The latest phase that an earlier restore of the backup reached on any shard.
 RestorePhase fetch_reached_phase(BlockingClient& client, uint64_t backup_id) {
-  std::set<RestorePhase> phases;
-  for (const RestoreState& state : swap_states(client, {})) {
-    if (state.phase == RestorePhase::kNone) continue;
-    if (state.backup_id != backup_id) refuse_cluster("is not empty: it holds another backup");
-    phases.insert(state.phase);
+  std::vector<RestoreState> states = swap_states(client, {});
+  std::erase(states, RestoreState{});
+  if (states.empty()) return RestorePhase::kNone;
+  const auto [earliest, latest] = std::ranges::minmax(states, {}, &RestoreState::phase);
+  if (latest.phase == RestorePhase::kErasing) refuse_other_restore();
+  if (earliest.phase == RestorePhase::kFinished) {
+    refuse_cluster(earliest.backup_id == backup_id
+                       ? "is not empty: this backup has been restored into it"
+                       : "is not empty: it holds another backup");
   }
-  if (phases.empty()) return RestorePhase::kNone;
-  if (*phases.begin() == RestorePhase::kFinished) {
-    refuse_cluster("is not empty: this backup has been restored into it");
+  for (const RestoreState& state : states) {
+    if (state.backup_id != backup_id) refuse_other_restore();
   }
-  return *phases.rbegin();
+  return latest.phase;
 }
 
 void fence_cluster(BlockingClient& client, const RestoreState& fenced, bool is_resumed) {
@@ -176,9 +123,49 @@ void load_records(BlockingClient& client, const std::filesystem::path& file, uin
   RecordLoader loader(client, backup_id);
   const auto add_record = std::bind_front(&RecordLoader::add_record, &loader);
   if (read_backup_file(file, add_record).backup_id != backup_id) {
-    refuse_cluster(fmt::format("is damaged, because {} was replaced meanwhile", file.string()));
+    throw std::runtime_error(
+        fmt::format("{} was replaced during the restore; {}", file.string(), kAbortAdvice));
   }
   loader.flush_records();
+}
+
+// Changes each shard that is in a restore from its entry in `states` to `phase`. Returns false if
+// a concurrent command has changed one.
+bool set_phase(BlockingClient& client, const std::vector<RestoreState>& states,
+               RestorePhase phase) {
+  for (ShardId shard = 0; shard < states.size(); ++shard) {
+    const RestoreState& state = states[shard];
+    if (state.phase == RestorePhase::kNone) continue;
+    const SwapRestoreState request{state,
+                                   {phase, phase == RestorePhase::kNone ? 0 : state.backup_id}};
+    if (client.call_shards_for<RestoreState>({{shard, request}}).front() != request.desired) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void erase_records(BlockingClient& client) {
+  // A handoff in flight would bring records to a shard that is already empty.
+  const auto is_exporting = [](const ShardStatus& status) {
+    return !status.exports.empty() ||
+           status.record_counts.at(static_cast<size_t>(Table::kOutbox)) > 0;
+  };
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  client.call_all_shards(CancelMoves{get_prefix_range("")});
+  while (std::ranges::any_of(client.call_all_shards(GetShardStatus{}), is_exporting)) {
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+      throw UnavailableError("a move does not end; run `canopy status`");
+    }
+    client.wait_poll_interval(start_ns);
+  }
+  for (uint64_t remaining_count = 1; remaining_count > 0;) {
+    remaining_count = 0;
+    for (const auto& progress : client.call_all_shards<RestoreProgress>(EraseRestoredRecords{})) {
+      remaining_count += progress.count;
+    }
+    client.report_progress(fmt::format("erasing: {} records remain", remaining_count));
+  }
 }
 
 }  // namespace
@@ -186,28 +173,59 @@ void load_records(BlockingClient& client, const std::filesystem::path& file, uin
 BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path& file) {
   KeySampler sampler;
   const BackupSummary summary =
-      read_backup_file(file, [&](Table table, std::string_view key, std::string_view) {
+      verify_backup(file, [&](Table table, std::string_view key, std::string_view) {
         if (table != Table::kDirectoryTime) sampler.add_key(key);
       });
   const RestoreState fenced{RestorePhase::kFenced, summary.backup_id};
   const RestoreState loading{RestorePhase::kLoading, summary.backup_id};
 
   const RestorePhase reached_phase = fetch_reached_phase(client, summary.backup_id);
-  if (reached_phase < RestorePhase::kLoading) {
-    fence_cluster(client, fenced, reached_phase == RestorePhase::kFenced);
-  }
-  if (reached_phase < RestorePhase::kFinished) {
-    const size_t shard_count =
-        advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
-                               summary.allocated_inode_count + kSkippedInodeCount});
-    const auto ranges = sampler.compute_ranges(shard_count);
-    for (ShardId shard = 0; shard < ranges.size(); ++shard) {
-      if (is_valid_range(ranges[shard])) move_ranges(client, {ranges[shard]}, shard);
+  try {
+    if (reached_phase < RestorePhase::kLoading) {
+      fence_cluster(client, fenced, reached_phase == RestorePhase::kFenced);
+      // A move of loaded directories would leave grants of them, which an abort cannot revoke.
+      const auto ranges = sampler.compute_ranges(client.wait_for_cluster_map().shards.size());
+      for (ShardId shard = 0; shard < ranges.size(); ++shard) {
+        if (is_valid_range(ranges[shard])) move_ranges(client, {ranges[shard]}, shard);
+      }
     }
-    load_records(client, file, summary.backup_id);
+    if (reached_phase < RestorePhase::kFinished) {
+      advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
+                             summary.allocated_inode_count + kSkippedInodeCount});
+      load_records(client, file, summary.backup_id);
+    }
+    advance_phase(client, {loading, {RestorePhase::kFinished, summary.backup_id}});
+  } catch (const UnavailableError& error) {
+    throw UnavailableError(fmt::format("{}; resume the restore by repeating this command, or {}",
+                                       error.what(), kAbortAdvice));
   }
-  advance_phase(client, {loading, {RestorePhase::kFinished, summary.backup_id}});
   return summary;
+}
+
+AbortResult abort_restore(BlockingClient& client) {
+  using enum RestorePhase;
+  for (AbortResult result = AbortResult::kNoRestore;;) {
+    const std::vector<RestoreState> states = swap_states(client, {});
+    const auto has_phase = [&](RestorePhase phase) {
+      return std::ranges::count(states, phase, &RestoreState::phase) > 0;
+    };
+    const bool has_records = has_phase(kLoading) || has_phase(kErasing);
+    if (!has_records && !has_phase(kFenced)) return result;
+    result = has_phase(kFinished) ? AbortResult::kFinished : AbortResult::kAborted;
+    if (has_phase(kFinished)) {
+      set_phase(client, states, kFinished);
+    } else if (!has_records) {
+      set_phase(client, states, kNone);
+    } else if (set_phase(client, states, kErasing)) {
+      erase_records(client);
+      // Through kFenced, so that no shard serves clients while another could still erase.
+      std::vector<RestoreState> erased_states = states;
+      for (RestoreState& state : erased_states) {
+        if (state.phase != kNone) state.phase = kErasing;
+      }
+      set_phase(client, erased_states, kFenced);
+    }
+  }
 }
 
 }  // namespace canopy

@@ -41,10 +41,32 @@ struct Location {
   std::string path;
 };
 
+struct InodePermissions {
+  uint64_t inode_number = 0;
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+
+  bool operator==(const InodePermissions&) const = default;
+};
+
+// States that a kernel, which knows the caller's capabilities, has permitted a request.
+struct KernelApproval {
+  // What the kernel has checked. Any other inode, or one that has changed since, is checked against
+  // the ids of the Credentials. std::nullopt approves every inode.
+  std::optional<std::vector<InodePermissions>> inodes;
+  bool includes_root_ids = true;  // Root squash clears it.
+
+  bool operator==(const KernelApproval&) const = default;
+};
+
 struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
-  std::vector<uint32_t> groups;  // Supplementary groups.
+  std::vector<uint32_t> groups;                 // Supplementary groups.
+  std::optional<KernelApproval> approval = {};  // Only for `canopy mount`.
+
+  bool operator==(const Credentials&) const = default;
 };
 
 // Each comment lists the fields of Request that the operation reads besides `location`.
@@ -96,7 +118,7 @@ enum RequestFlag : uint32_t {
   // Only for `canopy mount`. kCreate: the new file may get an object in the data directory.
   kWithContents = 1U << 16,
   // Only for `canopy mount`. kStat: looks up each name of a relative path, follows no symlink, and
-  // returns in `entries` the results before the first failure. Fails if the first lookup does.
+  // returns in `entries` the results before the first failure.
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.

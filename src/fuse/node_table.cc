@@ -26,14 +26,21 @@ uint64_t NodeTable::get_inode_number(NodeId node) const {
   return entry == nodes_.end() ? 0 : entry->second.inode_number;
 }
 
-void NodeTable::begin_lookup(pid_t thread, const EntryName& name, bool continues_rename) {
+void NodeTable::begin_lookup(pid_t thread, const EntryName& name) {
   const std::lock_guard lock(mutex_);
   if (threads_.size() >= thread_cleanup_size_) remove_ended_threads();
   ThreadLookups& lookups = threads_[thread];
   confirm_move(lookups, name.parent);
   if (lookups.latest.name == name) return;
   lookups.previous = std::exchange(lookups.latest, {name});
-  lookups.are_in_one_rename = continues_rename;
+}
+
+void NodeTable::begin_permission_check(pid_t thread, NodeId node) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = threads_.find(thread);
+  if (entry == threads_.end()) return;
+  confirm_move(entry->second, node);
+  entry->second.previous = entry->second.latest = {};
 }
 
 void NodeTable::begin_other_request(pid_t thread, NodeId node) {
@@ -93,26 +100,45 @@ void NodeTable::record_rename(const EntryName& source, const EntryName& destinat
   if (replaced != 0 && is_exchange) set_name(replaced, source);
 }
 
-std::optional<CachedAncestor> NodeTable::find_latest_ancestor(pid_t thread) const {
+std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) const {
   const std::lock_guard lock(mutex_);
   const auto entry = threads_.find(thread);
-  if (entry == threads_.end() || !entry->second.are_in_one_rename) return std::nullopt;
-  return find_ancestor(entry->second.latest.node, entry->second.previous.name.parent);
-}
-
-std::optional<CachedAncestor> NodeTable::find_previous_ancestor(pid_t thread,
-                                                                std::string_view name) const {
-  const std::lock_guard lock(mutex_);
-  const auto entry = threads_.find(thread);
-  if (entry == threads_.end() || !entry->second.are_in_one_rename ||
-      entry->second.previous.name.name != name)
-    return std::nullopt;
-  return find_ancestor(entry->second.previous.node, entry->second.latest.name.parent);
+  if (entry == threads_.end()) return std::nullopt;
+  const Lookup& source = entry->second.previous;
+  const Lookup& destination = entry->second.latest;
+  const std::optional<CachedAncestor> above_source =
+      find_ancestor(destination.node, source.name.parent);
+  return above_source ? above_source : find_ancestor(source.node, destination.name.parent);
 }
 
 void NodeTable::supersede_node(NodeId node) {
   const std::lock_guard lock(mutex_);
   if (nodes_.contains(node)) set_name(node, {});
+}
+
+NodeId NodeTable::find_named_node(const EntryName& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = names_.find(name);
+  return entry == names_.end() ? 0 : entry->second;
+}
+
+void NodeTable::report_permissions(pid_t thread, NodeId node, const InodePermissions& permissions) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) entry->second.permissions.add_report(thread, permissions);
+}
+
+std::vector<InodePermissions> NodeTable::list_checked_permissions(
+    pid_t thread, std::span<const NodeId> nodes) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<InodePermissions> result;
+  for (const NodeId node : nodes) {
+    const auto entry = nodes_.find(node);
+    if (entry == nodes_.end()) continue;
+    if (const auto checked = entry->second.permissions.find_checked_permissions(thread))
+      result.push_back(*checked);
+  }
+  return result;
 }
 
 Status NodeTable::add_open(NodeId node) {

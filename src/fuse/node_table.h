@@ -14,9 +14,10 @@
 
 #include <atomic>
 #include <mutex>
+#include <span>
 
 #include "base/result.h"
-#include "canopy/types.h"
+#include "fuse/reported_permissions.h"
 
 namespace canopy::fuse {
 
@@ -60,7 +61,9 @@ class NodeTable {
   uint64_t get_inode_number(NodeId node) const;
 
   // Call for each request that `thread` waits for, before the other functions.
-  void begin_lookup(pid_t thread, const EntryName& name, bool continues_rename = false);
+  void begin_lookup(pid_t thread, const EntryName& name);
+  // For a getattr within the system call of the thread's previous one.
+  void begin_permission_check(pid_t thread, NodeId node);
   void begin_other_request(pid_t thread, NodeId node);
 
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
@@ -69,13 +72,19 @@ class NodeTable {
   void remove_references(NodeId node, uint64_t count);
   // Call after a rename on this mount, which moves the kernel's dentries.
   void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
-  // Whether the node of the latest lookup of `thread` is above the parent of its previous one in
-  // the same rename.
-  std::optional<CachedAncestor> find_latest_ancestor(pid_t thread) const;
-  // The converse, if the previous lookup was of `name`.
-  std::optional<CachedAncestor> find_previous_ancestor(pid_t thread, std::string_view name) const;
+  // If the last two lookups of `thread` belong to a rename: whether the node of one is above the
+  // parent of the other.
+  std::optional<CachedAncestor> find_rename_ancestor(pid_t thread) const;
   // Makes the next lookup of this directory yield a new node.
   void supersede_node(NodeId node);
+
+  // The node that was last given `name`, or 0.
+  NodeId find_named_node(const EntryName& name) const;
+
+  // See ReportedPermissions. Both ignore nodes without references.
+  void report_permissions(pid_t thread, NodeId node, const InodePermissions& permissions);
+  std::vector<InodePermissions> list_checked_permissions(pid_t thread,
+                                                         std::span<const NodeId> nodes) const;
 
   // All opens of a regular file share one page cache. So this fails with ESTALE if the file is open
   // through another node; the kernel then repeats its lookup, which yields that node.
@@ -92,6 +101,7 @@ class NodeTable {
     NodeId last_parent = 0;         // Outlives `name`, like the parent of an invalidated dentry.
     NodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     uint64_t name_version = 0;
+    ReportedPermissions permissions;
   };
 
   struct InodeNodes {
@@ -106,12 +116,12 @@ class NodeTable {
     int64_t ctime_ns = 0;
   };
 
-  // The lookups of a thread since its last other request. The last two names of a rename are its
-  // source and destination, each of which the kernel may look up twice.
+  // The lookups of a thread since its last other request. A permission check precedes every lookup
+  // but that of a rename's destination, so two names are the source and the destination of a
+  // rename. The kernel may look up each of them twice.
   struct ThreadLookups {
     Lookup previous;
     Lookup latest;
-    bool are_in_one_rename = false;  // False if unknown.
     // The directory whose dentry the kernel was asked to move. Until the thread continues there,
     // it may be in the call's only retry. The node is 0 once the thread has continued elsewhere.
     std::optional<Lookup> unconfirmed_move;

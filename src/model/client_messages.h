@@ -37,7 +37,9 @@ enum class MessageType : uint8_t {
 };
 
 CANOPY_FIELDS(Location, base, path)
-CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups)
+CANOPY_EXTENSIBLE_FIELDS(InodePermissions, inode_number, mode, uid, gid)
+CANOPY_EXTENSIBLE_FIELDS(KernelApproval, inodes, includes_root_ids)
+CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups, approval)
 CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
 CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,

@@ -124,8 +124,9 @@ using MountCall = NumberedVariant<
 struct LookupEnd {
   int error = 0;               // Of the lookup after the last entry; 0 at the end of the path.
   std::string symlink_target;  // Of the last entry.
+  Attributes base_attributes;
 };
-CANOPY_EXTENSIBLE_FIELDS(LookupEnd, error, symlink_target)
+CANOPY_EXTENSIBLE_FIELDS(LookupEnd, error, symlink_target, base_attributes)
 
 Request make_mount_request(Handle handle, const MountCall& call);
 

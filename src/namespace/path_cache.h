@@ -36,8 +36,7 @@ class PathCache {
     Node directory;
 
     bool matches(const PathKey& key) const {
-      return path == key.path && base == key.base && user.uid == key.user.uid &&
-             user.gid == key.user.gid && user.groups == key.user.groups &&
+      return path == key.path && base == key.base && user == key.user &&
              root_inode_number == key.root_inode_number;
     }
   };

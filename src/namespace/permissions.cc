@@ -13,7 +13,30 @@ bool remove_privileges(Inode& inode, uint32_t new_mode) {
   return std::exchange(inode.attributes.mode, new_mode) != new_mode || had_capabilities;
 }
 
+bool is_approved(const Credentials& user, const Attributes& attributes) {
+  if (!user.approval) return false;
+  const auto& inodes = user.approval->inodes;
+  const InodePermissions current{attributes.inode_number, attributes.mode, attributes.uid,
+                                 attributes.gid};
+  return !inodes || std::ranges::find(*inodes, current) != inodes->end();
+}
+
 }  // namespace
+
+bool is_privileged(const Credentials& user, const Attributes& attributes) {
+  return is_root(user) ||
+         (is_approved(user, attributes) &&
+          (user.approval->includes_root_ids || (attributes.uid != 0 && attributes.gid != 0)));
+}
+
+bool may_change_owner(const Credentials& user, const Inode& inode, uint32_t uid, uint32_t gid) {
+  const Attributes& attributes = inode.attributes;
+  if (is_root(user)) return true;
+  if (is_privileged(user, attributes))
+    return user.approval->includes_root_ids || (uid != 0 && gid != 0);
+  return user.uid == attributes.uid && uid == attributes.uid &&
+         (gid == attributes.gid || is_in_group(user, gid));
+}
 
 bool is_in_group(const Credentials& user, uint32_t gid) {
   return user.gid == gid ||
@@ -44,12 +67,14 @@ bool remove_privileges_on_chown(const Credentials& user, Inode& inode) {
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access) {
   const Attributes& attributes = inode.attributes;
   uint32_t allowed = attributes.mode;
-  if (is_root(user)) {
+  if (is_privileged(user, attributes)) {
     const bool is_executable =
         inode.is_directory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     allowed = R_OK | W_OK | (is_executable ? X_OK : 0);
   } else if (user.uid == attributes.uid) {
     allowed >>= 6;
+  } else if (attributes.gid != 0 && is_approved(user, attributes)) {
+    allowed |= allowed >> 3;  // Only the kernel is certain of the caller's groups.
   } else if (is_in_group(user, attributes.gid)) {
     allowed >>= 3;
   }
@@ -59,8 +84,8 @@ Status check_access(const Credentials& user, const Inode& inode, uint32_t access
 Status check_may_delete(const Credentials& user, const Inode& directory, const Inode& victim,
                         bool expects_directory) {
   RETURN_IF_ERROR(check_may_create(user, directory));
-  if ((directory.attributes.mode & S_ISVTX) != 0 && !is_owner_or_root(user, victim) &&
-      !is_owner_or_root(user, directory)) {
+  if ((directory.attributes.mode & S_ISVTX) != 0 && !has_owner_rights(user, victim) &&
+      user.uid != directory.attributes.uid) {
     return {EPERM};
   }
   if (victim.is_directory() != expects_directory) return {expects_directory ? ENOTDIR : EISDIR};
@@ -72,6 +97,7 @@ void squash_root(Credentials& user) {
   if (user.uid == 0) user.uid = kNobody;
   if (user.gid == 0) user.gid = kNobody;
   std::replace(user.groups.begin(), user.groups.end(), 0U, kNobody);
+  if (user.approval) user.approval->includes_root_ids = false;
 }
 
 }  // namespace canopy

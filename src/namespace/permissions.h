@@ -9,9 +9,13 @@
 namespace canopy {
 
 inline bool is_root(const Credentials& user) { return user.uid == 0; }
-inline bool is_owner_or_root(const Credentials& user, const Inode& inode) {
-  return is_root(user) || user.uid == inode.attributes.uid;
+// Whether `user` may do to an inode with `attributes` what root may.
+bool is_privileged(const Credentials& user, const Attributes& attributes);
+inline bool has_owner_rights(const Credentials& user, const Inode& inode) {
+  return user.uid == inode.attributes.uid || is_privileged(user, inode.attributes);
 }
+// Whether `user` may give the ids `uid` and `gid` to `inode`.
+bool may_change_owner(const Credentials& user, const Inode& inode, uint32_t uid, uint32_t gid);
 bool is_in_group(const Credentials& user, uint32_t gid);
 inline bool is_executable_setgid(uint32_t mode) {
   return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
@@ -36,7 +40,7 @@ inline Status check_may_create(const Credentials& user, const Inode& directory) 
 Status check_may_delete(const Credentials& user, const Inode& directory, const Inode& victim,
                         bool expects_directory);
 
-// Maps uid 0 and gid 0 to nobody.
+// Maps uid 0 and gid 0 to nobody, and limits an approval to what other ids permit.
 void squash_root(Credentials& user);
 
 }  // namespace canopy

@@ -3,7 +3,6 @@
 
 #include <future>
 
-#include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
 
 namespace canopy {
@@ -208,39 +207,6 @@ TEST_F(MountTest, ListsEachEntryOnceWhileEntriesAreRemoved) {
   }
   EXPECT_EQ(names.size(), kFileCount);
   EXPECT_TRUE(fs::remove(first / "wide"));
-}
-
-TEST_F(MountTest, DeepPathCostsAboutOneRequest) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's path";
-  const auto configuration = load_client_configuration(get_client_configuration());
-  ClientRuntime runtime(configuration, TlsContext(configuration.tls));
-  BlockingClient client(runtime.get_core(), runtime.get_clock(),
-                        std::bind_front(&ClientRuntime::run_until, &runtime));
-  const auto count_requests = [&] {
-    return client.call_all_shards(GetShardStatus{}).front().counters.operation_count;
-  };
-  const fs::path directory = first / "1/2/3/4/5/6/7/8/9";
-  fs::create_directories(directory);
-  write_text(directory / "file", "data");
-
-  constexpr int kRoundCount = 100;
-  const uint64_t initial_count = count_requests();
-  for (int round = 0; round < kRoundCount; ++round) {
-    ASSERT_EQ(read_attributes(directory / "file").st_size, 4);
-    ASSERT_FALSE(fs::exists(directory / std::to_string(round)));
-    ASSERT_TRUE(open_file(directory / "file", O_RDONLY).is_open());
-    ASSERT_TRUE(fs::is_directory(directory));
-    ASSERT_EQ(access((directory / "file").c_str(), R_OK), 0);
-  }
-  EXPECT_LT(count_requests() - initial_count, 2 * 5 * kRoundCount);
-
-  const uint64_t count_before_renames = count_requests();
-  for (int round = 0; round < kRoundCount; ++round) {
-    fs::rename(directory / "file", directory / "renamed");
-    fs::rename(directory / "renamed", directory / "file");
-  }
-  // One request for each path and one for the change; 5 without the source's prefetched result.
-  EXPECT_LT(count_requests() - count_before_renames, 5 * 2 * kRoundCount);
 }
 
 }  // namespace

@@ -85,7 +85,6 @@ TEST_F(MountContainerTest, RefusesOutsideCallerAndLogsTheRemedyOnce) {
   EXPECT_EQ(get_errno(unlink(file.c_str())), EACCES);
   // These need no lookup.
   EXPECT_EQ(get_errno(open(contained.c_str(), O_RDONLY)), EACCES);
-  EXPECT_EQ(get_errno(access(contained.c_str(), R_OK)), EACCES);
   EXPECT_EQ(get_errno(chmod(contained.c_str(), 0700)), EACCES);
   EXPECT_EQ(get_errno(setxattr(contained.c_str(), "user.name", "", 0, 0)), EACCES);
   // Container runtimes, df and umount inspect the mount point.

@@ -206,8 +206,7 @@ TEST_P(MountRenameTest, OpensHardLinksWhileOthersAreAdded) {
   for (auto& task : tasks) task.get();
 }
 
-TEST_F(MountTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+TEST_P(MountRenameTest, RenamesBetweenOpenDirectoryAndItsFormerAncestors) {
   for (const char* name : {"0/1/2/job/outputs", "done"}) fs::create_directories(first / name);
   const FileDescriptor job = open_file(first / "0/1/2/job", O_RDONLY);
   const auto move_into_job = [&](const char* source, const char* name) {
@@ -249,8 +248,7 @@ TEST_F(MountTest, RefusesRenameIntoDistantDescendant) {
   }
 }
 
-TEST_F(MountTest, RenamesFormerAncestorWithLongPath) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+TEST_P(MountRenameTest, RenamesFormerAncestorWithLongPath) {
   fs::path parent;
   for (int level = 0; level < 15; ++level) parent /= std::string(200, 'p');
   fs::create_directories(first / parent / "old/job");
@@ -264,8 +262,7 @@ TEST_F(MountTest, RenamesFormerAncestorWithLongPath) {
   EXPECT_TRUE(fs::is_directory(second / "job/new"));
 }
 
-TEST_F(MountTest, RenameOfFormerAncestorIntoRemovedDirectoryFindsNoEntry) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+TEST_P(MountRenameTest, RenameOfFormerAncestorIntoRemovedDirectoryFindsNoEntry) {
   fs::create_directories(first / "old/job");
   const FileDescriptor job = open_file(first / "old/job", O_RDONLY);
   fs::remove(second / "old/job");
@@ -280,8 +277,7 @@ TEST_F(MountTest, LinkIntoRemovedDirectoryFindsNoEntry) {
   EXPECT_EQ(get_errno(linkat(AT_FDCWD, (first / "file").c_str(), job.get(), "link", 0)), ENOENT);
 }
 
-TEST_F(MountTest, RenamesBelowMovedOpenDirectoryWithRepeatedNames) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+TEST_P(MountRenameTest, RenamesBelowMovedOpenDirectoryWithRepeatedNames) {
   for (const char* name : {"x/job/x", "done"}) fs::create_directories(first / name);
   const FileDescriptor job = open_file(first / "x/job", O_RDONLY);
   fs::rename(second / "x/job", second / "done/job");

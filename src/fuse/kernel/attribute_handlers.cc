@@ -14,22 +14,16 @@ constexpr std::string_view kSelinuxXattr = "security.selinux";
 Status send_attributes(KernelRequest& request, uint64_t inode_number, bool is_removed = false) {
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
   if (is_removed) attributes.st_nlink = 0;
-  return send_reply(request, fuse_reply_attr, &attributes, 0.0);
+  return request.send_attributes(attributes);
 }
 
-// Whether the InodeTable has what this request needs.
-bool has_current_attributes(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
+// Only a read or a seek at the end of the file passes `info`, and needs only the size.
+bool has_current_size(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   Result<KnownInode> inode = request.file_system.inodes.find_inode(inode_number);
-  if (!inode.get_status().is_ok()) return false;
-  const Attributes& attributes = inode.get_value().attributes;
-  if (info != nullptr) {
-    // Only a read or a seek at the end of the file passes `info`, and needs only the size.
-    Result<uint64_t> size = get_description(info).file->read_object_size();
-    return size.get_status().is_ok() && (size.get_value() == attributes.size ||
-                                         get_description(info).file->has_unpublished_writes());
-  }
-  return !S_ISDIR(attributes.mode) && request.walk.is_for_stat() &&
-         request.walk.has_ended_at(inode_number);
+  Result<uint64_t> size = get_description(info).file->read_object_size();
+  return inode.get_status().is_ok() && size.get_status().is_ok() &&
+         (size.get_value() == inode.get_value().attributes.size ||
+          get_description(info).file->has_unpublished_writes());
 }
 
 // Otherwise the close would later change an mtime that the caller has read or set.
@@ -40,24 +34,16 @@ Result<bool> publish_writes(KernelRequest& request, uint64_t inode_number) {
 }
 
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
-  if (info == nullptr) {
-    ASSIGN_OR_RETURN(has_fetched_attributes, publish_writes(request, inode_number));
-    if (has_fetched_attributes) return send_attributes(request, inode_number);
-  }
-  if (has_current_attributes(request, inode_number, info))
+  if (info != nullptr && has_current_size(request, inode_number, info))
     return send_attributes(request, inode_number);
-  // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
-  const Attributes& prefetched = request.walk.get_stat_attributes();
-  Result<Attributes> attributes =
-      request.walk.has_ended_at(inode_number) && prefetched.inode_number == inode_number
-          ? prefetched
-          : request.refresh_inode(inode_number, {Operation::kStat});
+  Result<Attributes> attributes = info == nullptr ? request.fetch_attributes(inode_number)
+                                                  : request.refresh_inode(inode_number);
   const Status status = attributes.get_status();
   if (!status.is_ok() && status.error != ESTALE) return status;
-  if (status.is_ok() && S_ISDIR(attributes.get_value().mode)) {
-    const struct stat converted = convert_attributes(attributes.get_value());
-    return send_reply(request, fuse_reply_attr, &converted, 0.0);
-  }
+  // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
+  if (status.is_ok() && S_ISDIR(attributes.get_value().mode))
+    return request.send_attributes(convert_attributes(attributes.get_value()));
+  if (info == nullptr) RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
   return send_attributes(request, inode_number, /*is_removed=*/!status.is_ok());
 }
 
@@ -103,8 +89,7 @@ Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t
   // A truncation must not make PageCache calls, so its reply omits any later growth.
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   inode.attributes.size = size;
-  const struct stat attributes = convert_attributes(inode.attributes);
-  return send_reply(request, fuse_reply_attr, &attributes, 0.0);
+  return request.send_attributes(convert_attributes(inode.attributes));
 }
 
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
@@ -115,16 +100,6 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
   RETURN_IF_ERROR(request.refresh_inode(inode_number, make_setattr(*values, fields)).get_status());
   return send_attributes(request, inode_number);
-}
-
-Status handle_access(KernelRequest& request, uint64_t inode_number, int access) {
-  if (request.walk.has_ended_at(inode_number) &&
-      request.walk.is_call_current(request.get_thread())) {
-    ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
-    return send_status(request, request.check_access(inode.attributes, access));
-  }
-  const Request check{.operation = Operation::kAccess, .mode = static_cast<uint32_t>(access)};
-  return send_status(request, request.execute_at(inode_number, check).get_status());
 }
 
 Status handle_statfs(KernelRequest& request, uint64_t /*inode_number*/) {
@@ -172,9 +147,8 @@ Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const c
 }  // namespace
 
 void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
-  handlers.getattr = dispatch_request<handle_getattr>;
+  handlers.getattr = dispatch_request<handle_getattr, /*kEndsLookups=*/false>;
   handlers.setattr = dispatch_request<handle_setattr>;
-  handlers.access = dispatch_request<handle_access>;
   handlers.statfs = dispatch_request<handle_statfs>;
   handlers.getxattr = dispatch_request<handle_getxattr, /*kEndsLookups=*/false>;
   handlers.listxattr = dispatch_request<handle_listxattr>;

@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 #include <climits>
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <thread>
 
@@ -19,8 +17,110 @@ namespace canopy::fuse {
 namespace {
 
 constexpr int kMaxYieldCount = 8;
+constexpr int kMaxAttemptCount = 200;
 constexpr std::chrono::microseconds kRunningPollInterval{50};
 constexpr size_t kMinPageSize = 4096;
+
+enum SignatureFlag : uint8_t {
+  kHasDirectories = 1 << 0,  // A descriptor precedes each path.
+  kHasTwoPaths = 1 << 1,
+  kFollows = 1 << 2,
+  kIsStat = 1 << 3,
+  kIsRetriable = 1 << 4,
+};
+
+struct Signature {
+  int64_t number = 0;
+  int flags = 0;           // SignatureFlag bits.
+  size_t first_index = 0;  // Of the arguments of the first path.
+  size_t no_follow_index = 0;
+  uint64_t no_follow_mask = 0;  // The bits of that argument that cancel kFollows.
+};
+
+constexpr int kLookupAt = kHasDirectories | kFollows | kIsRetriable;
+
+// Omits openat2, whose flags in memory can change where its path starts.
+constexpr auto kSignatures = std::to_array<Signature>({
+    {SYS_newfstatat, kLookupAt | kIsStat, 0, 3, AT_SYMLINK_NOFOLLOW},
+    {SYS_statx, kLookupAt | kIsStat, 0, 2, AT_SYMLINK_NOFOLLOW},
+    {SYS_openat, kLookupAt, 0, 2, O_NOFOLLOW | O_EXCL},
+    {SYS_faccessat, kLookupAt},
+    {SYS_faccessat2, kLookupAt, 0, 3, AT_SYMLINK_NOFOLLOW},
+    {SYS_chdir, kFollows | kIsRetriable},
+    {SYS_readlinkat, kHasDirectories},
+    {SYS_mkdirat, kHasDirectories},
+    {SYS_mknodat, kHasDirectories},
+    {SYS_unlinkat, kHasDirectories},
+    {SYS_symlinkat, kHasDirectories, 1},
+    {SYS_linkat, kHasDirectories | kHasTwoPaths},
+    {SYS_renameat, kHasDirectories | kHasTwoPaths},
+    {SYS_renameat2, kHasDirectories | kHasTwoPaths},
+    {SYS_fchmodat, kHasDirectories | kFollows},
+    {SYS_fchownat, kHasDirectories | kFollows, 0, 4, AT_SYMLINK_NOFOLLOW},
+    {SYS_utimensat, kHasDirectories | kFollows, 0, 3, AT_SYMLINK_NOFOLLOW},
+    {SYS_execve, kFollows},
+    {SYS_truncate, kFollows},
+    {SYS_statfs, kFollows},
+    {SYS_getxattr, kFollows},
+    {SYS_setxattr, kFollows},
+    {SYS_listxattr, kFollows},
+    {SYS_removexattr, kFollows},
+    {SYS_lgetxattr},
+    {SYS_lsetxattr},
+    {SYS_llistxattr},
+    {SYS_lremovexattr},
+#ifdef SYS_open
+    {SYS_stat, kFollows | kIsStat | kIsRetriable},
+    {SYS_lstat, kIsStat | kIsRetriable},
+    {SYS_open, kFollows, 0, 1, O_NOFOLLOW | O_EXCL},
+    {SYS_creat, kFollows},
+    {SYS_access, kFollows},
+    {SYS_chmod, kFollows},
+    {SYS_chown, kFollows},
+    {SYS_lchown},
+    {SYS_readlink},
+    {SYS_mkdir},
+    {SYS_mknod},
+    {SYS_rmdir},
+    {SYS_unlink},
+    {SYS_symlink, 0, 1},
+    {SYS_link, kHasTwoPaths},
+    {SYS_rename, kHasTwoPaths},
+#endif
+});
+
+// Returns fewer than `size` bytes if the rest is not mapped.
+std::string read_memory(pid_t thread, uint64_t address, size_t size) {
+  std::string bytes(size, '\0');
+  const iovec local{bytes.data(), size};
+  const iovec remote{reinterpret_cast<void*>(address), size};  // NOLINT(performance-no-int-to-ptr)
+  bytes.resize(std::max<ssize_t>(process_vm_readv(thread, &local, 1, &remote, 1, 0), 0));
+  return bytes;
+}
+
+// Reads a second page only if the path continues there, because that may cause a page fault.
+std::string read_path(pid_t thread, uint64_t address) {
+  std::string bytes = read_memory(thread, address, kMinPageSize - address % kMinPageSize);
+  if (bytes.find('\0') == std::string::npos)
+    bytes += read_memory(thread, address + bytes.size(), PATH_MAX - bytes.size());
+  return bytes.substr(0, bytes.find('\0'));
+}
+
+// The number, the arguments and the stack pointer. Returns "" if they are not available.
+std::string read_registers(pid_t thread) {
+  const FileDescriptor file(
+      open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  // The text is "running" between the thread's request and its sleep.
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
+    if (size <= 0) break;
+    if (text[0] != 'r') return {text.data(), static_cast<size_t>(size)};
+    attempt < kMaxYieldCount ? std::this_thread::yield()
+                             : std::this_thread::sleep_for(kRunningPollInterval);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -38,110 +138,29 @@ bool has_termination_signal(pid_t thread) {
   return false;
 }
 
-std::optional<SystemCall> SystemCall::read_current(pid_t thread) {
-  const FileDescriptor file(
-      open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 256> text{};
-  // The text is "running" between the thread's request and its sleep.
-  for (int attempt = 0;; ++attempt) {
-    if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
-    if (text[0] != 'r') break;
-    attempt < kMaxYieldCount ? std::this_thread::yield()
-                             : std::this_thread::sleep_for(kRunningPollInterval);
+std::optional<SystemCall> read_system_call(pid_t thread) {
+  std::string registers = read_registers(thread);
+  char* position = registers.data();
+  SystemCall call{std::strtoll(position, &position, 10)};
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  // A 32-bit program has other system call numbers.
+  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
+  const auto* signature = std::ranges::find(kSignatures, call.number, &Signature::number);
+  if (stack_pointer <= UINT32_MAX || signature == kSignatures.end()) return std::nullopt;
+
+  const auto has_flag = [&](SignatureFlag flag) { return (signature->flags & flag) != 0; };
+  call.follows_final_symlink = has_flag(kFollows) && (call.arguments[signature->no_follow_index] &
+                                                      signature->no_follow_mask) == 0;
+  call.is_stat = has_flag(kIsStat);
+  call.is_retriable = has_flag(kIsRetriable);
+  size_t index = signature->first_index;
+  call.paths.resize(has_flag(kHasTwoPaths) ? 2 : 1);
+  for (PathArgument& argument : call.paths) {
+    argument.directory =
+        has_flag(kHasDirectories) ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
+    argument.path = read_path(thread, call.arguments[index++]);
   }
-  SystemCall call;
-  call.thread_ = thread;
-  char* position = text.data();
-  call.number_ = std::strtoll(position, &position, 10);
-  for (uint64_t& argument : call.arguments_) argument = std::strtoull(position, &position, 16);
-  for (const size_t index : call.list_path_indexes())
-    call.paths_.push_back(call.read_path(call.arguments_[index]));
   return call;
-}
-
-std::vector<size_t> SystemCall::list_path_indexes() const {
-  switch (number_) {
-#ifdef SYS_rename
-    case SYS_rename:
-    case SYS_link:
-      return {0, 1};
-    case SYS_symlink:
-      return {1};
-#endif
-    case SYS_renameat:
-    case SYS_renameat2:
-    case SYS_linkat:
-      return {1, 3};
-    case SYS_symlinkat:
-      return {2};
-    default:
-      constexpr uint64_t kMinAddress = 1 << 20;
-      const bool starts_with_descriptor =
-          static_cast<int>(arguments_[0]) == AT_FDCWD || arguments_[0] < kMinAddress;
-      return {starts_with_descriptor ? 1U : 0U};
-  }
-}
-
-bool SystemCall::is_stat() const {
-#ifdef SYS_stat
-  if (number_ == SYS_stat || number_ == SYS_lstat) return true;
-#endif
-  if (number_ == SYS_newfstatat) return (arguments_[3] & AT_STATX_DONT_SYNC) == 0;
-  return number_ == SYS_statx && (arguments_[2] & AT_STATX_DONT_SYNC) == 0 &&
-         (arguments_[3] & STATX_BASIC_STATS) != 0;
-}
-
-bool SystemCall::is_rename() const {
-#ifdef SYS_rename
-  if (number_ == SYS_rename) return true;
-#endif
-  return number_ == SYS_renameat || number_ == SYS_renameat2;
-}
-
-bool SystemCall::is_retriable() const {
-  constexpr std::array kNumbers{SYS_openat, SYS_openat2, SYS_chdir, SYS_faccessat, SYS_faccessat2};
-  return is_stat() || std::count(kNumbers.begin(), kNumbers.end(), number_) > 0;
-}
-
-std::optional<int> SystemCall::read_open_flags() const {
-  switch (number_) {
-#ifdef SYS_open
-    case SYS_open:
-      return arguments_[1];
-    case SYS_creat:
-#endif
-    case SYS_connect:
-    case SYS_sendto:
-    case SYS_sendmsg:
-    case SYS_sendmmsg:
-      return O_WRONLY;
-    case SYS_openat:
-      return arguments_[2];
-    case SYS_openat2: {
-      uint64_t flags = 0;  // The first field of struct open_how.
-      const std::string bytes = read_memory(arguments_[2], sizeof flags);
-      std::memcpy(&flags, bytes.data(), bytes.size());
-      return flags;
-    }
-    default:
-      return std::nullopt;
-  }
-}
-
-// Reads a second page only if the path continues there, because that may cause a page fault.
-std::string SystemCall::read_path(uint64_t address) const {
-  std::string bytes = read_memory(address, kMinPageSize - address % kMinPageSize);
-  if (bytes.find('\0') == std::string::npos)
-    bytes += read_memory(address + bytes.size(), PATH_MAX - bytes.size());
-  return bytes.substr(0, bytes.find('\0'));
-}
-
-std::string SystemCall::read_memory(uint64_t address, size_t size) const {
-  std::string bytes(size, '\0');
-  const iovec local{bytes.data(), size};
-  const iovec remote{reinterpret_cast<void*>(address), size};  // NOLINT(performance-no-int-to-ptr)
-  bytes.resize(std::max<ssize_t>(process_vm_readv(thread_, &local, 1, &remote, 1, 0), 0));
-  return bytes;
 }
 
 }  // namespace canopy::fuse

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -24,11 +24,8 @@ FileDescriptor open_fusectl() {
 
 }  // namespace
 
-ConnectionWatchdog::ConnectionWatchdog(const std::filesystem::path& mount_point) {
-  struct statx attributes {};
-  check_system_call(statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &attributes),
-                    mount_point.native());
-  const std::string name = fmt::format("{}/abort", attributes.stx_dev_minor);
+ConnectionWatchdog::ConnectionWatchdog(dev_t device) {
+  const std::string name = fmt::format("{}/abort", minor(device));
   abort_file_ = FileDescriptor(openat(open_fusectl().get(), name.c_str(), O_WRONLY | O_CLOEXEC));
   if (!abort_file_.is_open()) {
     spdlog::warn("cannot open {}/{}; after a crash of this mount, calls can block until umount -f",

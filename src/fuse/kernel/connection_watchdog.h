@@ -3,8 +3,6 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
-
 #include "io/file_descriptor.h"
 
 namespace canopy::fuse {
@@ -14,9 +12,9 @@ namespace canopy::fuse {
 // A child process therefore aborts the connection when the constructing thread dies.
 class ConnectionWatchdog {
  public:
-  // Sends no request to `mount_point`. Logs a warning and does nothing without access to the
+  // `device` is that of the mount. Logs a warning and does nothing without access to the
   // fusectl file system. Throws std::system_error.
-  explicit ConnectionWatchdog(const std::filesystem::path& mount_point);
+  explicit ConnectionWatchdog(dev_t device);
   ConnectionWatchdog(const ConnectionWatchdog&) = delete;
   ConnectionWatchdog& operator=(const ConnectionWatchdog&) = delete;
   ~ConnectionWatchdog();

@@ -1,4 +1,6 @@
 // Open directories.
+#include <map>
+
 #include "fuse/kernel/handlers.h"
 #include "model/key.h"
 
@@ -6,23 +8,56 @@ namespace canopy::fuse {
 namespace {
 
 // Offsets 0 and 1 are "." and "..". The others derive from the name hash, so they stay valid while
-// entries are added and removed.
+// entries are added and removed. An offset between two names with one such value is above
+// kEndOffset, and is an index into DirectoryDescription::collisions.
 constexpr off_t kFirstEntryOffset = 2;
 constexpr int kDroppedHashBits = 2;
 constexpr off_t kEndOffset = kFirstEntryOffset + (off_t{1} << (64 - kDroppedHashBits));
 
 off_t convert_to_offset(uint64_t hash) { return kFirstEntryOffset + (hash >> kDroppedHashBits); }
-off_t get_entry_offset(const DirectoryEntry& entry) {
-  return convert_to_offset(hash_name(entry.name));
-}
+
+// Entries are listed in this order. A listing continues with those above a position.
+struct Position {
+  uint64_t hash = 0;
+  std::string name;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+Position get_position(const DirectoryEntry& entry) { return {hash_name(entry.name), entry.name}; }
 
 // The kernel serializes the requests of one description.
 struct DirectoryDescription {
-  // The last page, which has the entries in [begin_offset, end_offset).
+  bool has_page_with(uint64_t hash) const {
+    return first_hash && *first_hash <= hash && (next_hash == 0 || hash < next_hash);
+  }
+  // Requires offset >= kFirstEntryOffset. Returns std::nullopt at the end of the listing.
+  std::optional<Position> find_position(off_t offset) const {
+    if (offset < kEndOffset)
+      return Position{static_cast<uint64_t>(offset - kFirstEntryOffset) << kDroppedHashBits};
+    const size_t index = offset - kEndOffset - 1;
+    return index < collisions.size() ? std::optional(collisions[index]->first) : std::nullopt;
+  }
+  // The offset at which a listing continues after entries[index].
+  off_t assign_next_offset(size_t index) {
+    const off_t offset = convert_to_offset(hash_name(entries[index].name));
+    const bool is_last = index + 1 == entries.size();
+    if ((is_last && next_hash == 0) ||
+        offset != convert_to_offset(is_last ? next_hash : hash_name(entries[index + 1].name))) {
+      return offset + 1;
+    }
+    const auto [collision, is_new] = collision_offsets.try_emplace(
+        get_position(entries[index]), kEndOffset + 1 + collisions.size());
+    if (is_new) collisions.push_back(&*collision);
+    return collision->second;
+  }
+
+  // The last page, which has the entries with hashes in [first_hash, next_hash).
   std::vector<DirectoryEntry> entries;
-  off_t begin_offset = 0;
-  off_t end_offset = 0;
-  uint64_t next_cookie = 0;
+  std::optional<uint64_t> first_hash;
+  uint64_t next_hash = 0;  // 0 for the last page of the directory.
+  std::map<Position, off_t> collision_offsets;
+  std::vector<const std::pair<const Position, off_t>*> collisions;
 };
 
 class EntryBuffer {
@@ -31,13 +66,13 @@ class EntryBuffer {
       : request_(request), bytes_(capacity) {}
 
   // Returns false if the entry does not fit.
-  bool add_entry(const DirectoryEntry& entry, off_t offset) {
+  bool add_entry(const DirectoryEntry& entry, off_t next_offset) {
     struct stat attributes {};
     attributes.st_ino = entry.inode_number;
     attributes.st_mode = entry.file_type;
     const size_t free_size = bytes_.size() - size_;
     const size_t size = fuse_add_direntry(request_.native, bytes_.data() + size_, free_size,
-                                          entry.name.c_str(), &attributes, offset + 1);
+                                          entry.name.c_str(), &attributes, next_offset);
     if (size <= free_size) size_ += size;
     return size <= free_size;
   }
@@ -50,19 +85,15 @@ class EntryBuffer {
   size_t size_ = 0;
 };
 
-Status fetch_page(KernelRequest& request, uint64_t directory, off_t offset,
+Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_hash,
                   DirectoryDescription& page) {
-  const uint64_t cookie = static_cast<uint64_t>(offset - kFirstEntryOffset) << kDroppedHashBits;
-  // A page boundary is not always a multiple of 1 << kDroppedHashBits.
-  Result<Response> result = request.execute_at(
-      directory, {.operation = Operation::kReaddir,
-                  .cookie = offset == page.end_offset ? page.next_cookie : cookie});
+  Result<Response> result =
+      request.execute_at(directory, {.operation = Operation::kReaddir, .cookie = first_hash});
   if (result.get_status().error == ESTALE) return {ENOENT};
   RETURN_IF_ERROR(result.get_status());
-  Response& response = result.get_value();
-  const uint64_t next_cookie = response.next_cookie;
-  page = {std::move(response.entries), offset,
-          next_cookie == 0 ? kEndOffset : convert_to_offset(next_cookie), next_cookie};
+  page.entries = std::move(result.get_value().entries);
+  page.first_hash = first_hash;
+  page.next_hash = result.get_value().next_cookie;
   return {};
 }
 
@@ -78,21 +109,22 @@ Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, o
   EntryBuffer buffer(request, size);
   if (offset < kFirstEntryOffset) {
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));
-    RETURN_IF_ERROR(fetch_page(request, directory, kFirstEntryOffset, page));
-    if (offset == 0) buffer.add_entry({".", directory, S_IFDIR}, 0);
-    buffer.add_entry({"..", inode.parent_inode_number, S_IFDIR}, 1);
+    RETURN_IF_ERROR(fetch_page(request, directory, 0, page));
+    if (offset == 0) buffer.add_entry({".", inode.attributes.inode_number, S_IFDIR}, 1);
+    buffer.add_entry({"..", inode.parent_inode_number, S_IFDIR}, kFirstEntryOffset);
     offset = kFirstEntryOffset;
   }
   // An empty reply ends the listing, but an empty page does not.
-  for (; offset < kEndOffset; offset = page.end_offset) {
-    if (offset < page.begin_offset || offset >= page.end_offset)
-      RETURN_IF_ERROR(fetch_page(request, directory, offset, page));
-    auto entry = std::partition_point(
-        page.entries.begin(), page.entries.end(),
-        [&](const DirectoryEntry& candidate) { return get_entry_offset(candidate) < offset; });
-    while (entry != page.entries.end() && buffer.add_entry(*entry, get_entry_offset(*entry)))
-      ++entry;
-    if (!buffer.is_empty()) break;
+  for (std::optional<Position> position = page.find_position(offset); position;
+       position = Position{page.next_hash}) {
+    if (!page.has_page_with(position->hash))
+      RETURN_IF_ERROR(fetch_page(request, directory, position->hash, page));
+    size_t index =
+        std::ranges::upper_bound(page.entries, *position, {}, get_position) - page.entries.begin();
+    while (index < page.entries.size() &&
+           buffer.add_entry(page.entries[index], page.assign_next_offset(index)))
+      ++index;
+    if (!buffer.is_empty() || page.next_hash == 0) break;
   }
   return buffer.send_entries();
 }

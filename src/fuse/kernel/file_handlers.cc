@@ -55,16 +55,26 @@ Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info
   return send_reply(request, fuse_reply_open, info);
 }
 
-// Another client may have added `name` since the kernel's lookup. Only the kernel can follow a
-// symlink or open a special file, which it does after ESTALE.
+// The kernel treats the result of a create as a new regular file, and does not check its mode.
+bool may_open_unchecked(KernelRequest& request, const Attributes& attributes, int flags) {
+  const uint32_t access = get_open_access(flags);
+  const uint32_t allowed = fuse_req_ctx(request.native)->uid == attributes.uid
+                               ? attributes.mode >> 6
+                               : attributes.mode >> 3 & attributes.mode;
+  return S_ISREG(attributes.mode) && (access & ~allowed) == 0;
+}
+
+// Another client may have added `name` since the kernel's lookup. After ESTALE, the kernel opens
+// that file itself.
 Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory, const char* name,
-                                     mode_t mode, bool is_exclusive) {
+                                     mode_t mode, int flags) {
   while (true) {
     Result<Response> result = request.execute_at(
         directory, {Operation::kCreate, {{}, name}, {}, kExclusive | kWithContents, mode});
-    if (result.get_status().error != EEXIST || is_exclusive) return result;
+    if (result.get_status().error != EEXIST || (flags & O_EXCL) != 0) return result;
     result = request.execute_at(directory, {Operation::kStat, {{}, name}});
-    if (result.get_status().is_ok() && !S_ISREG(result.get_value().attributes.mode))
+    if (result.get_status().is_ok() &&
+        !may_open_unchecked(request, result.get_value().attributes, flags))
       return Status{ESTALE};
     if (result.get_status().error != ENOENT) return result;
   }
@@ -73,10 +83,10 @@ Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
 Status handle_create(KernelRequest& request, uint64_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
-  ASSIGN_OR_RETURN(
-      response, create_or_find_file(request, directory, name, mode, (info->flags & O_EXCL) != 0));
-  ASSIGN_OR_RETURN(entry, request.make_entry({request.node, name},
-                                             {response.handle, response.attributes, sequence}));
+  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, name, mode, info->flags));
+  ASSIGN_OR_RETURN(entry,
+                   request.make_entry({request.node, name},
+                                      KnownInode{response.handle, response.attributes, sequence}));
   request.node = entry.ino;
   const Status status =
       open_description(request, response.attributes.inode_number, info, response.created);
@@ -180,10 +190,6 @@ uint32_t get_open_access(int flags) {
 }
 
 Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t access) {
-  const std::optional<SystemCall>& call = request.walk.get_system_call();
-  const bool is_open = call && (call->read_open_flags().value_or(O_PATH) & O_PATH) == 0;
-  if (!is_open || !request.walk.has_ended_at(inode_number))
-    RETURN_IF_ERROR(request.refresh_inode(inode_number).get_status());
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   return request.check_access(inode.attributes, access);
 }

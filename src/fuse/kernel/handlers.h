@@ -26,7 +26,7 @@ Description& get_description(const fuse_file_info* info) {
 
 // The R_OK, W_OK and X_OK bits that an open with `flags` needs.
 uint32_t get_open_access(int flags);
-// Uses the attributes from the lookup of this open(2), or else fetches them.
+// KernelRequest::check_access with the attributes that the kernel has just checked.
 Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t access);
 // truncate(2), with its permission check.
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size);

@@ -18,6 +18,10 @@ timespec make_timespec(Nanoseconds time_ns) {
   return {time_ns / kSecond, remainder_ns};
 }
 
+InodePermissions get_permissions(const struct stat& attributes) {
+  return {attributes.st_ino, attributes.st_mode, attributes.st_uid, attributes.st_gid};
+}
+
 }  // namespace
 
 KernelConnection& get_connection(fuse_req_t request) {
@@ -46,7 +50,6 @@ KernelRequest::KernelRequest(fuse_req_t request, NodeId target)
       node(target),
       file_system(get_connection(request).file_system),
       nodes(get_connection(request).nodes),
-      walk(file_system.walks.take_walk(get_thread())),
       session_(get_connection(request).session) {}
 
 bool KernelRequest::has_signal() const {
@@ -87,7 +90,7 @@ const Credentials& KernelRequest::get_user() {
   Credentials& user = user_.emplace();
   user.uid = fuse_req_ctx(native)->uid;
   user.gid = fuse_req_ctx(native)->gid;
-  if (!is_root(user) || file_system.squashes_root) {
+  if (!is_root(user)) {
     std::array<gid_t, kMaxGroupCount> groups;
     const int count = fuse_req_getgroups(native, groups.size(), groups.data());
     user.groups.assign(groups.begin(), groups.begin() + std::clamp<int>(count, 0, groups.size()));
@@ -96,15 +99,27 @@ const Credentials& KernelRequest::get_user() {
   return user;
 }
 
-Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) {
+Credentials KernelRequest::make_approved_user() const {
+  Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
+  if (!is_root(user)) user.approval.emplace();
+  if (file_system.squashes_root) squash_root(user);
+  return user;
+}
+
+Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) const {
   RETURN_IF_ERROR(check_caller());
-  return canopy::check_access(get_user(), Inode{attributes}, access);
+  if (!file_system.squashes_root) return {};
+  return canopy::check_access(make_approved_user(), Inode{attributes}, access);
 }
 
 Result<Response> KernelRequest::execute_as_caller(Request request) {
   const bool is_fstat = request.operation == Operation::kStat && request.location.path.empty();
   if (!is_fstat) RETURN_IF_ERROR(check_caller());
-  request.credentials = get_user();
+  Credentials& user = request.credentials = make_approved_user();
+  if (is_mutation(request.operation) && user.approval) {
+    user.groups = get_user().groups;
+    user.approval->inodes = nodes.list_checked_permissions(get_thread(), checked_nodes_);
+  }
   return file_system.metadata.execute_request(*this, std::move(request));
 }
 
@@ -126,6 +141,24 @@ Result<Attributes> KernelRequest::refresh_inode(uint64_t inode_number, Request r
   return response.attributes;
 }
 
+Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
+  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
+  return use_prefetch([&](PathPrefetch& prefetch) -> Result<Attributes> {
+    if (prefetch.begin_getattr(*this, inode.attributes.inode_number)) {
+      nodes.begin_permission_check(get_thread(), node);
+    } else {
+      nodes.begin_other_request(get_thread(), node);
+    }
+    ASSIGN_OR_RETURN(prefetched, prefetch.find_attributes(*this, inode));
+    if (!prefetched)
+      return refresh_inode(inode_number,
+                           {.flags = prefetch.may_return_times() ? 0U : kSkipDirectoryTimes});
+    if (S_ISDIR(prefetched->mode))
+      file_system.inodes.update_inode(inode_number, {inode.handle, *prefetched});
+    return *prefetched;
+  });
+}
+
 Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
   if (const auto file = file_system.files.find_file(inode_number)) {
     ASSIGN_OR_RETURN(attributes, file->report_attributes(*this));
@@ -135,7 +168,20 @@ Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
   return convert_attributes(inode.attributes);
 }
 
+Status KernelRequest::send_attributes(const struct stat& attributes) const {
+  nodes.report_permissions(get_thread(), node, get_permissions(attributes));
+  return send_reply(*this, fuse_reply_attr, &attributes, 0.0);
+}
+
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {
+  return use_prefetch([&](PathPrefetch& prefetch) {
+    prefetch.add_attributes(inode.attributes);
+    return make_entry(name, LookupResult{std::move(inode)});
+  });
+}
+
+Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, LookupResult found) {
+  KnownInode& inode = found.inode;
   inode.parent_inode_number = nodes.get_inode_number(name.parent);
   file_system.inodes.add_reference(inode);
   Result<struct stat> attributes = make_stat(inode.attributes.inode_number);
@@ -143,10 +189,10 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownI
     file_system.inodes.remove_references(inode.attributes.inode_number, 1);
     return attributes.get_status();
   }
-  const std::optional<SystemCall>& call = walk.get_system_call();
-  const LookupContext context{get_thread(), walk.node_version, call && call->is_retriable()};
-  return fuse_entry_param{.ino = nodes.add_reference(context, name, inode.attributes),
-                          .attr = attributes.get_value()};
+  const LookupContext context{get_thread(), found.node_version, found.is_retriable};
+  const NodeId added = nodes.add_reference(context, name, inode.attributes);
+  nodes.report_permissions(get_thread(), added, get_permissions(attributes.get_value()));
+  return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
 }
 
 void KernelRequest::remove_references(NodeId referenced, uint64_t count) const {

@@ -6,7 +6,9 @@
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/kernel/path_prefetch.h"
 #include "fuse/node_table.h"
+#include "io/system_clock.h"
 
 namespace canopy::fuse {
 
@@ -15,7 +17,9 @@ struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
   uint64_t features = 0;  // The enabled KernelFeature bits.
+  dev_t device = 0;
   NodeTable nodes;
+  PathPrefetchTable prefetches;
   DescriptionTable descriptions;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
 };
@@ -34,37 +38,57 @@ class KernelRequest : public Caller, public PageCache {
   bool has_signal() const;
   // 0 for a caller outside the mount's PID namespace, and for the kernel's own requests.
   pid_t get_thread() const { return fuse_req_ctx(native)->pid; }
-  // Fails with EACCES for thread 0, whose groups and lookups are unknown. Precedes every lookup and
-  // permission check; requests on an open file use the credentials of its open instead.
+  // Fails with EACCES for thread 0, whose lookups cannot be told apart. Precedes every lookup, open
+  // and change; requests on an open file use the credentials of its open instead.
   Status check_caller() const;
+  // The caller's ids. The groups come from /proc and may be incomplete.
   const Credentials& get_user();
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
-  // `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
-  Status check_access(const Attributes& attributes, uint32_t access);
+  // Checks what the kernel does not: root squash. `access` is a set of R_OK, W_OK and X_OK. Fails
+  // with EACCES.
+  Status check_access(const Attributes& attributes, uint32_t access) const;
+  // Declares that the kernel has checked this request against the mode of `checked`, as it has
+  // against that of `node`.
+  void add_checked_node(NodeId checked) { checked_nodes_.push_back(checked); }
 
+  // The servers do not repeat the kernel's permission checks, unless `request` is a change and a
+  // mode or an owner differs from what the kernel has checked.
   Result<Response> execute_as_caller(Request request);
   // The same, with the handle of `inode_number` as the base of the request's location.
   Result<Response> execute_at(uint64_t inode_number, Request request);
   // Executes a kStat or kSetattr, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
+  // For a getattr without a description: returns attributes that were current during the caller's
+  // system call, which may need no request. The InodeTable then has them, or later ones.
+  Result<Attributes> fetch_attributes(uint64_t inode_number);
   // The attributes in the InodeTable, or OpenFile::report_attributes, which may make PageCache
   // calls.
   Result<struct stat> make_stat(uint64_t inode_number);
-  // Adds a reference to `inode`, which has `name`.
+  // Replies with the attributes of `node`.
+  Status send_attributes(const struct stat& attributes) const;
+  // Adds a reference to `found.inode`, which has `name`.
+  Result<fuse_entry_param> make_entry(const EntryName& name, LookupResult found);
+  // The same for an inode that the current request has created or linked.
   Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode);
   void remove_references(NodeId referenced, uint64_t count) const;
-  // Passes `walk` on to the thread's next request. Must precede the reply.
-  void continue_walk() { file_system.walks.store_walk(get_thread(), std::move(walk)); }
+  // Calls `use` with the PathPrefetch of the caller.
+  template <typename Function>
+  auto use_prefetch(Function use) const {
+    return get_connection(native).prefetches.use_prefetch(get_thread(), use);
+  }
 
   fuse_req_t native;
   NodeId node;  // The one that the request is addressed to.
   FileSystem& file_system;
   NodeTable& nodes;
-  PathWalk walk;
 
  private:
+  // Without groups, and with an approval of every inode unless the caller is squashed.
+  Credentials make_approved_user() const;
+
   fuse_session* session_;
+  absl::InlinedVector<NodeId, 4> checked_nodes_{node};
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<Credentials> user_;
 };

@@ -34,7 +34,7 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
 
   std::string option_list = geteuid() == 0 ? "-oallow_other," : "-o";
   for (const std::string& option : options.fuse_options) option_list += option + ",";
-  option_list += "fsname=canopy,subtype=canopy,nosuid,nodev,noatime";
+  option_list += "fsname=canopy,subtype=canopy,nosuid,nodev,noatime,default_permissions";
   std::string program = "canopy";
   std::array argument_pointers{program.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_pointers.size(), argument_pointers.data());
@@ -61,7 +61,8 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
   connection.features = negotiate_features(session, kRequestedFeatures);
-  const ConnectionWatchdog watchdog(options.mount_point);
+  connection.device = read_mount_device(options.mount_point.c_str());
+  const ConnectionWatchdog watchdog(connection.device);
   on_mounted();
   run_worker_pool(session, watchdog);
 }

@@ -1,7 +1,6 @@
 // The connection to the kernel.
 #pragma once
 
-#include "fuse/kernel/path_walk.h"
 #include "fuse/mount.h"
 #include "fuse/open_file_table.h"
 
@@ -11,7 +10,6 @@ namespace canopy::fuse {
 struct FileSystem : MountServices {
   OpenFileTable files;
   bool squashes_root = false;  // As the servers do for this mount's key.
-  PathWalkTable walks;
 };
 
 // Mounts, calls `on_mounted`, serves requests on a pool of threads, and unmounts. Throws

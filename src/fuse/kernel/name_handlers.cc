@@ -5,46 +5,27 @@
 namespace canopy::fuse {
 namespace {
 
-Result<KnownInode> lookup_name(KernelRequest& request, uint64_t directory, std::string_view name) {
-  PathWalk& walk = request.walk;
-  if (auto prefetched = walk.take_result(directory, name)) return std::move(*prefetched);
-  const uint64_t sequence = request.file_system.session.get_status().sequence;
-  walk.node_version = request.nodes.get_version();
-  Request lookup{.location = {{}, walk.predict_path(request.get_thread(), name)},
-                 .flags = kEachName};
-  if (walk.is_for_stat()) lookup.flags |= kWithAttributes;
-  ASSIGN_OR_RETURN(response, request.execute_at(directory, std::move(lookup)));
-  walk.store_results(directory, sequence, std::move(response));
-  return std::move(*walk.take_result(directory, name));
-}
-
-// The kernel opens a FIFO or a socket without a request, so the lookup is the only place to refuse.
-Status check_special_file_access(KernelRequest& request, const Attributes& attributes) {
-  const std::optional<SystemCall>& call = request.walk.get_system_call();
-  if (!call || !(S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode))) return {};
-  const int flags = call->read_open_flags().value_or(O_PATH);
-  if ((flags & (O_PATH | O_EXCL | O_DIRECTORY)) != 0) return {};
-  return request.check_access(attributes, get_open_access(flags));
-}
-
 Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory,
                                       const EntryName& name) {
-  ASSIGN_OR_RETURN(inode, lookup_name(request, directory, name.name));
-  RETURN_IF_ERROR(check_special_file_access(request, inode.attributes));
-  return request.make_entry(name, std::move(inode));
+  ASSIGN_OR_RETURN(parent, request.file_system.inodes.find_inode(directory));
+  Result<LookupResult> result = request.use_prefetch(
+      [&](PathPrefetch& prefetch) { return prefetch.lookup_name(request, parent, name.name); });
+  // A removed directory has no entries.
+  if (result.get_status().error == ESTALE) return Status{ENOENT};
+  RETURN_IF_ERROR(result.get_status());
+  return request.make_entry(name, std::move(result.get_value()));
 }
 
 Status handle_lookup(KernelRequest& request, uint64_t directory, const char* name) {
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
-  request.nodes.begin_lookup(request.get_thread(), entry_name, request.walk.is_for_rename());
+  request.nodes.begin_lookup(request.get_thread(), entry_name);
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
-  if (const Status status = check_rename_ancestry(request, name); !status.is_ok()) {
+  if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
     return status;
   }
   ASSIGN_OR_RETURN(entry, result);
-  request.continue_walk();
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
@@ -56,8 +37,6 @@ Status handle_forget(KernelRequest& request, uint64_t /*inode_number*/, uint64_t
 
 Status handle_readlink(KernelRequest& request, uint64_t inode_number) {
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
-  request.walk.follow_symlink(inode.symlink_target);
-  request.continue_walk();
   return send_reply(request, fuse_reply_readlink, inode.symlink_target.c_str());
 }
 
@@ -66,8 +45,8 @@ Status add_entry(KernelRequest& request, uint64_t base, const EntryName& name,
                  const Request& creation) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, request.execute_at(base, creation));
-  ASSIGN_OR_RETURN(entry, request.make_entry(name, {response.handle, response.attributes, sequence,
-                                                    creation.value}));
+  ASSIGN_OR_RETURN(entry, request.make_entry(name, KnownInode{response.handle, response.attributes,
+                                                              sequence, creation.value}));
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
@@ -96,6 +75,7 @@ Result<KnownInode> find_node_inode(const KernelRequest& request, NodeId node) {
 Status handle_link(KernelRequest& request, uint64_t inode_number, NodeId parent_node,
                    const char* name) {
   ASSIGN_OR_RETURN(parent, find_node_inode(request, parent_node));
+  request.add_checked_node(parent_node);
   const Status status =
       add_entry(request, inode_number, {parent_node, name},
                 {.operation = Operation::kLink, .destination = {parent.handle, name}});
@@ -107,6 +87,7 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, NodeId parent_
 
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
+  request.add_checked_node(request.nodes.find_named_node({request.node, name}));
   return send_status(request, request.execute_at(directory, {kOperation, {{}, name}}).get_status());
 }
 
@@ -114,6 +95,9 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
                      NodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
   ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
+  request.add_checked_node(new_parent_node);
+  request.add_checked_node(request.nodes.find_named_node({request.node, name}));
+  request.add_checked_node(request.nodes.find_named_node({new_parent_node, new_name}));
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;

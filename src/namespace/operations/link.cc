@@ -7,7 +7,7 @@ namespace {
 // fs.protected_hardlinks=1.
 bool may_link(const Credentials& user, const Inode& inode) {
   const uint32_t mode = inode.attributes.mode;
-  return is_owner_or_root(user, inode) ||
+  return has_owner_rights(user, inode) ||
          (S_ISREG(mode) && (mode & S_ISUID) == 0 && !is_executable_setgid(mode) &&
           check_access(user, inode, R_OK | W_OK).is_ok());
 }

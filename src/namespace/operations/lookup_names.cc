@@ -21,6 +21,7 @@ Status execute_lookup_names(OperationContext& context) {
   if (location.path.size() >= kMaxPathSize) return {ENAMETOOLONG};
   ASSIGN_OR_RETURN(node,
                    read_addressed_node(context.execution, std::move(*address), ReadMode::kShared));
+  const Attributes base_attributes = node.inode.attributes;
   Status last_lookup;
   for (std::string_view path = location.path; !path.empty();) {
     const std::string_view name = path.substr(0, path.find('/'));
@@ -41,8 +42,9 @@ Status execute_lookup_names(OperationContext& context) {
          encode_directory_handle({node.get_inode_number(), node.key}, node.inode.placement),
          attributes});
   }
-  if (last_lookup.error == kBlocked || context.response.entries.empty()) return last_lookup;
-  context.response.value = encode(LookupEnd{last_lookup.error, node.inode.symlink_target});
+  if (last_lookup.error == kBlocked) return last_lookup;
+  context.response.value =
+      encode(LookupEnd{last_lookup.error, node.inode.symlink_target, base_attributes});
   return {};
 }
 

@@ -21,25 +21,22 @@ bool assigns_gid(const OperationContext& context) {
 
 Status check_ownership(const OperationContext& context, const Inode& inode) {
   const Request& request = context.request;
-  if (is_root(context.user)) return {};
   const bool changes_mode =
       !inode.is_directory() &&
       compute_unprivileged_mode(context.user, inode.attributes) != inode.attributes.mode;
   if (!assigns_uid(context) && !assigns_gid(context) && !changes_mode) return {};
-  const bool is_allowed = is_owner_or_root(context.user, inode) &&
-                          (!assigns_uid(context) || request.uid == inode.attributes.uid) &&
-                          (!assigns_gid(context) || request.gid == inode.attributes.gid ||
-                           is_in_group(context.user, request.gid));
-  return {is_allowed ? 0 : EPERM};
+  const uint32_t uid = assigns_uid(context) ? request.uid : inode.attributes.uid;
+  const uint32_t gid = assigns_gid(context) ? request.gid : inode.attributes.gid;
+  return {may_change_owner(context.user, inode, uid, gid) ? 0 : EPERM};
 }
 
 Status check_mode(const OperationContext& context, const Inode& inode) {
   if (S_ISLNK(inode.attributes.mode)) return {EOPNOTSUPP};
-  return {is_owner_or_root(context.user, inode) ? 0 : EPERM};
+  return {has_owner_rights(context.user, inode) ? 0 : EPERM};
 }
 
 Status check_times(const OperationContext& context, const Inode& inode) {
-  if (is_owner_or_root(context.user, inode)) return {};
+  if (has_owner_rights(context.user, inode)) return {};
   if (context.has_flag(kSetAtime | kSetMtime)) return {EPERM};
   if (!context.has_flag(kSetAtimeNow) && context.has_flag(kOpenForWriting | kSetSize)) return {};
   if (!context.has_flag(kSetAtimeNow) || !context.has_flag(kSetMtimeNow)) return {EPERM};
@@ -54,8 +51,11 @@ void apply_changes(const OperationContext& context, Inode& inode) {
   if (assigns_uid(context)) attributes.uid = request.uid;
   if (assigns_gid(context)) attributes.gid = request.gid;
   if (context.has_flag(kSetMode)) {
+    // A kernel that approves the request has already removed a bit that the caller may not set.
+    const bool keeps_setgid =
+        is_privileged(context.user, attributes) || may_keep_setgid(context.user, attributes);
     attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
-    if (!may_keep_setgid(context.user, attributes)) attributes.mode &= ~S_ISGID;
+    if (!keeps_setgid) attributes.mode &= ~S_ISGID;
   }
   if (context.has_flag(kSetSize)) attributes.size = request.size;
 

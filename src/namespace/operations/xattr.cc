@@ -20,7 +20,7 @@ Status check_xattr_access(const OperationContext& context, const Inode& inode, u
   } else if (prefix == "user.") {
     const uint32_t mode = inode.attributes.mode;
     if (!S_ISREG(mode) && !S_ISDIR(mode)) return refusal;
-    if (is_write && S_ISDIR(mode) && (mode & S_ISVTX) != 0 && !is_owner_or_root(user, inode))
+    if (is_write && S_ISDIR(mode) && (mode & S_ISVTX) != 0 && !has_owner_rights(user, inode))
       return refusal;
     RETURN_IF_ERROR(check_access(user, inode, access));
   } else {

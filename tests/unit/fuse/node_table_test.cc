@@ -66,8 +66,8 @@ TEST_F(NodeTableTest, FindsAncestorAboveAnUnconfirmedMove) {
   nodes_.begin_other_request(1, kRootNode);
 
   lookup_name({kRootNode, "parent"}, {.inode_number = 12, .mode = S_IFDIR}, 2);
-  nodes_.begin_lookup(2, {node, "destination"}, /*continues_rename=*/true);
-  const auto ancestor = nodes_.find_previous_ancestor(2, "parent");
+  nodes_.begin_lookup(2, {node, "destination"});
+  const auto ancestor = nodes_.find_rename_ancestor(2);
   ASSERT_TRUE(ancestor);
   EXPECT_EQ(ancestor->node, parent_);
   EXPECT_EQ(ancestor->distance, 1);

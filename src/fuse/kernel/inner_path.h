@@ -1,0 +1,28 @@
+// Finds where a path of another thread enters the mount.
+#pragma once
+
+#include "fuse/kernel/calling_thread.h"
+
+namespace canopy::fuse {
+
+// The part of a path that the kernel resolves in this mount.
+struct InnerPath {
+  uint64_t directory = 0;  // The st_ino of the directory at which that part starts.
+  std::string path;        // Relative to `directory`.
+
+  bool operator==(const InnerPath&) const = default;
+};
+
+// The st_dev of the file system on `mount_point`. Sends no FUSE request. Throws std::system_error.
+dev_t read_mount_device(const char* mount_point);
+
+// Resolves `argument` as `thread` does, up to the first directory on `device`. Uses only the
+// kernel's caches, so it waits for no file system. Returns std::nullopt if the path has no
+// component below such a directory, or if that is unknown.
+std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argument,
+                                         bool follows_final_symlink, dev_t device);
+
+// Removes the first component from `path`, and the slashes before it. Returns "" at the end.
+std::string take_component(std::string& path);
+
+}  // namespace canopy::fuse

@@ -1,0 +1,243 @@
+#include "fuse/kernel/path_prefetch.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "fuse/kernel/kernel_request.h"
+#include "model/client_messages.h"
+
+namespace canopy::fuse {
+namespace {
+
+constexpr int kMaxPartCount = 8;  // Of a path with symlinks or "..".
+
+std::optional<InnerPath> resolve_path(const KernelRequest& request, const SystemCall& call,
+                                      const PathArgument& argument) {
+  return find_inner_path(request.get_thread(), argument, call.follows_final_symlink,
+                         get_connection(request.native).device);
+}
+
+// Removes leading "." components and slashes from `path`, and returns its first component.
+std::string_view peek_component(std::string& path) {
+  while (true) {
+    path.erase(0, path.find_first_not_of('/'));
+    const std::string_view name = std::string_view(path).substr(0, path.find('/'));
+    if (name != ".") return name;
+    path.erase(0, 1);
+  }
+}
+
+// Removes the components before the first ".." from `path`, as many as one request holds.
+std::vector<std::string> take_names(std::string& path) {
+  std::vector<std::string> names;
+  for (size_t size = 0;;) {
+    const std::string_view name = peek_component(path);
+    size += name.size() + 1;
+    if (name.empty() || name == ".." || size > kMaxPathSize) return names;
+    names.push_back(take_component(path));
+  }
+}
+
+// The InodeTable has the root of the mount under another number than its st_ino.
+Result<KnownInode> find_known_inode(const InodeTable& inodes, uint64_t inode_number) {
+  ASSIGN_OR_RETURN(root, inodes.find_inode(kRootInodeNumber));
+  return root.attributes.inode_number == inode_number ? root : inodes.find_inode(inode_number);
+}
+
+// Returns std::nullopt for the root of the mount, above which the kernel leaves it.
+std::optional<uint64_t> find_known_parent(const InodeTable& inodes, uint64_t directory) {
+  Result<KnownInode> child = inodes.find_inode(directory);
+  if (directory == kRootInodeNumber || !child.get_status().is_ok()) return std::nullopt;
+  Result<KnownInode> parent = inodes.find_inode(child.get_value().parent_inode_number);
+  if (!parent.get_status().is_ok()) return std::nullopt;
+  return parent.get_value().attributes.inode_number;
+}
+
+}  // namespace
+
+bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_number) {
+  std::optional<SystemCall> call = read_system_call(request.get_thread());
+  std::vector<InnerPath> paths;
+  for (size_t index = 0; call && index < call->paths.size(); ++index) {
+    std::optional<InnerPath> path = resolve_path(request, *call, call->paths[index]);
+    if (!path) break;
+    paths.push_back(std::move(*path));
+  }
+  const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
+  const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
+  if (!is_same_call) pending_paths_.clear();
+  if (!is_same_call || is_entry) {
+    lookups_.clear();
+    attributes_.clear();
+    target_.reset();
+    stat_attributes_ = {};
+  }
+  // The second path of a rename, or the target of a symlink, may start at the entry too.
+  if (is_entry && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
+    pending_paths_.assign(paths.begin(), paths.end());
+  call_ = std::move(call);
+  paths_ = std::move(paths);
+  return is_same_call;
+}
+
+Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& request,
+                                                                const KnownInode& inode) {
+  const uint64_t inode_number = inode.attributes.inode_number;
+  if (!pending_paths_.empty() && pending_paths_.front().directory == inode_number) {
+    // The caller's own request reports any other error.
+    Status status = fetch_pending_path(request, inode);
+    if (status.is_ok() && call_->is_stat && inode_number == paths_.front().directory)
+      status = fetch_stat_target(request);
+    if (status.error == EINTR) return status;
+  }
+  if (stat_attributes_.inode_number == inode_number) return std::optional(stat_attributes_);
+  if (S_ISDIR(inode.attributes.mode) && needs_times(inode_number))
+    return std::optional<Attributes>();
+  const auto found = attributes_.find(inode_number);
+  return found == attributes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const KnownInode& directory,
+                                               const std::string& name) {
+  // A stacked file system sends lookups without a getattr.
+  if (!paths_.empty() && call_ != read_system_call(request.get_thread())) *this = {};
+  auto lookup = std::ranges::find_if(lookups_, [&](const Lookup& candidate) {
+    return candidate.directory == directory.attributes.inode_number && candidate.name == name;
+  });
+  if (lookup == lookups_.end()) {
+    // After a wrong prediction, neither shows which getattr is the last.
+    if (may_return_times()) lookups_.clear();
+    target_.reset();
+    RETURN_IF_ERROR(fetch_lookups(request, directory, {name}, /*with_times=*/false).get_status());
+    lookup = std::prev(lookups_.end());
+  }
+  Result<LookupResult> result = std::move(lookup->result);
+  lookups_.erase(lookup);
+  if (result.get_status().is_ok()) add_attributes(result.get_value().inode.attributes);
+  return result;
+}
+
+void PathPrefetch::add_attributes(const Attributes& attributes) {
+  if (!paths_.empty()) attributes_[attributes.inode_number] = attributes;
+}
+
+Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
+    KernelRequest& request, const KnownInode& directory, const std::vector<std::string>& names,
+    bool with_times) {
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  const uint64_t node_version = request.nodes.get_version();
+  ASSIGN_OR_RETURN(response, request.execute_as_caller(
+                                 {.location = {directory.handle, absl::StrJoin(names, "/")},
+                                  .flags = kEachName | (with_times ? kWithAttributes : 0U)}));
+  const auto end = decode<LookupEnd>(response.value);
+  add_attributes(end.base_attributes);
+  if (with_times && S_ISDIR(response.attributes.mode)) stat_attributes_ = response.attributes;
+  uint64_t parent = directory.attributes.inode_number;
+  for (DirectoryEntry& entry : response.entries) {
+    const bool is_symlink = S_ISLNK(entry.file_type);
+    const KnownInode inode{std::move(entry.handle), *entry.attributes, sequence,
+                           is_symlink ? end.symlink_target : std::string()};
+    lookups_.push_back({std::exchange(parent, entry.inode_number), std::move(entry.name),
+                        LookupResult{inode, node_version, call_ && call_->is_retriable}});
+    if (is_symlink) return &lookups_.back();
+  }
+  if (end.error != 0)
+    lookups_.push_back({parent, names.at(response.entries.size()), Status{end.error}});
+  return &lookups_.back();
+}
+
+Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode& directory) {
+  InnerPath rest = std::move(pending_paths_.front());
+  pending_paths_.pop_front();
+  const std::vector<std::string> names = take_names(rest.path);
+  if (!names.empty()) {
+    const size_t previous_count = lookups_.size();
+    ASSIGN_OR_RETURN(last,
+                     fetch_lookups(request, directory, names, call_->is_stat && rest.path.empty()));
+    Result<LookupResult> result = last->result;
+    if (!result.get_status().is_ok()) {
+      target_ = 0;
+      return {};
+    }
+    const KnownInode& inode = result.get_value().inode;
+    rest.directory = inode.attributes.inode_number;
+    const std::span unresolved = std::span(names).subspan(lookups_.size() - previous_count);
+    const bool is_final = unresolved.empty() && rest.path.empty();
+    if (S_ISLNK(inode.attributes.mode) && (!is_final || call_->follows_final_symlink)) {
+      rest = {last->directory, fmt::format("{}/{}/{}", inode.symlink_target,
+                                           absl::StrJoin(unresolved, "/"), rest.path)};
+      if (rest.path.starts_with('/')) {
+        std::optional<InnerPath> inner = resolve_path(request, *call_, {AT_FDCWD, rest.path});
+        if (!inner) return {};
+        rest = std::move(*inner);
+      }
+    }
+  }
+  add_pending_path(request, std::move(rest));
+  return {};
+}
+
+void PathPrefetch::add_pending_path(const KernelRequest& request, InnerPath path) {
+  for (; peek_component(path.path) == ".."; take_component(path.path)) {
+    const Lookup* lookup = find_lookup_of(path.directory);
+    const std::optional<uint64_t> parent =
+        lookup != nullptr ? lookup->directory
+                          : find_known_parent(request.file_system.inodes, path.directory);
+    if (!parent) return;
+    path.directory = *parent;
+  }
+  if (path.path.empty()) {
+    target_ = path.directory;
+  } else {
+    pending_paths_.push_front(std::move(path));
+  }
+}
+
+Status PathPrefetch::fetch_stat_target(KernelRequest& request) {
+  // The kernel's getattr there will discard the results, so that part stays pending.
+  std::deque<InnerPath> path_at_entry;
+  for (int count = 0; count < kMaxPartCount && !pending_paths_.empty(); ++count) {
+    const uint64_t directory = pending_paths_.front().directory;
+    if (directory == paths_.front().directory && path_at_entry.empty())
+      path_at_entry = pending_paths_;
+    Lookup* lookup = find_lookup_of(directory);
+    ASSIGN_OR_RETURN(inode, lookup != nullptr
+                                ? lookup->result.get_value().inode
+                                : find_known_inode(request.file_system.inodes, directory));
+    RETURN_IF_ERROR(fetch_pending_path(request, inode));
+  }
+  pending_paths_ = std::move(path_at_entry);
+  return {};
+}
+
+PathPrefetch::Lookup* PathPrefetch::find_lookup_of(uint64_t inode_number) {
+  const auto lookup = std::ranges::find_if(lookups_, [&](Lookup& candidate) {
+    return candidate.result.get_status().is_ok() &&
+           candidate.result.get_value().inode.attributes.inode_number == inode_number;
+  });
+  return lookup == lookups_.end() ? nullptr : &*lookup;
+}
+
+bool PathPrefetch::needs_times(uint64_t directory) const {
+  if (!may_return_times()) return false;
+  if (target_) return directory == *target_;
+  // A path that returns to the entry looks like the start of another call.
+  return lookups_.empty() || lookups_.front().directory != directory || paths_.empty() ||
+         paths_.front().directory == directory;
+}
+
+std::unique_ptr<PathPrefetch> PathPrefetchTable::take_prefetch(pid_t thread) {
+  Slot& slot = slots_[thread % slots_.size()];
+  const std::lock_guard lock(slot.mutex);
+  if (slot.thread == thread && slot.prefetch) return std::move(slot.prefetch);
+  return std::make_unique<PathPrefetch>();
+}
+
+void PathPrefetchTable::store_prefetch(pid_t thread, std::unique_ptr<PathPrefetch> prefetch) {
+  Slot& slot = slots_[thread % slots_.size()];
+  const std::lock_guard lock(slot.mutex);
+  slot.thread = thread;
+  slot.prefetch.swap(prefetch);
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,108 @@
+// Turns the getattrs and lookups of one path into one request to the cluster.
+//
+// The kernel caches no entry and no attribute. For each component of a path it sends a getattr of
+// the directory, to check the search permission, and then a lookup. So a system call's first
+// request is a getattr of the directory at which its first path enters the mount: its *entry*.
+//
+// A FUSE request does not identify its system call. Two rules ensure that a result only answers
+// the call during which it was fetched:
+//
+// 1. Each request reads the thread's system call from /proc, and each getattr also resolves the
+//    entry. The results are discarded if either has changed or is unknown.
+// 2. Every getattr of the entry discards them too, since it may start an identical call.
+//
+// See journal/mount-lookups.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <mutex>
+
+#include "fuse/inode_table.h"
+#include "fuse/kernel/inner_path.h"
+
+namespace canopy::fuse {
+
+class KernelRequest;
+
+struct LookupResult {
+  KnownInode inode;
+  uint64_t node_version = 0;  // NodeTable::get_version() before the request to the cluster.
+  bool is_retriable = false;  // As in SystemCall.
+};
+
+// What has been fetched for the current system call of one thread. Identifies inodes by st_ino.
+class PathPrefetch {
+ public:
+  // Must precede every getattr that is not on an open file. Returns whether the system call equals
+  // that of the thread's previous getattr.
+  bool begin_getattr(const KernelRequest& request, uint64_t inode_number);
+  // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
+  // changes to its entries only if the system call does not return them.
+  Result<std::optional<Attributes>> find_attributes(KernelRequest& request,
+                                                    const KnownInode& inode);
+  // Whether the getattr of a directory may be the one whose times the system call returns.
+  bool may_return_times() const { return !call_ || call_->is_stat; }
+
+  Result<LookupResult> lookup_name(KernelRequest& request, const KnownInode& directory,
+                                   const std::string& name);
+  // Records attributes that were fetched during the current request.
+  void add_attributes(const Attributes& attributes);
+
+ private:
+  struct Lookup {
+    uint64_t directory = 0;
+    std::string name;
+    Result<LookupResult> result;
+  };
+
+  // Appends the lookups of `names` to `lookups_`, up to the first that fails. Returns the last.
+  Result<const Lookup*> fetch_lookups(KernelRequest& request, const KnownInode& directory,
+                                      const std::vector<std::string>& names, bool with_times);
+  // Fetches the first of `pending_paths_`, up to a symlink or "..", and keeps the rest pending.
+  Status fetch_pending_path(KernelRequest& request, const KnownInode& directory);
+  void add_pending_path(const KernelRequest& request, InnerPath path);
+  // Fetches the rest of a stat's path, so that `target_` is known before the first reply.
+  Status fetch_stat_target(KernelRequest& request);
+  // Returns the unsent lookup that yields `inode_number`, or null.
+  Lookup* find_lookup_of(uint64_t inode_number);
+  bool needs_times(uint64_t directory) const;
+
+  std::optional<SystemCall> call_;
+  std::vector<InnerPath> paths_;  // Of `call_`. The first starts at the entry.
+  // Only affects what is prefetched next.
+  std::deque<InnerPath> pending_paths_;
+  std::deque<Lookup> lookups_;  // That the kernel has not sent yet.
+  absl::flat_hash_map<uint64_t, Attributes> attributes_;
+  std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
+  Attributes stat_attributes_;      // Of the last name of a stat, with all times.
+};
+
+// Carries a PathPrefetch from one request of a thread to its next one. Thread-safe.
+class PathPrefetchTable {
+ public:
+  // Calls `use` with the PathPrefetch of `thread`, which is empty if another thread has evicted it.
+  // The reply to the thread's request must follow the return.
+  template <typename Function>
+  auto use_prefetch(pid_t thread, Function use) {
+    std::unique_ptr<PathPrefetch> prefetch = take_prefetch(thread);
+    auto result = use(*prefetch);
+    store_prefetch(thread, std::move(prefetch));
+    return result;
+  }
+
+ private:
+  struct Slot {
+    std::mutex mutex;
+    pid_t thread = 0;
+    std::unique_ptr<PathPrefetch> prefetch;
+  };
+
+  std::unique_ptr<PathPrefetch> take_prefetch(pid_t thread);
+  void store_prefetch(pid_t thread, std::unique_ptr<PathPrefetch> prefetch);
+
+  std::vector<Slot> slots_{1024};
+};
+
+}  // namespace canopy::fuse

@@ -28,6 +28,14 @@ size_t get_slot_size(std::string_view key) {
   return size <= key.size() && key[size - 1] == kSlotTag ? size : 0;
 }
 
+bool is_boundary(std::string_view key) {
+  if (round_down_to_boundary(key) == key) return key.size() <= kMaxKeySize;
+  if (key.size() == get_placement(key).size() + kRecordHeaderSize) {
+    return key.size() <= kMaxKeySize && key.back() == static_cast<char>(KeyKind::kEntry);
+  }
+  return is_record_key(key) && get_record_boundary(key) == key;
+}
+
 }  // namespace
 
 uint64_t hash_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
@@ -127,11 +135,15 @@ std::string_view round_down_to_boundary(std::string_view key) {
   return slot_size == 0 ? key : key.substr(0, slot_size);
 }
 
+std::string_view get_record_boundary(std::string_view record_key) {
+  const KeyParts parts = split_record_key(record_key);
+  if (parts.kind == KeyKind::kEntry) record_key.remove_suffix(parts.suffix.size());
+  return record_key;
+}
+
 bool is_valid_range(const KeyRange& range) {
-  return range.begin < range.end && range.end <= kKeySpaceEnd &&
-         range.begin.size() <= kMaxKeySize && range.end.size() <= kMaxKeySize &&
-         round_down_to_boundary(range.begin) == range.begin &&
-         round_down_to_boundary(range.end) == range.end;
+  return range.begin < range.end && range.end <= kKeySpaceEnd && is_boundary(range.begin) &&
+         is_boundary(range.end);
 }
 
 KeyRange get_prefix_range(std::string_view prefix) {
@@ -147,6 +159,14 @@ uint64_t find_first_slot(std::string_view placement, std::string_view boundary) 
   hash_bytes.resize(sizeof(uint32_t));
   const uint32_t hash32 = load_big_endian32(hash_bytes.data());
   return uint64_t{hash32} + (make_slot(placement, hash32) < boundary ? 1 : 0);
+}
+
+uint64_t find_last_hash_below(std::string_view placement, std::string_view boundary) {
+  if (get_placement(boundary) != placement || round_down_to_boundary(boundary) == boundary) {
+    return (find_first_slot(placement, boundary) << 32) - 1;  // Wraps after the last slot.
+  }
+  const KeyParts parts = split_record_key(boundary);
+  return parts.kind == KeyKind::kEntry ? parts.hash - 1 : parts.hash;
 }
 
 std::string format_key(std::string_view key) {

@@ -3,7 +3,7 @@
 //   placement  = step*                          (the root's is empty)
 //   step       = hash32 0x01                    (predictable from the name)
 //              | hash32 0x02 inode_number       (unique)
-//   slot       = placement hash32 0x00          (the unit of ownership)
+//   slot       = placement hash32 0x00          (what a request is addressed to)
 //   record key = slot low32 0x00 name           (entry)
 //              | slot low32 0x01 inode_number   (separate inode or forwarding record)
 //
@@ -28,6 +28,8 @@ inline constexpr size_t kUniqueStepSize = 13;
 inline constexpr size_t kMaxPlacementSize = 32 * kStepSize + kUniqueStepSize;
 inline constexpr size_t kMaxKeySize = 512;                 // Of a record key or a range boundary.
 inline constexpr uint64_t kSlotCount = uint64_t{1} << 32;  // Per directory.
+// Names with one 64-bit hash in one directory. Only constructed names reach this.
+inline constexpr size_t kMaxCollidingNameCount = 16;
 inline constexpr std::string_view kKeySpaceEnd = "\xff\xff\xff\xff\xff";
 
 // The half-open interval [begin, end).
@@ -128,14 +130,25 @@ inline KeyParts split_record_key(std::string_view record_key) {
 bool is_slot(std::string_view key);
 bool is_record_key(std::string_view key);
 
-// The greatest valid range boundary that is not above `key`. A boundary never divides a slot.
+// The greatest range boundary that is not above `key` and divides no slot.
 std::string_view round_down_to_boundary(std::string_view key);
+// The greatest range boundary that is not above `record_key`. It may divide a slot, which only a
+// handoff does to bound its size, but never separates names with equal 64-bit hashes.
+std::string_view get_record_boundary(std::string_view record_key);
+// The boundary before the entries with `hash` in the directory `placement`.
+inline std::string make_hash_boundary(std::string_view placement, uint64_t hash) {
+  return make_record_key({placement, hash});
+}
 // Whether `range` is not empty, lies in the key space and has valid boundaries.
 bool is_valid_range(const KeyRange& range);
 // All keys that start with `prefix`: a subtree for a placement, a slot's records for a slot.
 KeyRange get_prefix_range(std::string_view prefix);
 // The first hash32 whose slot in directory `placement` is not below `boundary`, or kSlotCount.
 uint64_t find_first_slot(std::string_view placement, std::string_view boundary);
+
+// The last name hash in directory `placement` whose entries are below `boundary`. Requires that the
+// boundary of hash 0 is.
+uint64_t find_last_hash_below(std::string_view placement, std::string_view boundary);
 
 // Hexadecimal, for logs and reports.
 std::string format_key(std::string_view key);

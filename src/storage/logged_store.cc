@@ -1,20 +1,56 @@
 #include "storage/logged_store.h"
 
+#include "storage/value_delta.h"
+
 namespace canopy {
+namespace {
+
+// Passes to `add_mutation` the smaller of a put and a delta that changes `base` into `value`.
+void emit_change(Table table, std::string_view key, std::string_view base, std::string_view value,
+                 const auto& add_mutation) {
+  if (const std::optional<std::string> delta = make_delta(base, value)) {
+    add_mutation({StoreMutationKind::kDelta, table, key, *delta});
+  } else {
+    add_mutation({StoreMutationKind::kPut, table, key, value});
+  }
+}
+
+}  // namespace
 
 void LoggedStore::put_record(Table table, std::string_view key, std::string_view value) {
-  apply_with_undo({StoreMutationKind::kPut, table, key, value});
-  redo_.add_put(table, key, value);
+  if (observer_) observer_({StoreMutationKind::kPut, table, key, value});
+  if (const auto previous = state_.find_value(table, key)) {
+    emit_change(table, key, *previous, value,
+                [this](const StoreMutation& redo) { redo_.add_mutation(redo); });
+    emit_change(table, key, value, *previous,
+                [this](const StoreMutation& undo) { add_undo(undo); });
+  } else {
+    redo_.add_put(table, key, value);
+    add_undo({StoreMutationKind::kErase, table, key});
+  }
+  state_.put_record(table, key, value);
 }
 
 void LoggedStore::erase_record(Table table, std::string_view key) {
-  if (apply_with_undo({StoreMutationKind::kErase, table, key})) redo_.add_erase(table, key);
+  if (observer_) observer_({StoreMutationKind::kErase, table, key});
+  const auto previous = state_.find_value(table, key);
+  if (!previous) return;
+  redo_.add_erase(table, key);
+  add_undo({StoreMutationKind::kPut, table, key, *previous});
+  state_.erase_record(table, key);
 }
 
 void LoggedStore::erase_range(Table table, std::string_view begin, std::string_view end) {
-  if (apply_with_undo({StoreMutationKind::kEraseRange, table, begin, end})) {
-    redo_.add_erase_range(table, begin, end);
-  }
+  if (observer_) observer_({StoreMutationKind::kEraseRange, table, begin, end});
+  MutationBatch records;
+  state_.scan_range(table, begin, end, [&](std::string_view key, std::string_view value) {
+    records.add_put(table, key, value);
+    return true;
+  });
+  if (records.get_size() == 0) return;
+  redo_.add_erase_range(table, begin, end);
+  add_undo_batch(records.take_bytes());
+  state_.erase_range(table, begin, end);
 }
 
 void LoggedStore::apply_batch(std::string_view redo, std::string_view undo) {
@@ -22,8 +58,7 @@ void LoggedStore::apply_batch(std::string_view redo, std::string_view undo) {
     MutationReader reader(redo);
     while (const auto mutation = reader.read_mutation()) observer_(*mutation);
   }
-  undo_.append_bytes(undo);
-  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(undo.size())));
+  add_undo_batch(undo);
   redo_.add_batch(redo);
   state_.apply_batch(redo);
 }
@@ -34,26 +69,15 @@ Changes LoggedStore::take_changes() {
   return changes;
 }
 
-bool LoggedStore::apply_with_undo(const StoreMutation& mutation) {
-  if (observer_) observer_(mutation);
-  const size_t undo_offset = undo_.get_size();
-  if (mutation.kind == StoreMutationKind::kEraseRange) {
-    MutationBatch records;
-    state_.scan_range(mutation.table, mutation.key, mutation.operand,
-                      [&](std::string_view key, std::string_view value) {
-                        records.add_put(mutation.table, key, value);
-                        return true;
-                      });
-    undo_.append_bytes(records.take_bytes());
-  } else if (const auto value = state_.find_value(mutation.table, mutation.key)) {
-    append_mutation(undo_, {StoreMutationKind::kPut, mutation.table, mutation.key, *value}, 0);
-  } else if (mutation.kind == StoreMutationKind::kPut) {
-    append_mutation(undo_, {StoreMutationKind::kErase, mutation.table, mutation.key}, 0);
-  }
-  if (undo_.get_size() == undo_offset) return false;
-  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(undo_.get_size() - undo_offset)));
-  state_.apply_mutation(mutation);
-  return true;
+void LoggedStore::add_undo(const StoreMutation& mutation) {
+  const size_t offset = undo_.get_size();
+  append_mutation(undo_, mutation, 0);
+  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(undo_.get_size() - offset)));
+}
+
+void LoggedStore::add_undo_batch(std::string_view batch) {
+  undo_.append_bytes(batch);
+  undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(batch.size())));
 }
 
 void apply_undo(StateStore& state, std::string_view undo) {

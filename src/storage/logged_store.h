@@ -16,7 +16,8 @@ struct Changes {
   std::string undo;  // For apply_undo.
 };
 
-// Applies each mutation at once and records its redo and undo.
+// Applies each mutation at once and records its redo and undo. For a small change to a large value,
+// both are deltas.
 class LoggedStore {
  public:
   explicit LoggedStore(StateStore& state) : state_(state) {}
@@ -41,8 +42,8 @@ class LoggedStore {
   Changes take_changes();
 
  private:
-  // Applies `mutation` and records its undo. Returns false if it erases nothing.
-  bool apply_with_undo(const StoreMutation& mutation);
+  void add_undo(const StoreMutation& mutation);
+  void add_undo_batch(std::string_view batch);
 
   StateStore& state_;
   std::function<void(const StoreMutation&)> observer_;

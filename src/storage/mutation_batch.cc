@@ -58,7 +58,7 @@ std::optional<StoreMutation> MutationReader::read_mutation() {
   const auto tag = decoder_.read<uint8_t>();
   const auto kind = static_cast<StoreMutationKind>(tag >> kTableBitCount);
   const size_t table = tag % (1U << kTableBitCount);
-  if (kind > StoreMutationKind::kEraseRange || table >= kTableCount ||
+  if (kind > StoreMutationKind::kDelta || table >= kTableCount ||
       (kind == StoreMutationKind::kEraseRange && static_cast<Table>(table) == Table::kRetry)) {
     throw DecodeError("invalid mutation tag " + std::to_string(tag));
   }

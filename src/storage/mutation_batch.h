@@ -9,13 +9,21 @@
 
 namespace canopy {
 
-enum class StoreMutationKind : uint8_t { kPut, kErase, kEraseRange };
+enum class StoreMutationKind : uint8_t {
+  kPut,
+  kErase,
+  kEraseRange,
+  // Has no effect unless the record has the value that the delta was made from. A fuzzy copy of the
+  // record is a later version, which therefore stays unchanged until the replay has reached it.
+  kDelta,
+};
 
 struct StoreMutation {
   StoreMutationKind kind = StoreMutationKind::kPut;
   Table table = Table::kEntry;
   std::string_view key;
-  std::string_view operand;  // The value of kPut, the end of kEraseRange, empty for kErase.
+  // The value of kPut, the end of kEraseRange, the result of make_delta, or empty for kErase.
+  std::string_view operand;
 };
 
 // Appends `mutation` to an encoded batch, omitting the first `shared_size` bytes of its key, which
@@ -30,6 +38,7 @@ class MutationBatch {
   void add_put(Table table, std::string_view key, std::string_view value);
   void add_erase(Table table, std::string_view key);
   void add_erase_range(Table table, std::string_view begin, std::string_view end);
+  void add_mutation(const StoreMutation& mutation);
   // Appends the mutations of another encoded batch.
   void add_batch(std::string_view batch);
 
@@ -38,8 +47,6 @@ class MutationBatch {
   std::string take_bytes();
 
  private:
-  void add_mutation(const StoreMutation& mutation);
-
   ByteBuffer bytes_;
   KeyCopy previous_key_;
 };

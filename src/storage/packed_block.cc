@@ -119,6 +119,15 @@ std::string_view PackedBlock::get_key(size_t index, KeyBuffer& buffer) const {
           write_bytes(write_bytes(buffer.data(), get_prefix()), get_record(index).suffix)};
 }
 
+bool PackedBlock::has_key_prefix(size_t index, std::string_view prefix) const {
+  if (prefix.size() >= header_->prefix_size + kHeadSize &&
+      (get_slots()[index] & ~kOffsetMask) != make_slot_head(prefix, header_->prefix_size)) {
+    return false;
+  }
+  KeyBuffer buffer;
+  return get_key(index, buffer).starts_with(prefix);
+}
+
 void PackedBlock::insert_record(size_t index, std::string_view key, std::string_view value) {
   reserve_record(key, value);
   write_record(index, key, value);

@@ -34,6 +34,8 @@ class PackedBlock {
   // and returns an `index_hint`.
   void prefetch_slots() const { prefetch_bytes<kTypicalSearchSize>(get_bytes()); }
   size_t prefetch_key(std::string_view key) const;
+  // Reads the record only if its slot does not decide.
+  bool has_key_prefix(size_t index, std::string_view prefix) const;
   // Returns a view into `buffer`.
   std::string_view get_key(size_t index, KeyBuffer& buffer) const;
   std::string_view get_value(size_t index) const { return get_record(index).value; }

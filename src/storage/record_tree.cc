@@ -68,6 +68,18 @@ std::optional<std::string_view> RecordTree::find_value(std::string_view key) con
   return path_.back()->block.get_value(position.index);
 }
 
+uint64_t RecordTree::count_prefixed_keys(std::string_view key, std::string_view prefix) const {
+  if (root_.record_count == 0) return 0;
+  const PackedBlock::Position position = seek_key(key);
+  const PackedBlock& block = path_.back()->block;
+  if (position.index > 0 && position.index < block.get_count() &&
+      !block.has_key_prefix(position.index - 1, prefix) &&
+      !block.has_key_prefix(position.index, prefix)) {
+    return 0;
+  }
+  return get_rank(get_prefix_range(prefix).end) - get_rank(prefix);
+}
+
 uint64_t RecordTree::get_rank(std::string_view key) const {
   uint64_t rank = 0;
   const Node* node = &root_;

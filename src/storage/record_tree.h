@@ -45,6 +45,8 @@ class RecordTree {
   uint64_t get_record_count() const { return root_.record_count; }
   uint64_t get_digest() const { return digest_; }
   std::optional<std::string_view> find_value(std::string_view key) const;
+  // The number of keys that start with `prefix`, which is a prefix of `key`.
+  uint64_t count_prefixed_keys(std::string_view key, std::string_view prefix) const;
   // The number of records below `key`.
   uint64_t get_rank(std::string_view key) const;
   // Requires rank < get_record_count().

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "storage/record_hash_table.h"
 #include "storage/record_tree.h"
+#include "storage/value_delta.h"
 
 namespace canopy {
 namespace {
@@ -137,6 +138,10 @@ std::optional<std::string> StateStore::scan_table(Table table, std::string_view 
   return next_cursor;
 }
 
+uint64_t StateStore::count_colliding_names(Table table, std::string_view entry_key) const {
+  return tables_->get_tree(table).count_prefixed_keys(entry_key, get_record_boundary(entry_key));
+}
+
 uint64_t StateStore::get_record_count(Table table) const {
   if (table == Table::kRetry) return tables_->retries.get_record_count();
   return tables_->get_tree(table).get_record_count();
@@ -171,6 +176,11 @@ void StateStore::apply_mutation(const StoreMutation& mutation) {
       return erase_record(mutation.table, mutation.key);
     case StoreMutationKind::kEraseRange:
       return erase_range(mutation.table, mutation.key, mutation.operand);
+    case StoreMutationKind::kDelta: {
+      const auto base = find_value(mutation.table, mutation.key);
+      const auto value = base ? apply_delta(*base, mutation.operand) : std::nullopt;
+      if (value) put_record(mutation.table, mutation.key, *value);
+    }
   }
 }
 

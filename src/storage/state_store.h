@@ -61,6 +61,9 @@ class StateStore {
   // the end. A record that exists from the first call to the last is visited at least once.
   std::optional<std::string> scan_table(Table table, std::string_view cursor,
                                         RecordVisitor visit) const;
+  // The number of keys in `table` with the name hash and the directory of `entry_key`. Nearly free
+  // after a lookup of that key.
+  uint64_t count_colliding_names(Table table, std::string_view entry_key) const;
   uint64_t get_record_count(Table table) const;
   // Order-independent checksum of Table::kEntry and Table::kInode, maintained incrementally.
   uint64_t get_namespace_digest() const;

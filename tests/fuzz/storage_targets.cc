@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "storage/log_records.h"
 #include "storage/state_scanner.h"
+#include "storage/value_delta.h"
 #include "unit/storage/log_store_harness.h"
 
 namespace canopy::fuzz {
@@ -81,6 +82,9 @@ void apply_to_tables(Tables& tables, std::string_view batch) {
       tables[key] = mutation->operand;
     } else if (mutation->kind == StoreMutationKind::kErase) {
       tables.erase(key);
+    } else if (mutation->kind == StoreMutationKind::kDelta) {
+      if (!tables.contains(key)) continue;
+      tables[key] = apply_delta(tables[key], mutation->operand).value_or(tables[key]);
     } else if (const Tables::key_type end{mutation->table, mutation->operand}; key < end) {
       tables.erase(tables.lower_bound(key), tables.lower_bound(end));
     }

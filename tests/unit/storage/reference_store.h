@@ -6,6 +6,7 @@
 #include <random>
 
 #include "storage/state_store.h"
+#include "storage/value_delta.h"
 
 namespace canopy {
 
@@ -25,6 +26,10 @@ struct ReferenceStore {
       table[std::string(mutation.key)] = mutation.operand;
     } else if (mutation.kind == StoreMutationKind::kErase) {
       table.erase(std::string(mutation.key));
+    } else if (mutation.kind == StoreMutationKind::kDelta) {
+      const auto record = table.find(mutation.key);
+      if (record == table.end()) return;
+      record->second = apply_delta(record->second, mutation.operand).value_or(record->second);
     } else if (mutation.key < mutation.operand) {
       table.erase(table.lower_bound(mutation.key), table.lower_bound(mutation.operand));
     }
@@ -104,7 +109,9 @@ class MutationGenerator {
     const bool is_existing = draw_number(10) < (is_erase ? 9 : 2);
     key_ = is_existing ? draw_existing_key(table, reference) : draw_new_key(table);
     if (!is_erase) {
-      operand_ = draw_value();
+      const auto record = reference.get_table(table).find(key_);
+      const bool is_edit = record != reference.get_table(table).end() && draw_number(2) == 0;
+      operand_ = is_edit ? draw_edit(record->second) : draw_value();
       return {StoreMutationKind::kPut, table, key_, operand_};
     }
     if (table == Table::kRetry || draw_number(4000) >= erase_percent) {
@@ -120,6 +127,16 @@ class MutationGenerator {
     const size_t size = rarity < 1000 ? 28 : draw_number(rarity < 1980 ? 200 : 5000);
     std::string value = std::to_string(random_());
     value.resize(rarity == 0 ? 70'000 : size, value.back());
+    return value;
+  }
+
+  // `value` with a few bytes replaced, inserted or erased at up to three offsets.
+  std::string draw_edit(std::string value) {
+    for (int count = 0; count < 3; ++count) {
+      const size_t offset = draw_number(value.size() + 1);
+      const size_t size = draw_number(10);
+      value.replace(offset, size, draw_bytes(10));
+    }
     return value;
   }
 

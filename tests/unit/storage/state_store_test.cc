@@ -20,6 +20,7 @@ class StateStoreModelTest : public testing::TestWithParam<uint64_t> {
     const StoreMutation mutation = generator_.draw_mutation(reference_, erase_percent);
     reference_.apply_mutation(mutation);
     switch (mutation.kind) {
+      case StoreMutationKind::kDelta:  // The generator draws none.
       case StoreMutationKind::kPut:
         return logged_.put_record(mutation.table, mutation.key, mutation.operand);
       case StoreMutationKind::kErase:

@@ -48,19 +48,26 @@ KeyRouter::KeyRouter(ShardContext& context, const RangeOwnership& ownership,
                      PeerMessenger& messenger, RedoChannels& channels)
     : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels) {
   const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
-  context.get_state().scan_range(
-      Table::kParked, parked.begin, parked.end, [&](std::string_view key, std::string_view value) {
-        mark_trace_point("router.recovered_message");
-        held_messages_.push_back({std::string(value), std::string(key), kNoDeadline});
-        return true;
-      });
+  context.get_state().scan_range(Table::kParked, parked.begin, parked.end,
+                                 [&](std::string_view key, std::string_view value) {
+                                   mark_trace_point("router.recovered_message");
+                                   const auto message = decode<KeyedMessage>(value);
+                                   HeldMessage held{std::string(value), std::string(key)};
+                                   if (is_routable(ownership.get_map().find_owner(message.key),
+                                                   context.shard, message.generation)) {
+                                     released_messages_.push_back(std::move(held));
+                                   } else {
+                                     held_messages_.emplace(message.key, std::move(held));
+                                   }
+                                   return true;
+                                 });
 }
 
 void KeyRouter::forward_message(const KeyedMessage& message) {
   const Ownership owner = ownership_.get_map().find_owner(message.key);
   CHECK_INVARIANT(owner.shard != context_.shard, "shard={} forwards its own key={}", owner.shard,
                   format_key(message.key));
-  if (owner.generation > message.generation) {
+  if (is_routable(owner, context_.shard, message.generation)) {
     mark_trace_point(is_durable(message) ? "router.forwarded_durable" : "router.forwarded");
     if (message.type == KeyedType::kClientRequest) ++context_.counters.forward_count;
     send_message({message.type, 0, message.forward_count + 1, message.key, message.body});
@@ -69,16 +76,20 @@ void KeyRouter::forward_message(const KeyedMessage& message) {
   }
 }
 
-void KeyRouter::release_held_messages() {
-  for (HeldMessage& held : std::exchange(held_messages_, {})) {
-    const auto message = decode<KeyedMessage>(held.encoded);
-    if (!ownership_.owns_key(message.key)) {
-      held_messages_.push_back(std::move(held));
-      continue;
-    }
-    if (is_durable(message)) context_.store.erase_record(Table::kParked, held.parked_key);
-    queue_local_message(std::move(held.encoded));
-  }
+void KeyRouter::release_held_messages(const KeyRange& range) {
+  const auto begin = held_messages_.lower_bound(range.begin);
+  const auto end = held_messages_.lower_bound(range.end);
+  for (auto entry = begin; entry != end; ++entry)
+    released_messages_.push_back(std::move(entry->second));
+  held_messages_.erase(begin, end);
+}
+
+size_t KeyRouter::queue_released_message() {
+  HeldMessage& held = released_messages_.front();
+  if (!held.parked_key.empty()) context_.store.erase_record(Table::kParked, held.parked_key);
+  queue_local_message(std::move(held.encoded));
+  released_messages_.pop_front();
+  return local_messages_.back().size();
 }
 
 std::string KeyRouter::take_local_message() {
@@ -88,7 +99,11 @@ std::string KeyRouter::take_local_message() {
 }
 
 void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
-  std::erase_if(held_messages_, [&](const HeldMessage& held) { return held.expiry_ns <= now_ns; });
+  if (now_ns < next_expiry_scan_ns_) return;
+  next_expiry_scan_ns_ = now_ns + kHoldTimeoutNs / 8;
+  absl::erase_if(held_messages_, [&](const auto& entry) {
+    return entry.second.parked_key.empty() && entry.second.arrival_ns + kHoldTimeoutNs <= now_ns;
+  });
 }
 
 void KeyRouter::send_message(KeyedMessage message) {
@@ -109,13 +124,12 @@ void KeyRouter::send_message(KeyedMessage message) {
 
 void KeyRouter::hold_message(const KeyedMessage& message) {
   mark_trace_point(is_durable(message) ? "router.held_durable" : "router.held");
-  HeldMessage held{encode(message), {}, context_.clock.get_monotonic_ns() + kHoldTimeoutNs};
+  HeldMessage held{encode(message), {}, context_.clock.get_monotonic_ns()};
   if (is_durable(message)) {
     held.parked_key = std::string(kParkedMessagePrefix) + encode(context_.epoch, ++parked_count_);
-    held.expiry_ns = kNoDeadline;
     context_.store.put_record(Table::kParked, held.parked_key, held.encoded);
   }
-  held_messages_.push_back(std::move(held));
+  held_messages_.emplace(message.key, std::move(held));
 }
 
 }  // namespace canopy

@@ -1,6 +1,8 @@
 // Delivers messages to whichever shard owns a key.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -36,6 +38,12 @@ struct KeyedMessage {
 };
 CANOPY_FIELDS(KeyedMessage, type, generation, forward_count, key, body)
 
+// Whether `shard`, whose map has `owner` for a key, can handle or forward a message of
+// `generation`. Otherwise a handoff of the key is on its way to `shard`.
+inline bool is_routable(Ownership owner, ShardId shard, uint64_t generation) {
+  return owner.shard == shard || owner.generation > generation;
+}
+
 // Each forward names a strictly higher generation, so a message cannot loop. Two messages to one
 // key can overtake each other when the key moves. No method handles a message: those for this shard
 // enter a local queue.
@@ -51,8 +59,12 @@ class KeyRouter {
   // Forwards `message`, or holds it until the handoff of its key arrives. Requires that this shard
   // does not own the key.
   void forward_message(const KeyedMessage& message);
-  // Queues the held messages whose key this shard now owns. Call after an import.
-  void release_held_messages();
+  // Releases the held messages for the keys in `range`. Call after its import.
+  void release_held_messages(const KeyRange& range);
+  // A released message is still durable, so it may wait for a later turn.
+  bool has_released_messages() const { return !released_messages_.empty(); }
+  // Moves the oldest one to the local queue, and returns its size.
+  size_t queue_released_message();
 
   // The local queue holds encoded KeyedMessages. It is volatile but may hold exactly-once messages,
   // so the shard must empty it before it exports a range, takes a snapshot or ends its turn.
@@ -62,13 +74,13 @@ class KeyRouter {
 
   // Drops at-most-once messages that have been held for long; their senders retransmit.
   void expire_held_messages(Nanoseconds now_ns);
-  size_t get_held_count() const { return held_messages_.size(); }
+  size_t get_held_count() const { return held_messages_.size() + released_messages_.size(); }
 
  private:
   struct HeldMessage {
     std::string encoded;
     std::string parked_key;  // In Table::kParked; empty for an at-most-once message.
-    Nanoseconds expiry_ns = 0;
+    Nanoseconds arrival_ns = 0;
   };
 
   void send_message(KeyedMessage message);
@@ -79,7 +91,9 @@ class KeyRouter {
   PeerMessenger& messenger_;
   RedoChannels& channels_;
   std::deque<std::string> local_messages_;
-  std::vector<HeldMessage> held_messages_;
+  absl::btree_multimap<std::string, HeldMessage, std::less<>> held_messages_;  // By key.
+  std::deque<HeldMessage> released_messages_;
+  Nanoseconds next_expiry_scan_ns_ = 0;
   uint64_t parked_count_ = 0;
 };
 

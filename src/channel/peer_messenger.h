@@ -25,6 +25,7 @@ enum class PeerMessageType : uint8_t {
   kRangeHintsAck = 11,
   kGrantPrefetch = 12,
   kHandoff = 13,
+  kRetryRecordCopy = 14,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.
@@ -72,8 +73,6 @@ class PeerMessenger {
   }
 
  private:
-  static constexpr size_t kPayloadSizeThreshold = 1 << 20;
-
   enum class Delivery : uint8_t { kWithoutCommit, kForward, kAfterCommit };
 
   struct QueueId {
@@ -87,7 +86,7 @@ class PeerMessenger {
   void queue_message(QueueId queue, const Message& message) {
     std::string& messages = pending_[queue];
     append_encoded(messages, Message::kType, message);
-    if (messages.size() >= kPayloadSizeThreshold) send_payload(queue, messages);
+    if (messages.size() >= context_.budget.get_turn_limit()) send_payload(queue, messages);
   }
 
   void send_payload(QueueId queue, std::string& messages) {

@@ -37,15 +37,15 @@ std::optional<RangeRow> RangeOwnership::find_owned_part(std::string_view begin,
   return part;
 }
 
-uint64_t RangeOwnership::find_segment_end(std::string_view placement, uint64_t first_slot,
-                                          uint64_t end_slot) const {
-  RangeRowView row = map_.find_row(make_slot(placement, first_slot));
+uint64_t RangeOwnership::find_segment_last_hash(std::string_view placement, uint64_t first_hash,
+                                                uint64_t last_hash) const {
+  RangeRowView row = map_.find_row(make_hash_boundary(placement, first_hash));
   const ShardId owner = row.ownership.shard;
   while (true) {
-    const uint64_t slot = find_first_slot(placement, row.end);
-    if (slot >= end_slot) return end_slot;
-    row = map_.find_row(make_slot(placement, slot));
-    if (row.ownership.shard != owner) return slot;
+    const uint64_t hash = find_last_hash_below(placement, row.end);
+    if (hash >= last_hash) return last_hash;
+    row = map_.find_row(make_hash_boundary(placement, hash + 1));
+    if (row.ownership.shard != owner) return hash;
   }
 }
 

@@ -15,13 +15,17 @@ class RangeOwnership {
 
   const RangeMap& get_map() const { return map_; }
   bool owns_key(std::string_view key) const;
+  // Whether one row of this shard contains `range`.
+  bool owns_range(const KeyRange& range) const {
+    return owns_key(range.begin) && range.end <= last_owned_row_.end;
+  }
   bool owns_part_of(const KeyRange& range) const;
   // The first owned part of [begin, end), if any.
   std::optional<RangeRow> find_owned_part(std::string_view begin, std::string_view end) const;
-  // The end of the run of slots of directory `placement` that starts at `first_slot` and has one
-  // owner, at most `end_slot`. Delegated child subtrees between the slots do not end the run.
-  uint64_t find_segment_end(std::string_view placement, uint64_t first_slot,
-                            uint64_t end_slot) const;
+  // The last of the name hashes of directory `placement` that follow `first_hash` and have its
+  // owner, at most `last_hash`. Delegated child subtrees between the entries do not end the run.
+  uint64_t find_segment_last_hash(std::string_view placement, uint64_t first_hash,
+                                  uint64_t last_hash) const;
 
   void record_export(const RangeRow& row);
   // Merges `row` with adjacent owned rows, under the highest of their generations.

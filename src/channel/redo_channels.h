@@ -55,7 +55,8 @@ class RedoChannels {
   void send_message(ShardId destination, const Message& message) {
     std::string& messages = open_batches_[destination];
     append_encoded(messages, Message::kType, message);
-    if (messages.size() >= kBatchSizeThreshold) seal_batch(destination, messages);
+    // The receiver logs a batch in one entry.
+    if (messages.size() >= context_.budget.get_turn_limit() / 4) seal_batch(destination, messages);
   }
   size_t get_unacknowledged_bytes(ShardId destination) const;
 
@@ -71,8 +72,6 @@ class RedoChannels {
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
  private:
-  static constexpr size_t kBatchSizeThreshold = 256 << 10;
-
   // The records of one channel in Table::kOutbox.
   struct Outbox {
     uint64_t acknowledged_sequence = 0;

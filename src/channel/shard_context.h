@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "channel/turn_budget.h"
 #include "model/admin_messages.h"
 #include "model/capacity.h"
 #include "model/client_messages.h"
@@ -63,6 +64,7 @@ struct ShardContext {
   const Clock& clock;
   LoggedStore& store;
   ShardOutput& output;
+  TurnBudget budget;
   ShardCounters counters;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
 

@@ -11,6 +11,10 @@ namespace {
 
 // The fixed cost of a handoff equals that of this many records.
 constexpr uint64_t kHandoffOverheadRecordCount = 32;
+// A handoff has at most this many retry records per `handoff_record_count`.
+constexpr size_t kRetryRecordFactor = 4;
+// A slot can hold any number of renamed directories, and the grants for them only save time.
+constexpr size_t kMaxAncestorsPerSlot = 4;
 
 }  // namespace
 
@@ -32,6 +36,7 @@ Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
                                   [&](std::string_view, std::string_view value) {
                                     mark_trace_point("migration.recovered");
                                     exports_.push_back(decode<Export>(value));
+                                    unindexed_exports_.insert(exports_.back().range.end);
                                     return true;
                                   });
 }
@@ -48,7 +53,6 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
   if (importer == context_.shard || !owned_part) return;
   mark_trace_point("migration.started");
   add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns(), 0, move_id});
-  is_retry_index_stale_ = true;
 }
 
 void Exporter::cancel_exports_to(ShardId importer) {
@@ -60,29 +64,44 @@ void Exporter::cancel_exports_to(ShardId importer) {
 
 bool Exporter::send_handoffs() {
   if (exports_.empty()) return false;
-  uint64_t turn_record_count = 0;
-  bool has_reached_limit = false;
+  // A running scan is not restarted, so that frequent new exports do not starve the earlier ones.
+  if (!unindexed_exports_.empty() && retries_.is_index_complete()) update_retry_index();
+  retries_.advance_index(settings_.retry_scan_record_count);
+  if (!retries_.is_index_complete()) return true;
+  TurnUsage usage;
+  bool has_more_work = !unindexed_exports_.empty();
   for (const ScheduledExport& scheduled :
        schedule_exports(context_.get_state(), settings_, exports_)) {
-    advance_export(scheduled, turn_record_count);
-    has_reached_limit = turn_record_count >= scheduled.turn_record_limit;
-    if (has_reached_limit) break;
+    if (unindexed_exports_.contains(exports_[scheduled.index].range.end)) continue;
+    advance_export(scheduled, usage);
+    if (!has_reached_limit(scheduled, usage)) continue;
+    has_more_work = true;
+    break;
   }
   std::erase_if(exports_, [](const Export& job) { return job.state == ExportState::kFinished; });
   if (exports_.empty()) update_retry_index();
-  return has_reached_limit;
+  return has_more_work;
 }
 
-void Exporter::advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count) {
+bool Exporter::has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const {
+  return usage.record_count >= scheduled.turn_record_limit ||
+         usage.byte_count >= context_.budget.get_turn_limit();
+}
+
+void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage) {
   Export& job = exports_[scheduled.index];
+  const auto get_window_usage = [&] {
+    return transport_.channels.get_unacknowledged_bytes(job.importer);
+  };
   const auto may_send = [&] {
-    return turn_record_count < scheduled.turn_record_limit &&
-           transport_.channels.get_unacknowledged_bytes(job.importer) <= scheduled.window_bytes;
+    return !has_reached_limit(scheduled, usage) && get_window_usage() <= scheduled.window_bytes;
   };
   if (!may_send()) return;
   while (const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end)) {
     if (!may_send()) return;
-    turn_record_count += kHandoffOverheadRecordCount + send_handoff(job, *owned_part);
+    const size_t previous_bytes = get_window_usage();
+    usage.record_count += kHandoffOverheadRecordCount + send_next_message(job, *owned_part);
+    usage.byte_count += get_window_usage() - previous_bytes;
   }
   finish_export(job);
 }
@@ -122,6 +141,7 @@ std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState st
 
 void Exporter::add_export(Export job) {
   log_export(job);
+  unindexed_exports_.insert(job.range.end);
   exports_.push_back(std::move(job));
 }
 
@@ -129,14 +149,24 @@ void Exporter::log_export(const Export& job) {
   context_.store.put_record(Table::kExport, job.range.end, encode(job));
 }
 
+uint64_t Exporter::send_next_message(Export& job, RangeRow owned_part) {
+  const size_t record_limit = kRetryRecordFactor * settings_.handoff_record_count;
+  if (!retries_.limit_range(owned_part.range, record_limit)) return send_handoff(job, owned_part);
+  mark_trace_point("migration.copied_retry_records");
+  bool has_more = false;
+  const RetryRecordCopy copy{retries_.copy_records(owned_part.range.begin, record_limit, has_more)};
+  if (!copy.records.empty()) transport_.channels.send_message(job.importer, copy);
+  return has_more ? settings_.handoff_record_count : send_handoff(job, owned_part);
+}
+
 uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
   mark_trace_point("migration.exported");
-  if (is_retry_index_stale_) update_retry_index();
   const auto add_sharers = [&](const KeyRange& range) {
     if (!is_background_move(job.reason)) retain_ancestor_grants(range);
   };
   Slice slice =
-      extract_slice(context_.store, owned_part.range, settings_.handoff_record_count, add_sharers);
+      extract_slice(context_.store, owned_part.range,
+                    {settings_.handoff_record_count, settings_.handoff_table_bytes}, add_sharers);
   CHECK_INVARIANT(job.cursor <= slice.range.begin && slice.range.end <= job.range.end,
                   "the handoff [{}, {}) is outside the export [{}, {})",
                   format_key(slice.range.begin), format_key(slice.range.end),
@@ -167,9 +197,11 @@ std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
     std::string slot(placement);
     convert_to_entry_slot(slot);
     if (!is_slot(slot) || !range.contains(slot)) continue;
+    const size_t max_count = ancestors.size() + kMaxAncestorsPerSlot;
     for (const Table table : {Table::kEntry, Table::kInode}) {
       context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
                                       [&](std::string_view key, std::string_view value) {
+                                        if (ancestors.size() == max_count) return false;
                                         ancestors.push_back({std::string(key), std::string(value)});
                                         return true;
                                       });
@@ -222,7 +254,7 @@ void Exporter::update_retry_index() {
   ranges.reserve(exports_.size());
   for (const Export& job : exports_) ranges.push_back({job.cursor, job.range.end});
   retries_.index_ranges(std::move(ranges));
-  is_retry_index_stale_ = false;
+  unindexed_exports_.clear();
 }
 
 }  // namespace canopy

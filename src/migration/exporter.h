@@ -1,6 +1,8 @@
 // The sending side of a migration.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <vector>
 
@@ -42,12 +44,21 @@ class Exporter {
   const std::deque<Export>& get_history() const { return history_.get_exports(); }
 
  private:
+  // What the handoffs of the current turn have moved.
+  struct TurnUsage {
+    uint64_t record_count = 0;
+    uint64_t byte_count = 0;
+  };
+
   void add_export(Export job);
   void log_export(const Export& job);
-  void advance_export(const ScheduledExport& scheduled, uint64_t& turn_record_count);
-  // Returns the number of records sent.
+  void advance_export(const ScheduledExport& scheduled, TurnUsage& usage);
+  bool has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const;
+  // Sends a handoff of a prefix of `owned_part`, or retry records that have to precede it. Returns
+  // the number of records sent.
+  uint64_t send_next_message(Export& job, RangeRow owned_part);
   uint64_t send_handoff(Export& job, const RangeRow& owned_part);
-  // The records within `range` of the directories that enclose `boundary`.
+  // The first records within `range` of the directories that enclose `boundary`.
   std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
   void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
@@ -66,7 +77,8 @@ class Exporter {
   EvictionSource take_evictions_;
   std::vector<Export> exports_;
   ExportHistory history_{context_};
-  bool is_retry_index_stale_ = true;
+  // The `range.end` of the exports that have started since update_retry_index.
+  absl::flat_hash_set<std::string> unindexed_exports_;
 };
 
 }  // namespace canopy

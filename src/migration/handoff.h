@@ -27,4 +27,12 @@ struct Handoff {
 CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_times,
                          retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients)
 
+// Precedes the handoff of an anchor that has too many retry records for one message. A completed
+// record never changes, so its copy is right wherever it is.
+struct RetryRecordCopy {
+  static constexpr PeerMessageType kType = PeerMessageType::kRetryRecordCopy;
+  std::vector<KeyValue> records;
+};
+CANOPY_EXTENSIBLE_FIELDS(RetryRecordCopy, records)
+
 }  // namespace canopy

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
@@ -10,40 +11,60 @@ namespace {
 
 constexpr std::array kMigratingTables = {Table::kEntry, Table::kInode, Table::kLock,
                                          Table::kSharers};
-constexpr size_t kMaxTableBytes = 512 << 10;  // Reached only by records with large xattrs.
+// The tables after the first one may exceed the limit by this factor before they shorten a slice.
+constexpr uint64_t kLaterTableFactor = 3;
 
 // Copies records of `table` in `range`, and lowers `range.end` if it stops early. Past
-// `record_limit` it continues, up to twice that, to the shallowest directory that it has seen, so
-// that the cursor rarely divides a small directory. Returns the number of records copied.
-uint64_t copy_records(const StateStore& state, Table table, uint64_t record_limit, KeyRange& range,
-                      MutationBatch& batch) {
-  const size_t byte_limit = batch.get_size() + kMaxTableBytes;
+// `limits.record_count` it continues, up to twice that, to the shallowest directory that it has
+// seen, so that the cursor rarely divides a small directory or a slot. Returns the number of
+// records copied.
+uint64_t copy_records(const StateStore& state, Table table, const SliceLimits& limits,
+                      KeyRange& range, MutationBatch& batch) {
+  const size_t byte_limit = batch.get_size() + limits.table_bytes;
   uint64_t record_count = 0;
   size_t min_slot_size = SIZE_MAX;
-  std::string last_slot;
+  std::string last_key;  // Empty while below the limits.
   std::string end = range.end;
-  state.scan_range(table, range.begin, range.end,
-                   [&](std::string_view key, std::string_view value) {
-                     const std::string_view slot = round_down_to_boundary(key);
-                     if (!last_slot.empty() && slot != last_slot &&
-                         (slot.size() <= min_slot_size || record_count >= 2 * record_limit ||
-                          batch.get_size() >= byte_limit)) {
-                       end = slot;
-                       return false;
-                     }
-                     batch.add_put(table, key, value);
-                     min_slot_size = std::min(min_slot_size, slot.size());
-                     if (++record_count >= record_limit || batch.get_size() >= byte_limit)
-                       last_slot = slot;
-                     return true;
-                   });
+  state.scan_range(
+      table, range.begin, range.end, [&](std::string_view key, std::string_view value) {
+        const std::string_view slot = round_down_to_boundary(key);
+        if (!last_key.empty()) {
+          const std::string_view cut = slot > last_key ? slot : get_record_boundary(key);
+          const bool is_full =
+              record_count >= 2 * limits.record_count || batch.get_size() >= byte_limit;
+          if (cut > last_key && (is_full || cut.size() <= min_slot_size)) {
+            end = cut;
+            return false;
+          }
+        }
+        batch.add_put(table, key, value);
+        min_slot_size = std::min(min_slot_size, slot.size());
+        if (++record_count >= limits.record_count || batch.get_size() >= byte_limit) last_key = key;
+        return true;
+      });
+  if (end != range.end && round_down_to_boundary(end) != end) {
+    mark_trace_point("migration.divided_slot");
+  }
   range.end = std::move(end);
   return record_count;
 }
 
+// A directory has a time without having a record in `range` once it is renamed and emptied.
+void limit_directory_times(const StateStore& state, uint64_t max_count, KeyRange& range) {
+  std::string end = range.end;
+  state.scan_range(Table::kDirectoryTime, range.begin, range.end,
+                   [&](std::string_view placement, std::string_view) {
+                     if (max_count-- > 0) return true;
+                     end = placement;
+                     return false;
+                   });
+  range.end = std::move(end);
+}
+
 // Returns false if a later table shortened the range, so that earlier ones must be copied again.
-bool copy_tables(const StateStore& state, uint64_t record_limit, SharerUpdate add_sharers,
+bool copy_tables(const StateStore& state, const SliceLimits& limits, SharerUpdate add_sharers,
                  Slice& slice) {
+  const SliceLimits later_limits{kLaterTableFactor * limits.record_count, limits.table_bytes};
   MutationBatch batch;
   slice.record_count = 0;
   for (const Table table : kMigratingTables) {
@@ -51,12 +72,14 @@ bool copy_tables(const StateStore& state, uint64_t record_limit, SharerUpdate ad
     const std::string previous_end = slice.range.end;
     const bool is_first = batch.get_size() == 0;
     const uint64_t record_count =
-        copy_records(state, table, is_first ? record_limit : 3 * record_limit, slice.range, batch);
+        copy_records(state, table, is_first ? limits : later_limits, slice.range, batch);
     if (!is_first && slice.range.end != previous_end) return false;
     if (table == Table::kEntry || table == Table::kInode) slice.record_count += record_count;
   }
   slice.records = batch.take_bytes();
-  return true;
+  const std::string copied_end = slice.range.end;
+  limit_directory_times(state, later_limits.record_count, slice.range);
+  return slice.range.end == copied_end;
 }
 
 void extract_directory_times(LoggedStore& store, Slice& slice) {
@@ -87,10 +110,10 @@ std::string make_erasing_batch(const KeyRange& range) {
   return batch.take_bytes();
 }
 
-Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit,
+Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits& limits,
                     SharerUpdate add_sharers) {
   Slice slice{range};
-  while (!copy_tables(store.get_state(), record_limit, add_sharers, slice)) {
+  while (!copy_tables(store.get_state(), limits, add_sharers, slice)) {
   }
   extract_directory_times(store, slice);
   store.apply_batch(make_erasing_batch(slice.range), slice.records);

@@ -12,15 +12,20 @@ struct Slice {
   std::vector<DirectoryTime> directory_times;
 };
 
+struct SliceLimits {
+  uint64_t record_count = 0;
+  uint64_t table_bytes = 0;  // Of the records of each table.
+};
+
 // Runs, at least once, before the sharer sets in the slice's range are copied.
 using SharerUpdate = absl::FunctionRef<void(const KeyRange&)>;
 
 // The mutation batch that erases, in `range`, the tables of Slice::records.
 std::string make_erasing_batch(const KeyRange& range);
 
-// Removes and returns a prefix of `range` that holds about `record_limit` records. Keeps the times
+// Removes and returns a prefix of `range` that is about as large as `limits` allow. Keeps the times
 // of the directories that extend beyond the prefix.
-Slice extract_slice(LoggedStore& store, const KeyRange& range, uint32_t record_limit,
+Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits& limits,
                     SharerUpdate add_sharers);
 
 }  // namespace canopy

@@ -31,6 +31,7 @@ enum class MessageType : uint8_t {
   kControllerReply = 13,     // Call id, std::optional<AdminError>.
   kClusterMapUpdate = 14,    // MapUpdate.
   kClockSample = 17,         // ClockSample. Between servers.
+  kFragment = 24,            // Fragment; see src/replication/server_links.h. Between servers.
   // Optional (is_optional_type).
   kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
   kPushedHints = 65,     // Subscription id, PushedHints.

@@ -53,9 +53,10 @@ struct ServerStatus {
   uint64_t map_version = 0;
   Nanoseconds clock_offset_ns = 0;       // Of its wall clock from the median that it uses instead.
   bool has_unsaved_revocations = false;  // Some of those in its map are not on its disk yet.
+  uint64_t max_entry_bytes = 0;  // Of the log entries that the present replicas have executed.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
-                         clock_offset_ns, has_unsaved_revocations)
+                         clock_offset_ns, has_unsaved_revocations, max_entry_bytes)
 
 }  // namespace canopy

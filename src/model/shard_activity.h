@@ -47,6 +47,7 @@ enum class WaitCause : uint8_t {
   kLock = 2,
   kRemoteRead = 3,  // A grant, a probe, or the end of a listing's write pause.
   kGrantRelease = 4,
+  kBacklog = 5,  // The shard has more work than fits its turns.
 };
 
 struct BlockedRequest {

@@ -43,6 +43,13 @@ void Backup::handle_disconnect(ServerId server) {
   if (server == primary_) is_disconnected_ = true;
 }
 
+// The primary's heartbeats cannot arrive meanwhile, so neither side takes the other for silent.
+void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
+  if (server != primary_ || transfer_ns == 0) return;
+  heard_ns_ = std::min(heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+  needs_reply_ = true;
+}
+
 void Backup::record_heartbeat(bool is_stalled) {
   is_disconnected_ = false;
   if (!is_stalled) heard_ns_ = context_.process.detector_clock.read_ns();

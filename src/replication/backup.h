@@ -17,6 +17,7 @@ class Backup : public ReplicaRole {
 
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
   void handle_disconnect(ServerId server) override;
+  void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) override;
   Nanoseconds finish_turn() override;
   void end_epoch() override { cancel_snapshot(); }
   void fill_report(ReplicaReport& report) const override;

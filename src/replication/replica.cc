@@ -95,6 +95,10 @@ void Replica::handle_disconnect(ServerId server) {
   if (role_) role_->handle_disconnect(server);
 }
 
+void Replica::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
+  if (role_) role_->handle_transfer_progress(server, transfer_ns);
+}
+
 Nanoseconds Replica::finish_turn() {
   if (!role_) return kNoDeadline;
   context_.store.update_durable_index();

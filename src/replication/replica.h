@@ -36,6 +36,8 @@ class Replica {
 
   void handle_message(ServerId sender, Epoch epoch, const ReplicationMessage& message);
   void handle_disconnect(ServerId server);
+  // See ReplicaRole.
+  void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns);
 
   // Advances the commit and sends this turn's messages. Returns the monotonic time by which it must
   // be called again, if that precedes the next heartbeat.

@@ -13,13 +13,11 @@ std::string_view ReplicaContext::encode_message(const ReplicationMessage& messag
 }
 
 void ReplicaContext::send_message(ServerId destination, const ReplicationMessage& message) {
-  process.network.send(make_server_node(destination), TrafficClass::kReplication,
-                       encode_message(message));
+  process.links.send_message(destination, TrafficClass::kReplication, encode_message(message));
 }
 
 bool ReplicaContext::is_congested(ServerId destination) const {
-  return process.network.get_queued_bytes(make_server_node(destination),
-                                          TrafficClass::kReplication) >
+  return process.links.get_queued_bytes(destination, TrafficClass::kReplication) >
          process.settings.window_bytes;
 }
 

@@ -7,6 +7,7 @@
 #include "replication/detector_clock.h"
 #include "replication/messages.h"
 #include "replication/replica_store.h"
+#include "replication/server_links.h"
 #include "replication/settings.h"
 
 namespace canopy {
@@ -22,6 +23,7 @@ struct ProcessContext {
 
   DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
   ReplicationSessionId last_session = std::mt19937_64(incarnation)() >> 1;
+  ServerLinks links{settings, clock, network, last_session};
   // True in one turn per `heartbeat_interval_ns`.
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.

@@ -15,6 +15,8 @@ class ReplicaRole {
   // `message` is of the current epoch. A role ignores the messages of other roles.
   virtual void handle_message(ServerId sender, const ReplicationMessage& message) = 0;
   virtual void handle_disconnect(ServerId /*server*/) {}
+  // For `transfer_ns`, the messages from `server` have been waiting behind a large one.
+  virtual void handle_transfer_progress(ServerId /*server*/, Nanoseconds /*transfer_ns*/) {}
   // Runs timers and sends this turn's messages. Returns the monotonic time by which it must be
   // called again, if that precedes the next heartbeat.
   virtual Nanoseconds finish_turn() = 0;

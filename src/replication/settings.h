@@ -30,6 +30,8 @@ struct ReplicationSettings {
   Nanoseconds handover_delay_ns = 500 * kMillisecond;
   // Bytes of entries, or of a snapshot, that one backup has not acknowledged.
   uint64_t window_bytes = 8 << 20;
+  // A larger message to another server is sent in fragments of this size.
+  uint64_t fragment_bytes = 1 << 20;
   // Bytes of committed entries that a replica keeps in memory for a peer that is behind. A peer
   // that is further behind receives a snapshot.
   uint64_t retained_log_bytes = 64 << 20;

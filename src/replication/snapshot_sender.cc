@@ -7,7 +7,7 @@ namespace canopy {
 SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup,
                                ReplicationSessionId session, uint64_t transfer)
     : context_(context),
-      backup_(make_server_node(backup)),
+      backup_(backup),
       session_(session),
       transfer_(transfer),
       sent_index_(context.store.get_stable_index()),
@@ -31,7 +31,7 @@ void SnapshotSender::send_chunk(ChunkKind kind, std::string_view payload) {
   const std::string& message = window_.emplace_back(
       context_.encode_message(SnapshotChunk{session_, transfer_, sequence, kind, payload}));
   window_bytes_ += message.size();
-  context_.process.network.send(backup_, TrafficClass::kBulk, message);
+  context_.process.links.send_message(backup_, TrafficClass::kBulk, message);
 }
 
 bool SnapshotSender::send_chunks() {
@@ -62,13 +62,13 @@ void SnapshotSender::send_last_chunks() {
 void SnapshotSender::retransmit_if_stalled() {
   ProcessContext& process = context_.process;
   if (window_.empty() || !process.has_timed_out(progress_ns_) ||
-      process.network.get_queued_bytes(backup_, TrafficClass::kBulk) > 0) {
+      process.links.get_queued_bytes(backup_, TrafficClass::kBulk) > 0) {
     return;
   }
   mark_trace_point("replication.retransmit_snapshot");
   progress_ns_ = process.detector_clock.read_ns();
   for (const std::string& message : window_) {
-    process.network.send(backup_, TrafficClass::kBulk, message);
+    process.links.send_message(backup_, TrafficClass::kBulk, message);
   }
 }
 

@@ -34,7 +34,7 @@ class SnapshotSender {
   void send_last_chunks();
 
   ReplicaContext& context_;
-  NodeId backup_;
+  ServerId backup_;
   ReplicationSessionId session_;
   uint64_t transfer_;
   StateScanner scanner_;

@@ -11,7 +11,7 @@ void MessageRouter::send_to_shard(ShardId shard, std::string_view message,
   if (primary == server_) {
     append_encoded(local_messages_, message);
   } else {
-    network_.send(make_server_node(primary), traffic_class, message);
+    links_.send_message(primary, traffic_class, message);
   }
 }
 
@@ -24,7 +24,7 @@ void MessageRouter::send_to_client(const ClientRoute& route, std::string_view me
   relay_buffer_.clear();
   append_encoded(relay_buffer_, MessageType::kRelayedReply, route.client);
   relay_buffer_.append(message);
-  network_.send(make_server_node(route.entry_server), TrafficClass::kShard, relay_buffer_);
+  links_.send_message(route.entry_server, TrafficClass::kShard, relay_buffer_);
 }
 
 }  // namespace canopy

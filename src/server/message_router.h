@@ -6,15 +6,15 @@
 
 #include "model/client_messages.h"
 #include "model/cluster_map.h"
-#include "runtime/environment.h"
+#include "replication/server_links.h"
 
 namespace canopy {
 
 // Sends at once; see OutputQueue for the wait that precedes this.
 class MessageRouter {
  public:
-  MessageRouter(ServerId server, const ClusterMap& map, Network& network)
-      : server_(server), map_(map), network_(network) {}
+  MessageRouter(ServerId server, const ClusterMap& map, Network& network, ServerLinks& links)
+      : server_(server), map_(map), network_(network), links_(links) {}
 
   // `message` is a whole kShardMessages message.
   void send_to_shard(ShardId shard, std::string_view message,
@@ -29,6 +29,7 @@ class MessageRouter {
   ServerId server_;
   const ClusterMap& map_;
   Network& network_;
+  ServerLinks& links_;
   std::string local_messages_;
   std::string relay_buffer_;
 };

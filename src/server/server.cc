@@ -43,7 +43,7 @@ class Server::Components {
         cluster_clock_(clock, network),
         controller_link_(settings_, clock, network, revocations_),
         publisher_(get_map(), network),
-        router_(settings.server, get_map(), network) {
+        router_(settings.server, get_map(), network, process_.links) {
     for (RecoveredReplica& replica :
          log_store_.recover_replicas(settings.cluster_id, settings.server)) {
       add_host(std::move(replica));
@@ -66,6 +66,7 @@ class Server::Components {
                         .problem = controller_link_.describe_problem()};
     for (const auto& [shard, host] : hosts_) {
       status.replicas.push_back(host->get_replica().get_status());
+      status.max_entry_bytes = std::max(status.max_entry_bytes, host->get_max_entry_bytes());
     }
     status.capacity = process_.capacity;
     status.map_version = get_map().version;
@@ -100,6 +101,7 @@ class Server::Components {
   void handle_disconnect(NodeId node) {
     publisher_.remove_subscriber(node);
     if (node.kind != NodeKind::kServer) return;
+    process_.links.handle_disconnect(node.index);
     for (const auto& [shard, host] : hosts_) host->handle_disconnect(node.index);
     process_.is_report_stale = true;
   }
@@ -123,7 +125,7 @@ class Server::Components {
     for (const auto& [shard, host] : hosts_) {
       if (host->get_replica().run_background_work()) deadline_ns = kImmediateDeadline;
     }
-    deadline_ns = std::min(deadline_ns, log_store_.finish_turn());
+    deadline_ns = std::min({deadline_ns, log_store_.finish_turn(), process_.links.finish_turn()});
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
@@ -197,6 +199,8 @@ class Server::Components {
     } else if (type == MessageType::kClockSample) {
       cluster_clock_.handle_message(sender.node.index,
                                     decode<ClockSample>(decoder.get_remainder()));
+    } else if (type == MessageType::kFragment) {
+      handle_fragment(sender, decoder.read<Fragment>());
     } else if (type == MessageType::kRelayedReply) {
       const auto client = decoder.read<NodeId>();
       network_.send(client, TrafficClass::kClient, decoder.get_remainder());
@@ -207,6 +211,21 @@ class Server::Components {
     } else {
       reject_message_type(type, "a server");
     }
+  }
+
+  void handle_fragment(const Peer& sender, const Fragment& fragment) {
+    const Reassembly reassembly = process_.links.handle_fragment(sender.node.index, fragment);
+    if (fragment.traffic_class == TrafficClass::kReplication) {
+      for (const auto& [shard, host] : hosts_) {
+        host->get_replica().handle_transfer_progress(sender.node.index, reassembly.transfer_ns);
+      }
+    }
+    if (!reassembly.message) return;
+    Decoder decoder(*reassembly.message);
+    const auto type = decoder.read<MessageType>();
+    if (type == MessageType::kFragment)
+      throw DecodeError("a fragmented message is itself a fragment");
+    handle_server_message(sender, type, decoder);
   }
 
   void handle_shard_input(const Peer& sender, MessageType type, Decoder& decoder) {

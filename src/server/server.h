@@ -30,6 +30,7 @@ struct ServerSettings {
   uint64_t random_seed = 0;
 
   ShardSettings shard;
+  WorkLimits work;
   BalancerSettings balancer;
   ReplicationSettings replication;
   LogStoreSettings log;

@@ -24,12 +24,15 @@ struct ShardHost::Execution {
                .retransmit_interval_ns = context.settings.shard.retransmit_interval_ns,
                .clock = context.clock,
                .store = store,
-               .output = output},
+               .output = output,
+               .budget = TurnBudget(context.settings.work)},
               context.settings.shard, context.settings.balancer) {}
 
   LoggedStore store;
   OutputQueue output;
   Shard shard;
+  std::deque<std::pair<OutputBarrier, uint64_t>> uncommitted_turns;  // Each with its work.
+  uint64_t uncommitted_work_bytes = 0;
 };
 
 ShardHost::ShardHost(const HostContext& context, RecoveredReplica recovered)
@@ -50,7 +53,13 @@ uint64_t ShardHost::get_pending_bytes() const {
 // A shard without a majority refuses requests instead, so that the server stays reachable.
 bool ShardHost::is_overloaded() const {
   return execution_ && is_primary_with_majority() &&
-         get_pending_bytes() > context_.settings.max_pending_bytes;
+         (get_pending_bytes() > context_.settings.max_pending_bytes ||
+          (is_executing_ && !held_inputs_.empty()));
+}
+
+// The log entry grows with the input itself, whatever the shard defers.
+bool ShardHost::is_entry_full() const {
+  return execution_->store.get_redo_size() >= 2 * context_.settings.work.turn_bytes;
 }
 
 size_t ShardHost::get_held_reply_count() const {
@@ -75,14 +84,19 @@ void ShardHost::execute_input(const ShardInput& input) {
 }
 
 void ShardHost::handle_input(const ShardInput& input) {
-  if (is_executing_ && held_inputs_.empty()) {
+  if (is_executing_ && held_inputs_.empty() && !is_entry_full()) {
     execute_input(input);
     return;
   }
   // A backup holds other shards' messages too, because their map can be newer than its own.
   const bool may_serve_soon = input.type == MessageType::kShardMessages ||
                               replica_.is_candidate() || is_primary_with_majority();
-  if (!may_serve_soon || held_bytes_ > context_.settings.max_pending_bytes) {
+  // A window of handoffs always fits, because each loss costs their channel a timeout.
+  const uint64_t max_held_bytes = context_.settings.max_pending_bytes +
+                                  (input.type == MessageType::kShardMessages
+                                       ? context_.settings.shard.migration.handoff_window_bytes
+                                       : 0);
+  if (!may_serve_soon || held_bytes_ > max_held_bytes) {
     refuse_input(input, context_.process.network);
     return;
   }
@@ -95,7 +109,13 @@ void ShardHost::handle_input(const ShardInput& input) {
 }
 
 Nanoseconds ShardHost::drain_held_inputs() {
+  const uint64_t initial_bytes = held_bytes_;
   for (; !held_inputs_.empty(); held_inputs_.pop_front()) {
+    if (initial_bytes - held_bytes_ >= context_.settings.work.turn_bytes ||
+        (is_executing_ && is_entry_full())) {
+      mark_trace_point("server.pause_drain");
+      return kImmediateDeadline;
+    }
     HeldInput& held = held_inputs_.front();
     if (!is_executing_ && held.deadline_ns > context_.process.clock.get_monotonic_ns()) {
       return held.deadline_ns;
@@ -156,9 +176,25 @@ Nanoseconds ShardHost::run_shard() {
   if (!is_executing_) return kNoDeadline;
   execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   const Nanoseconds deadline_ns = execution_->shard.finish_turn();
-  execution_->output.finish_turn(replica_.find_primary()->append_turn(
-      execution_->store.take_changes(), execution_->output.has_turn_output()));
+  max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, execution_->store.get_redo_size());
+  const OutputBarrier barrier = replica_.find_primary()->append_turn(
+      execution_->store.take_changes(), execution_->output.has_turn_output());
+  execution_->output.finish_turn(barrier);
+  if (const uint64_t work_bytes = execution_->shard.get_budget().get_finished_turn_bytes()) {
+    execution_->uncommitted_turns.emplace_back(barrier, work_bytes);
+    execution_->uncommitted_work_bytes += work_bytes;
+  }
   return deadline_ns;
+}
+
+bool ShardHost::refill_budget(const Primary& primary) {
+  auto& turns = execution_->uncommitted_turns;
+  for (; !turns.empty() && primary.has_passed(turns.front().first); turns.pop_front()) {
+    execution_->uncommitted_work_bytes -= turns.front().second;
+  }
+  TurnBudget& budget = execution_->shard.get_budget();
+  budget.set_uncommitted_bytes(execution_->uncommitted_work_bytes);
+  return !budget.is_spent() && execution_->shard.has_backlog();
 }
 
 Nanoseconds ShardHost::finish_turn() {
@@ -178,12 +214,14 @@ Nanoseconds ShardHost::finish_turn() {
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
   }
   execution_->output.release_messages(*primary);
+  const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
   const bool was_executing = std::exchange(
       is_executing_,
       primary->has_majority() && get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
   if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
-  return is_executing_ && !was_executing ? kImmediateDeadline : deadline_ns;
+  return is_executing_ && (!was_executing || has_runnable_backlog) ? kImmediateDeadline
+                                                                   : deadline_ns;
 }
 
 }  // namespace canopy

@@ -31,8 +31,8 @@ class ShardHost {
   Replica& get_replica() { return replica_; }
   const Replica& get_replica() const { return replica_; }
 
-  // Executes `input`, holds it while the replica may be about to serve, or refuses it. Throws
-  // DecodeError.
+  // Executes `input`, holds it for a later turn if this one is full or the replica may be about to
+  // serve, or refuses it. Throws DecodeError.
   void handle_input(const ShardInput& input);
   // The cluster map has changed, and shows new epochs for `new_epoch_shards`.
   void handle_map_change(const std::vector<ShardId>& new_epoch_shards);
@@ -45,6 +45,8 @@ class ShardHost {
   // Whether the server must pause its clients.
   bool is_overloaded() const;
   size_t get_held_reply_count() const;
+  // Of the entries that this host has executed.
+  uint64_t get_max_entry_bytes() const { return max_entry_bytes_; }
   // std::nullopt unless the replica runs the shard.
   std::optional<ShardMetrics> get_metrics() const;
 
@@ -58,6 +60,9 @@ class ShardHost {
 
   bool is_primary_with_majority() const;
   uint64_t get_pending_bytes() const;
+  bool is_entry_full() const;
+  // Returns whether deferred work can now run.
+  bool refill_budget(const Primary& primary);
   void execute_input(const ShardInput& input);
   void start_execution();
   void stop_execution();
@@ -74,6 +79,7 @@ class ShardHost {
   bool is_executing_ = false;
   std::deque<HeldInput> held_inputs_;
   uint64_t held_bytes_ = 0;
+  uint64_t max_entry_bytes_ = 0;
 };
 
 }  // namespace canopy

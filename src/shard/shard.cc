@@ -136,8 +136,12 @@ class Shard::Components : public BalancerHost {
     transport_.clocks.log_values(now_ns);
     CHECK_INVARIANT(!transport_.router.has_local_messages() && batch_.is_empty(),
                     "shard={} ends a turn with queued work", transport_.context.shard);
+    transport_.context.budget.finish_turn();
     return std::min(deadline_ns, scheduler_.get_next_deadline());
   }
+
+  TurnBudget& get_budget() { return transport_.context.budget; }
+  bool has_backlog() const { return dispatcher_.has_backlog(); }
 
   ShardMetrics get_metrics() const { return admin_service_.get_metrics(); }
 
@@ -160,7 +164,7 @@ class Shard::Components : public BalancerHost {
   Nanoseconds run_tasks(Nanoseconds now_ns) {
     scheduler_.notify_time(now_ns);
     const Nanoseconds deadline_ns = write_pauses_.expire_pauses(now_ns);
-    dispatcher_.run_all_work();
+    dispatcher_.run_backlog();
     return deadline_ns;
   }
 
@@ -187,7 +191,8 @@ class Shard::Components : public BalancerHost {
   // other mutation, because they erase acknowledged batches only in a turn that is logged anyway.
   Nanoseconds send_messages(Nanoseconds now_ns) {
     const Nanoseconds deadline_ns = std::min(
-        {grant_issuer_.finish_turn(now_ns), grant_cache_.finish_turn(now_ns),
+        {grant_issuer_.finish_turn(now_ns),
+         grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),
          gatherer_.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
          transport_.hint_publisher.finish_turn(now_ns), transport_.channels.finish_turn(now_ns)});
     transport_.messenger.flush_messages();
@@ -254,6 +259,8 @@ class Shard::Components : public BalancerHost {
         }
         return balancer_.record_import(handoff.row.range, handoff.reason);
       }
+      case PeerMessageType::kRetryRecordCopy:
+        return retries_.import_records(decoder.read<RetryRecordCopy>().records);
       case PeerMessageType::kImportRefusal:
         decoder.read<ImportRefusal>();
         return exporter_.cancel_exports_to(sender);
@@ -365,6 +372,10 @@ void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_clus
 void Shard::set_capacity_level(CapacityLevel level) { components_->set_capacity_level(level); }
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
+
+TurnBudget& Shard::get_budget() { return components_->get_budget(); }
+
+bool Shard::has_backlog() const { return components_->has_backlog(); }
 
 ShardMetrics Shard::get_metrics() const { return components_->get_metrics(); }
 

@@ -49,6 +49,10 @@ class Shard {
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
 
+  TurnBudget& get_budget();
+  // Whether work waits for the budget. If that is not spent, the next turn must start at once.
+  bool has_backlog() const;
+
   ShardMetrics get_metrics() const;
 
  private:

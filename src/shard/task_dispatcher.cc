@@ -1,8 +1,14 @@
 #include "shard/task_dispatcher.h"
 
+#include "runtime/trace_point.h"
 #include "transaction/directory_removal.h"
 
 namespace canopy {
+namespace {
+
+constexpr size_t kMaxDeferredQueryCount = 64 << 10;  // Further ones are dropped, and retransmitted.
+
+}  // namespace
 
 void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
   Transaction& transaction = task->transaction;
@@ -17,7 +23,7 @@ void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
 
 void TaskDispatcher::route_message(const KeyedMessage& message) {
   if (transport_.ownership.owns_key(message.key)) {
-    handle_message(message);
+    if (!defer_query(message)) handle_message(message);
   } else {
     transport_.router.forward_message(message);
   }
@@ -31,9 +37,49 @@ void TaskDispatcher::run_due_work() {
 void TaskDispatcher::run_all_work() {
   run_ready_work();
   while (std::unique_ptr<Task> task = batch_.take_task()) {
-    driver_.run_task(std::move(task));
-    run_ready_work();
+    if (transport_.context.budget.is_spent() || driver_.has_deferred_tasks()) {
+      driver_.defer_task(std::move(task));
+    } else {
+      driver_.run_task(std::move(task));
+      run_ready_work();
+    }
   }
+}
+
+bool TaskDispatcher::has_backlog() const {
+  return driver_.has_deferred_tasks() || !deferred_queries_.empty() ||
+         transport_.router.has_released_messages();
+}
+
+// The three kinds take turns, also across the turns of the shard, so that none starves.
+void TaskDispatcher::run_backlog() {
+  run_all_work();
+  while (has_backlog() && !transport_.context.budget.is_spent()) {
+    const uint64_t kind = backlog_step_count_++ % 3;
+    if (kind == 0 && driver_.has_deferred_tasks()) {
+      driver_.resume_deferred_task();
+    } else if (kind == 1 && !deferred_queries_.empty()) {
+      deferred_query_set_.erase(deferred_queries_.front());
+      transport_.router.queue_local_message(std::move(deferred_queries_.front()));
+      deferred_queries_.pop_front();
+    } else if (kind == 2 && transport_.router.has_released_messages()) {
+      transport_.context.budget.add_work(transport_.router.queue_released_message());
+    }
+    run_all_work();
+  }
+}
+
+bool TaskDispatcher::defer_query(const KeyedMessage& message) {
+  if ((message.type != KeyedType::kGrantRequest && message.type != KeyedType::kProbe) ||
+      !transport_.context.budget.is_spent()) {
+    return false;
+  }
+  mark_trace_point("transaction.deferred_query");
+  std::string encoded = encode(message);
+  if (deferred_queries_.size() < kMaxDeferredQueryCount && !deferred_query_set_.contains(encoded)) {
+    deferred_query_set_.insert(deferred_queries_.emplace_back(std::move(encoded)));
+  }
+  return true;
 }
 
 void TaskDispatcher::run_ready_work() {
@@ -41,10 +87,12 @@ void TaskDispatcher::run_ready_work() {
     if (transport_.router.has_local_messages()) {
       const std::string encoded = transport_.router.take_local_message();
       route_message(decode<KeyedMessage>(encoded));
-    } else if (scheduler_.has_ready_waiters()) {
-      driver_.resume_task(scheduler_.take_ready_waiter());
-    } else {
+    } else if (!scheduler_.has_ready_waiters()) {
       return;
+    } else if (transport_.context.budget.is_spent()) {
+      driver_.defer_suspended_task(scheduler_.take_ready_waiter());
+    } else {
+      driver_.resume_task(scheduler_.take_ready_waiter());
     }
   }
 }

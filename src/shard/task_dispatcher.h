@@ -1,6 +1,8 @@
 // Runs the work that is addressed to keys: tasks, and the keyed messages of the transaction layer.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "balancer/balancer.h"
 #include "shard/request_sampler.h"
 #include "shard/task_batch.h"
@@ -15,6 +17,9 @@ namespace canopy {
 //    task runs, and the queries that those locks blocked are answered before a task retakes them.
 // 2. The scheduler's ready waiters, oldest transaction first, so that wait-die starves none.
 // 3. The batch of new tasks.
+//
+// Once the turn's budget is spent, tasks and queries are deferred instead of run, and the held
+// messages that an import has released stay in the router. That backlog continues in later turns.
 class TaskDispatcher {
  public:
   TaskDispatcher(ShardTransport& transport, Scheduler& scheduler, OwnedRecords& records,
@@ -40,12 +45,17 @@ class TaskDispatcher {
   void run_due_work();
   // Empties all three queues.
   void run_all_work();
+  // The same, and runs as much of the backlog as the budget allows.
+  void run_backlog();
+  bool has_backlog() const;
   // Reports one unit of load on `key` to the balancer.
   void record_access(std::string_view key, const ClientRequest& request);
 
  private:
   void handle_message(const KeyedMessage& message);
   void run_ready_work();
+  // Returns whether `message` is a query that has to wait for a later turn.
+  bool defer_query(const KeyedMessage& message);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;
@@ -57,6 +67,9 @@ class TaskDispatcher {
   TaskBatch& batch_;
   Balancer& balancer_;
   RequestSampler& sampler_;
+  std::deque<std::string> deferred_queries_;                  // Encoded KeyedMessages.
+  absl::flat_hash_set<std::string_view> deferred_query_set_;  // A retransmission adds nothing.
+  uint64_t backlog_step_count_ = 0;
 };
 
 }  // namespace canopy

@@ -22,11 +22,40 @@ void AnchorIndex::add_lane(std::string_view lane_key, std::string_view anchor) {
   ++added_count_;
 }
 
+absl::btree_set<AnchorIndex::Entry>::const_iterator AnchorIndex::find_first_entry(
+    std::string_view key) const {
+  const std::optional<Entry> bound = make_entry(key);
+  CHECK_INVARIANT(bound, "key={} is in no indexed range", format_key(key));
+  return entries_.lower_bound(*bound);
+}
+
+std::optional<std::string_view> AnchorIndex::find_anchor_after(const KeyRange& slice,
+                                                               size_t lane_count) const {
+  if (entries_.size() <= lane_count) return std::nullopt;
+  auto entry = find_first_entry(slice.begin);
+  for (; lane_count > 0 && entry != entries_.end(); --lane_count) ++entry;
+  if (entry == entries_.end() || entry->anchor >= slice.end) return std::nullopt;
+  return entry->anchor;
+}
+
+size_t AnchorIndex::remove_lanes(std::string_view anchor, size_t max_count,
+                                 absl::FunctionRef<bool(std::string_view)> is_removed) {
+  size_t count = 0;
+  for (auto entry = find_first_entry(anchor);
+       count < max_count && entry != entries_.end() && entry->anchor == anchor;) {
+    if (is_removed(entry->lane_key)) {
+      entry = entries_.erase(entry);
+      ++count;
+    } else {
+      ++entry;
+    }
+  }
+  return count;
+}
+
 std::vector<std::string_view> AnchorIndex::extract_lane_keys(const KeyRange& slice) {
-  const std::optional<Entry> bound = make_entry(slice.begin);
-  CHECK_INVARIANT(bound, "key={} is in no indexed range", format_key(slice.begin));
   std::vector<std::string_view> lane_keys;
-  const auto begin = entries_.lower_bound(*bound);
+  const auto begin = find_first_entry(slice.begin);
   auto end = begin;
   for (; end != entries_.end() && end->anchor < slice.end; ++end)
     lane_keys.push_back(end->lane_key);

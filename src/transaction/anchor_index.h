@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory_resource>
 #include <optional>
@@ -19,6 +20,13 @@ class AnchorIndex {
 
   // Does nothing if `anchor` is in no range. Earlier anchors of the lane stay in the index.
   void add_lane(std::string_view lane_key, std::string_view anchor);
+  // The anchor that follows the first `lane_count` lanes in `slice`, if there is one. `slice` must
+  // lie in one range.
+  std::optional<std::string_view> find_anchor_after(const KeyRange& slice, size_t lane_count) const;
+  // Removes up to `max_count` lanes of `anchor` for which `is_removed` returns true. Returns their
+  // number.
+  size_t remove_lanes(std::string_view anchor, size_t max_count,
+                      absl::FunctionRef<bool(std::string_view lane_key)> is_removed);
   // Removes the lanes with an anchor in `slice`, which must lie in one range. The views are valid
   // until the index is cleared.
   std::vector<std::string_view> extract_lane_keys(const KeyRange& slice);
@@ -39,6 +47,7 @@ class AnchorIndex {
 
   // Returns std::nullopt if `anchor` is in no range.
   std::optional<Entry> make_entry(std::string_view anchor) const;
+  absl::btree_set<Entry>::const_iterator find_first_entry(std::string_view key) const;
   std::string_view copy_to_arena(std::string_view bytes);
 
   std::vector<KeyRange> ranges_;  // Sorted.

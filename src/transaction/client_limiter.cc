@@ -34,13 +34,15 @@ bool is_first_in_page_gather(const Task& task) {
 
 }  // namespace
 
+bool ClientLimiter::may_wait(NodeId client) const {
+  const uint64_t limit = settings_.max_client_waiting_bytes;
+  return total_waiting_bytes_ <= limit ||
+         get_usage(waiting_bytes_, client) <= (total_waiting_bytes_ > 4 * limit ? 0 : limit);
+}
+
 bool ClientLimiter::may_run(const Transaction& transaction) const {
   const NodeId client = transaction.route.client;
-  if (const uint64_t limit = settings_.max_client_waiting_bytes;
-      total_waiting_bytes_ > limit &&
-      get_usage(waiting_bytes_, client) > (total_waiting_bytes_ > 4 * limit ? 0 : limit)) {
-    return false;
-  }
+  if (!may_wait(client)) return false;
   if (get_usage(long_walk_read_counts_, client) > kMaxLongWalkReadCount) return false;
   return !may_have_large_reply(transaction.client_request.request.operation) ||
          (get_usage(page_gather_counts_, client) < kMaxPageGatherCount &&

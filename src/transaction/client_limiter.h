@@ -17,6 +17,9 @@ class ClientLimiter {
   // Whether a transaction that is not durable may run; otherwise it is refused.
   bool may_run(const Transaction& transaction) const;
 
+  // Whether a further task of `client` may wait. One of the conditions of may_run.
+  bool may_wait(NodeId client) const;
+
   // `task` must not change between the two calls.
   void add_waiting_task(Task& task);
   void remove_waiting_task(const Task& task);

@@ -8,12 +8,23 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxSpareTaskCount = 64;
+constexpr uint64_t kWorkBytesPerRun = 64;
 constexpr Nanoseconds kWaitTimeoutNs = 5 * kSecond;  // Above the client's longest reply timeout.
 constexpr Nanoseconds kExpiryScanIntervalNs = kSecond;
 
 bool has_unrevoked_grants(const Transaction& transaction) {
   return std::any_of(transaction.locks.begin(), transaction.locks.end(),
                      [](const HeldLock& lock) { return lock.has_sharers; });
+}
+
+// Without the records that a run reads, which Execution adds.
+uint64_t estimate_work(const Transaction& transaction) {
+  const Request& request = transaction.client_request.request;
+  uint64_t byte_count = kWorkBytesPerRun + request.location.path.size() +
+                        request.destination.path.size() + request.value.size() +
+                        request.credentials.groups.size() * sizeof(uint32_t);
+  for (const HeldLock& lock : transaction.locks) byte_count += lock.value.size();
+  return byte_count;
 }
 
 }  // namespace
@@ -58,6 +69,7 @@ void TransactionDriver::release_task(std::unique_ptr<Task> task) {
 
 void TransactionDriver::run_task(std::unique_ptr<Task> task) {
   if (std::exchange(is_wall_time_stale_, false)) transport_.clocks.observe_wall_time();
+  context_.budget.add_work(estimate_work(task->transaction));
   Step step = Step::kContinue;
   switch (gate_.admit_transaction(task->transaction)) {
     case Admission::kExecute:
@@ -86,6 +98,28 @@ void TransactionDriver::resume_task(WaitId wait_id) {
   limiter_.remove_waiting_task(*node.mapped());
   is_wall_time_stale_ = true;
   run_task(std::move(node.mapped()));
+}
+
+void TransactionDriver::defer_task(std::unique_ptr<Task> task) {
+  const Transaction& transaction = task->transaction;
+  if (!transaction.is_durable() && !limiter_.may_wait(transaction.route.client)) {
+    gate_.refuse_transaction(transaction);
+    return release_task(std::move(task));
+  }
+  mark_trace_point("transaction.deferred");
+  deferred_tasks_.add_waiter(transaction.route.client, begin_wait(*task, WaitCause::kBacklog, {}));
+  update_parked_record(*task, transaction.is_durable());
+  suspend_task(std::move(task));
+}
+
+void TransactionDriver::defer_suspended_task(WaitId wait_id) {
+  const auto entry = waiting_tasks_.find(wait_id);
+  if (entry == waiting_tasks_.end()) return;
+  mark_trace_point("transaction.deferred_waiter");
+  Task& task = *entry->second;
+  task.wait_cause = WaitCause::kBacklog;
+  task.awaited_key.clear();
+  deferred_tasks_.add_waiter(task.transaction.route.client, {task.transaction.id, wait_id});
 }
 
 void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {

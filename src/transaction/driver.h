@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "transaction/execution.h"
+#include "transaction/fair_queue.h"
 #include "transaction/grant_issuer.h"
 #include "transaction/request_gate.h"
 
@@ -33,6 +34,11 @@ class TransactionDriver {
   void run_task(std::unique_ptr<Task> task);
   // The same for the task that is suspended under `wait_id`, if there still is one.
   void resume_task(WaitId wait_id);
+  // The alternatives to those two calls while the turn's budget is spent.
+  void defer_task(std::unique_ptr<Task> task);
+  void defer_suspended_task(WaitId wait_id);
+  bool has_deferred_tasks() const { return !deferred_tasks_.is_empty(); }
+  void resume_deferred_task() { resume_task(deferred_tasks_.take_waiter()); }
   // Drops the tasks that are not durable and have waited for so long that their clients have sent
   // another attempt or given up. They would accumulate while another shard is unavailable.
   void expire_waiting_tasks(Nanoseconds now_ns);
@@ -73,6 +79,7 @@ class TransactionDriver {
   RequestGate& gate_;
   OperationFunction execute_;
   absl::flat_hash_map<WaitId, std::unique_ptr<Task>> waiting_tasks_;
+  FairQueue deferred_tasks_;
   WaitId last_wait_id_ = 0;
   Nanoseconds next_expiry_scan_ns_ = 0;
   // A task has arrived or resumed since the last reading of the wall clock. A batch shares one.

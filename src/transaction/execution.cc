@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxGrantWaitCount = 6;
 // A listing needs at most this many gathers if the write pause that it requests takes effect.
 constexpr uint32_t kMismatchesPerFailure = 4;
+constexpr uint64_t kWorkBytesPerRead = 32;
+constexpr size_t kMaxScannedBytes = 1 << 20;
 
 }  // namespace
 
@@ -99,22 +101,25 @@ Result<std::string> Execution::scan_inode_table(
     return block_execution({Blocker::Kind::kRemoteRecord, std::string(begin)});
   const std::string_view range_end = transport_.ownership.get_map().find_row(begin).end;
   std::string end(range_end);
+  size_t byte_count = 0;
   transport_.context.get_state().scan_range(Table::kInode, begin, range_end,
                                             [&](std::string_view key, std::string_view value) {
-                                              if (limit-- == 0) {
+                                              if (limit-- == 0 || byte_count >= kMaxScannedBytes) {
                                                 end = key;
                                                 return false;
                                               }
+                                              byte_count += value.size();
                                               if (!sources_.records.find_lock_holder(key))
                                                 visit(key, value);
                                               return true;
                                             });
+  transport_.context.budget.add_work(byte_count);
   return end;
 }
 
 bool Execution::is_slot_vacant(std::string_view key) const {
-  bool is_vacant = transport_.ownership.owns_key(key);
   const KeyRange slot = get_prefix_range(round_down_to_boundary(key));
+  bool is_vacant = transport_.ownership.owns_range(slot);
   for (const Table table : {Table::kEntry, Table::kInode, Table::kLock}) {
     transport_.context.get_state().scan_range(table, slot.begin, slot.end,
                                               [&](std::string_view, std::string_view) {
@@ -123,6 +128,15 @@ bool Execution::is_slot_vacant(std::string_view key) const {
                                               });
   }
   return is_vacant;
+}
+
+bool Execution::has_too_many_collisions(std::string_view entry_key) const {
+  // A lock may stand for a name that a transaction is about to add.
+  const StateStore& state = transport_.context.get_state();
+  return transaction_.find_lock(entry_key) == nullptr &&
+         state.count_colliding_names(Table::kEntry, entry_key) +
+                 state.count_colliding_names(Table::kLock, entry_key) >=
+             kMaxCollidingNameCount;
 }
 
 bool Execution::end_stamp() {
@@ -167,6 +181,7 @@ Status Execution::block_execution(Blocker blocker) {
 
 std::string_view Execution::record_read(std::string_view key, std::string_view value) {
   ++read_count_;
+  transport_.context.budget.add_work(kWorkBytesPerRead + value.size());
   if (value.empty()) return value;
   const uint64_t hash = hash_name(value);
   read_digest_ += hash;
@@ -223,16 +238,17 @@ Status Execution::require_lock(std::string_view key) {
 }
 
 std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
-  const uint32_t first_slot = get_hash32(query.first_hash);
-  if (!transport_.ownership.owns_key(make_slot(query.key, first_slot))) return std::nullopt;
-  const uint64_t end_slot =
-      transport_.ownership.find_segment_end(query.key, first_slot, kSlotCount);
+  if (!transport_.ownership.owns_key(make_hash_boundary(query.key, query.first_hash)))
+    return std::nullopt;
+  const uint64_t last_hash =
+      transport_.ownership.find_segment_last_hash(query.key, query.first_hash, UINT64_MAX);
   std::vector<EntryLock> locks;
   std::vector<Segment> segments;
-  segments.push_back(read_segment(transport_.context.get_state(), query, first_slot, end_slot,
-                                  transaction_.id, locks));
+  segments.push_back(read_segment(transport_.context.get_state(), query, query.first_hash,
+                                  last_hash, transaction_.id, locks));
+  transport_.context.budget.add_work(segments.front().count_bytes());
   const bool needs_more_segments =
-      query.needs_all_segments() && end_slot < kSlotCount && !segments.front().next_hash;
+      query.needs_all_segments() && last_hash < UINT64_MAX && !segments.front().next_hash;
   if (needs_more_segments || !locks.empty()) return std::nullopt;
   return merge_segments(query, std::move(segments));
 }

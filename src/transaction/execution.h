@@ -71,7 +71,7 @@ class Execution {
   // Reads the entries of the directory whose inode was read from `directory_key`. Must be the
   // operation's last read. An empty result of a kEmptiness query holds until the commit.
   Result<DirectoryScan> scan_directory(std::string_view directory_key, const Query& query);
-  // Moves to the owner of the record key `begin`, and visits the unlocked ones among the next
+  // Moves to the owner of the record key `begin`, and visits the unlocked ones among at most
   // `limit` records of Table::kInode in that range. Returns the key at which the scan ended.
   Result<std::string> scan_inode_table(
       std::string_view begin, size_t limit,
@@ -80,6 +80,8 @@ class Execution {
   void count_read() { ++read_count_; }
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
+  // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
+  bool has_too_many_collisions(std::string_view entry_key) const;
   // Whether `key` is local and this shard has CapacityLevel::kFull.
   bool is_full_at(std::string_view key) const {
     return transport_.context.capacity_level >= CapacityLevel::kFull &&

@@ -55,16 +55,16 @@ void Gatherer::handle_reply(ProbeReply reply) {
   auto& segment = std::get<Segment>(reply.content);
   const auto successor = std::partition_point(
       gather.segments.begin(), gather.segments.end(),
-      [&](const Segment& other) { return other.first_slot < segment.first_slot; });
+      [&](const Segment& other) { return other.first_hash < segment.first_hash; });
   // Each transmission may be answered, and with other boundaries if a range has moved in between.
-  if ((successor != gather.segments.end() && successor->first_slot < segment.end_slot) ||
+  if ((successor != gather.segments.end() && successor->first_hash <= segment.last_hash) ||
       (successor != gather.segments.begin() &&
-       std::prev(successor)->end_slot > segment.first_slot)) {
+       std::prev(successor)->last_hash >= segment.first_hash)) {
     return mark_trace_point("probe.discarded_overlap");
   }
-  gather.covered_slot_count += segment.end_slot - segment.first_slot;
+  gather.covered_hash_count += segment.last_hash - segment.first_hash + 1;
   gather.segments.insert(successor, std::move(segment));
-  if (gather.query.needs_all_segments() && gather.covered_slot_count < kSlotCount) return;
+  if (gather.query.needs_all_segments() && gather.covered_hash_count != 0) return;
   gather.is_complete = true;
   scheduler_.notify_reply(gather.wait);
   if (!gather.reader) finish_shared_gather(gather.query);
@@ -95,7 +95,9 @@ void Gatherer::retransmit_probes(Nanoseconds now_ns) {
     const auto& [ticket, gather] = *entry;
     if (gather->timer.deadline_ns > now_ns) {
       next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
-    } else if (gather.use_count() > 1) {
+    } else if (gather.use_count() > 1 || !gather->timer.has_max_interval()) {
+      // Resumed sooner, a task that wait-die has restarted would lock again before the older one
+      // runs.
       mark_trace_point("probe.retransmitted");
       send_probes(ticket, *gather);
     } else {
@@ -113,28 +115,28 @@ void Gatherer::send_probes(const Ticket& ticket, Gather& gather) {
   next_deadline_ns_ = std::min(next_deadline_ns_, gather.timer.deadline_ns);
 
   const Query& query = gather.query;
-  Probe probe{transport_.context.shard,
-              ticket,
-              gather.reader.value_or(TransactionId{}),
-              query,
-              gather.pause,
-              get_hash32(query.first_hash)};
+  Probe probe{transport_.context.shard, ticket, gather.reader.value_or(TransactionId{}), query,
+              gather.pause};
   // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
+  uint64_t first_hash = query.first_hash;
   for (const Segment& segment : gather.segments) {
-    probe_slots(probe, segment.first_slot);
-    probe.first_slot = segment.end_slot;
+    if (first_hash < segment.first_hash) probe_hashes(probe, first_hash, segment.first_hash - 1);
+    if (segment.last_hash == UINT64_MAX) return;
+    first_hash = segment.last_hash + 1;
   }
-  probe_slots(probe, kSlotCount);
+  probe_hashes(probe, first_hash, UINT64_MAX);
 }
 
-void Gatherer::probe_slots(Probe& probe, uint64_t end_slot) {
-  for (; probe.first_slot < end_slot; probe.first_slot = probe.end_slot) {
-    probe.end_slot =
+void Gatherer::probe_hashes(Probe& probe, uint64_t first_hash, uint64_t last_hash) {
+  do {
+    probe.first_hash = first_hash;
+    probe.last_hash =
         probe.query.needs_all_segments()
-            ? transport_.ownership.find_segment_end(probe.query.key, probe.first_slot, end_slot)
-            : end_slot;
+            ? transport_.ownership.find_segment_last_hash(probe.query.key, first_hash, last_hash)
+            : last_hash;
     transport_.router.send_to_key(probe.make_key(), probe);
-  }
+    first_hash = probe.last_hash + 1;
+  } while (probe.last_hash < last_hash);
 }
 
 }  // namespace canopy

@@ -17,8 +17,8 @@ struct Gather {
       false;  // A reader has counted this gather toward its fallback to a lock.
   PauseCommand pause = PauseCommand::kNone;
   bool is_complete = false;
-  std::vector<Segment> segments;  // Sorted once complete.
-  uint64_t covered_slot_count = 0;
+  std::vector<Segment> segments;    // Sorted once complete.
+  uint64_t covered_hash_count = 0;  // Wraps to 0 when `segments` cover the directory.
   RetransmitTimer timer;
   RemoteWait wait;
 };
@@ -50,8 +50,8 @@ class Gatherer {
   void finish_shared_gather(const Query& query);
   void retransmit_probes(Nanoseconds now_ns);
   void send_probes(const Ticket& ticket, Gather& gather);
-  // Sends `probe` to each owner of the slots [probe.first_slot, end_slot).
-  void probe_slots(Probe& probe, uint64_t end_slot);
+  // Sends `probe` to each owner of the name hashes [first_hash, last_hash].
+  void probe_hashes(Probe& probe, uint64_t first_hash, uint64_t last_hash);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

@@ -73,8 +73,9 @@ void GrantCache::handle_epoch_change() {
   next_deadline_ns_ = 0;
 }
 
-Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns) {
-  const size_t capacity = capacity_ + (fetches_.empty() ? 0 : kFetchReserveCount);
+Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks) {
+  const size_t capacity =
+      capacity_ + (fetches_.empty() && !has_deferred_tasks ? 0 : kFetchReserveCount);
   while (grants_.size() > capacity) {
     mark_trace_point("grant.evicted");
     handle_revocation(grants_.front().key);

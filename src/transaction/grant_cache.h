@@ -42,7 +42,8 @@ class GrantCache {
   void handle_epoch_change();
   // Retransmits, evicts, and drops old requests that no task waits for. Returns the time of the
   // next timer.
-  Nanoseconds finish_turn(Nanoseconds now_ns);
+  // Deferred tasks may have yet to use the grants that they fetched.
+  Nanoseconds finish_turn(Nanoseconds now_ns, bool has_deferred_tasks);
 
  private:
   struct Fetch {

@@ -22,6 +22,7 @@ void GrantIssuer::handle_request(std::string_view key, const GrantRequest& reque
     mark_trace_point("grant.issued");
     add_sharer(key, {request.sharer, request.ticket});
     reply.value = value;
+    transport_.context.budget.add_work(value.size());
     // The sharer needs the inode next. This overtakes the reply, so the two commits overlap.
     if (is_reference(value) && is_traversable(value)) {
       const auto reference = std::get<Reference>(decode_record(value));

@@ -7,21 +7,22 @@ namespace canopy {
 void ProbeResponder::handle_probe(Probe probe) {
   if (probe.query.kind == QueryKind::kRecord) return answer_record_probe(probe);
 
-  const uint64_t owned_end =
-      transport_.ownership.find_segment_end(probe.query.key, probe.first_slot, probe.end_slot);
-  if (owned_end < probe.end_slot && probe.query.needs_all_segments()) {
+  const uint64_t last_owned_hash = transport_.ownership.find_segment_last_hash(
+      probe.query.key, probe.first_hash, probe.last_hash);
+  if (last_owned_hash < probe.last_hash && probe.query.needs_all_segments()) {
     mark_trace_point("probe.split");
     Probe remainder = probe;
-    remainder.first_slot = owned_end;
+    remainder.first_hash = last_owned_hash + 1;
     transport_.router.send_to_key(remainder.make_key(), remainder);
   }
-  probe.end_slot = owned_end;
+  probe.last_hash = last_owned_hash;
   // Resumed writes run after this call, so they do not change what it reads.
   write_pauses_.apply_command(probe.query.key, std::exchange(probe.pause, PauseCommand::kNone));
 
   std::vector<EntryLock> locks;
-  Segment segment = read_segment(transport_.context.get_state(), probe.query, probe.first_slot,
-                                 probe.end_slot, probe.reader, locks);
+  Segment segment = read_segment(transport_.context.get_state(), probe.query, probe.first_hash,
+                                 probe.last_hash, probe.reader, locks);
+  transport_.context.budget.add_work(segment.count_bytes());
   if (!probe.awaited_locks) probe.awaited_locks = std::move(locks);
   std::erase_if(*probe.awaited_locks, [&](const EntryLock& lock) {
     return records_.find_lock_holder(lock.key) != lock.holder;
@@ -40,6 +41,7 @@ void ProbeResponder::answer_record_probe(const Probe& probe) {
   }
   Segment segment;
   segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
+  transport_.context.budget.add_work(segment.count_bytes());
   transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, std::move(segment)});
 }
 

@@ -8,7 +8,7 @@
 
 namespace canopy {
 
-// Addressed to the record, or to the first of the slots [first_slot, end_slot).
+// Addressed to the record, or to the first of the name hashes [first_hash, last_hash].
 struct Probe {
   static constexpr KeyedType kType = KeyedType::kProbe;
   ShardId requester = 0;
@@ -16,16 +16,16 @@ struct Probe {
   TransactionId reader;
   Query query;
   PauseCommand pause = PauseCommand::kNone;
-  uint64_t first_slot = 0;
-  uint64_t end_slot = 0;
+  uint64_t first_hash = 0;
+  uint64_t last_hash = 0;
   // The locks that the probe found on arrival. It waits for no later one, so it cannot starve.
   std::optional<std::vector<EntryLock>> awaited_locks;
 
   std::string make_key() const {
-    return query.kind == QueryKind::kRecord ? query.key : make_slot(query.key, first_slot);
+    return query.kind == QueryKind::kRecord ? query.key : make_hash_boundary(query.key, first_hash);
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(Probe, requester, ticket, reader, query, pause, first_slot, end_slot,
+CANOPY_EXTENSIBLE_FIELDS(Probe, requester, ticket, reader, query, pause, first_hash, last_hash,
                          awaited_locks)
 
 struct ProbeReply {
@@ -45,7 +45,7 @@ class ProbeResponder {
         records_(records),
         write_pauses_(write_pauses) {}
 
-  // Answers for the slots that this shard owns, and passes the rest on.
+  // Answers for the hashes that this shard owns, and passes the rest on.
   void handle_probe(Probe probe);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -9,6 +10,7 @@ namespace {
 
 // A later logical time would keep its record from expiring.
 constexpr uint64_t kMaxLeadMs = 3'600'000;
+constexpr size_t kVisitsPerInsertion = 4;  // In time.
 constexpr size_t kMinRebuiltIndexSize = 16 << 10;
 
 // Visits `items` in order, and overlaps the cache misses on their records in Table::kRetry.
@@ -56,10 +58,49 @@ bool RetryTable::is_in_window(uint64_t logical_time_ms) const {
 
 void RetryTable::index_ranges(std::vector<KeyRange> ranges) {
   index_.set_ranges(std::move(ranges));
-  rebuild_index();
+  restart_index();
+}
+
+void RetryTable::advance_index(size_t record_count) {
+  if (!scan_cursor_) return;
+  const size_t initial_count = index_.get_added_count();
+  size_t visited_count = 0;
+  scan_cursor_ = context_.get_state().scan_table(
+      Table::kRetry, *scan_cursor_, [&](std::string_view lane_key, std::string_view value) {
+        index_.add_lane(lane_key, decode<RetryRecord>(value).anchor);
+        return ++visited_count + kVisitsPerInsertion * (index_.get_added_count() - initial_count) <
+               record_count;
+      });
+  if (scan_cursor_) mark_trace_point("retry.paused_scan");
+}
+
+bool RetryTable::limit_range(KeyRange& range, size_t record_count) const {
+  const std::optional<std::string_view> anchor = index_.find_anchor_after(range, record_count);
+  if (!anchor) return false;
+  const bool is_first = *anchor == range.begin;
+  range.end = is_first ? std::min(range.end, get_prefix_range(*anchor).end) : std::string(*anchor);
+  return is_first;
+}
+
+std::vector<KeyValue> RetryTable::copy_records(std::string_view anchor, size_t record_count,
+                                               bool& has_more) {
+  std::vector<KeyValue> records;
+  has_more =
+      record_count == index_.remove_lanes(anchor, record_count, [&](std::string_view lane_key) {
+        const auto value = context_.get_state().find_value(Table::kRetry, lane_key);
+        if (!value) return true;
+        const auto record = decode<RetryRecord>(*value);
+        if (record.anchor != anchor) return true;
+        // A pending record would never expire if the export were cancelled.
+        if (record.response.empty()) return false;
+        records.push_back({std::string(lane_key), std::string(*value)});
+        return true;
+      });
+  return records;
 }
 
 std::vector<KeyValue> RetryTable::export_records(const KeyRange& range) {
+  CHECK_INVARIANT(is_index_complete(), "shard={} exports during a scan", context_.shard);
   const std::vector<std::string_view> lane_keys = index_.extract_lane_keys(range);
   std::vector<KeyValue> records;
   visit_with_prefetch(
@@ -112,17 +153,12 @@ void RetryTable::index_record(std::string_view lane_key, std::string_view anchor
   index_.add_lane(lane_key, anchor);
   // Overwritten records stay in the index, without bound while an importer is unavailable.
   const uint64_t record_count = context_.get_state().get_record_count(Table::kRetry);
-  if (index_.get_added_count() > kMinRebuiltIndexSize + 4 * record_count) rebuild_index();
+  if (index_.get_added_count() > kMinRebuiltIndexSize + 4 * record_count) restart_index();
 }
 
-void RetryTable::rebuild_index() {
+void RetryTable::restart_index() {
   index_.clear_lanes();
-  if (!index_.has_ranges()) return;
-  context_.get_state().scan_table(Table::kRetry, {},
-                                  [&](std::string_view lane_key, std::string_view value) {
-                                    index_.add_lane(lane_key, decode<RetryRecord>(value).anchor);
-                                    return true;
-                                  });
+  scan_cursor_ = index_.has_ranges() ? std::optional<std::string>("") : std::nullopt;
 }
 
 }  // namespace canopy

@@ -31,11 +31,21 @@ class RetryTable {
   // Whether the absence of a record proves that a request of this time has not been executed.
   bool is_in_window(uint64_t logical_time_ms) const;
 
-  // Indexes by anchor the present and future records in the disjoint `ranges`. Scans the table
-  // unless `ranges` is empty; the table has no permanent index because every mutation would have to
-  // update it.
+  // Starts to index by anchor the present and future records in the disjoint `ranges`. That takes a
+  // scan of the table; it has no permanent index because every mutation would have to update it.
   void index_ranges(std::vector<KeyRange> ranges);
-  // Removes and returns the records whose anchor is in `range`, which must be indexed.
+  bool is_index_complete() const { return !scan_cursor_; }
+  // Continues the scan for about `record_count` records.
+  void advance_index(size_t record_count);
+
+  // The following calls require a complete index, in which `range` lies.
+  // Lowers `range.end` so that at most `record_count` records have their anchor in `range`, unless
+  // `range.begin` alone is the anchor of more. Returns whether it is.
+  bool limit_range(KeyRange& range, size_t record_count) const;
+  // Returns completed records of `anchor` that export_records will then omit. They stay in the
+  // table until they expire. Sets `has_more` if it stopped at `record_count`.
+  std::vector<KeyValue> copy_records(std::string_view anchor, size_t record_count, bool& has_more);
+  // Removes and returns the records whose anchor is in `range`.
   std::vector<KeyValue> export_records(const KeyRange& range);
   void import_records(const std::vector<KeyValue>& records);
 
@@ -45,12 +55,13 @@ class RetryTable {
  private:
   std::optional<RetryRecord> find_by_key(std::string_view lane_key) const;
   void index_record(std::string_view lane_key, std::string_view anchor);
-  void rebuild_index();
+  void restart_index();
 
   ShardContext& context_;
   ShardClocks& clocks_;
   const Nanoseconds retention_ns_;
   AnchorIndex index_;
+  std::optional<std::string> scan_cursor_;  // Set while `index_` is incomplete.
   ByteBuffer value_buffer_;
   TableSweeper sweeper_{context_.store, Table::kRetry};
 };

@@ -13,9 +13,9 @@ constexpr size_t kMaxSegmentBytes = 2 << 20;  // Reached only by entries with la
 void read_entries(const StateStore& state, const Query& query, Segment& segment) {
   size_t byte_count = 0;
   state.scan_directory(
-      Table::kEntry, query.key, std::max(query.first_hash, segment.first_slot << 32),
+      Table::kEntry, query.key, segment.first_hash,
       [&](uint64_t hash, std::string_view name, std::string_view value) {
-        if (get_hash32(hash) >= segment.end_slot) return false;
+        if (hash > segment.last_hash) return false;
         // The hash is the cookie, so a page cannot end between names with equal hashes.
         if ((segment.entries.size() >= query.limit || byte_count >= kMaxSegmentBytes) &&
             hash != segment.entries.back().hash) {
@@ -40,36 +40,42 @@ bool is_certain(const Segment& segment, const ScannedEntry& entry) {
 DirectoryScan make_partial_page(Segment& segment) {
   std::erase_if(segment.entries,
                 [&](const ScannedEntry& entry) { return !is_certain(segment, entry); });
-  // The end of the last slot wraps to 0.
+  // The end of the last segment wraps to 0.
   return {Consistency::kAtomic, 0, std::move(segment.entries),
-          segment.locked_hash.value_or(segment.next_hash.value_or(segment.end_slot << 32))};
+          segment.locked_hash.value_or(segment.next_hash.value_or(segment.last_hash + 1))};
 }
 
 }  // namespace
 
-Segment read_segment(const StateStore& state, const Query& query, uint64_t first_slot,
-                     uint64_t end_slot, const TransactionId& reader,
+size_t Segment::count_bytes() const {
+  size_t byte_count = 0;
+  for (const ScannedEntry& entry : entries) byte_count += entry.name.size() + entry.value.size();
+  return byte_count;
+}
+
+Segment read_segment(const StateStore& state, const Query& query, uint64_t first_hash,
+                     uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks) {
   const std::string& placement = query.key;
-  Segment segment{first_slot, end_slot, get_directory_time(state, placement)};
+  Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
   if (query.limit > 0) read_entries(state, query, segment);
 
   locks.clear();
   if (state.get_record_count(Table::kLock) == 0) return segment;
-  const std::string end =
-      end_slot == kSlotCount ? get_prefix_range(placement).end : make_slot(placement, end_slot);
-  state.scan_range(Table::kLock, make_slot(placement, first_slot), end,
-                   [&](std::string_view key, std::string_view value) {
-                     const KeyParts parts = split_record_key(key);
-                     if (parts.placement.size() != placement.size() ||
-                         parts.kind != KeyKind::kEntry || parts.hash < query.first_hash) {
-                       return true;
-                     }
-                     if (segment.next_hash && parts.hash > *segment.next_hash) return false;
-                     const auto holder = decode<TransactionId>(value);
-                     if (holder != reader) locks.push_back({std::string(key), holder});
-                     return true;
-                   });
+  const std::string end = last_hash == UINT64_MAX ? get_prefix_range(placement).end
+                                                  : make_hash_boundary(placement, last_hash + 1);
+  state.scan_range(
+      Table::kLock, make_hash_boundary(placement, first_hash), end,
+      [&](std::string_view key, std::string_view value) {
+        const KeyParts parts = split_record_key(key);
+        if (parts.placement.size() != placement.size() || parts.kind != KeyKind::kEntry) {
+          return true;
+        }
+        if (segment.next_hash && parts.hash > *segment.next_hash) return false;
+        const auto holder = decode<TransactionId>(value);
+        if (holder != reader) locks.push_back({std::string(key), holder});
+        return true;
+      });
   if (!locks.empty()) segment.locked_hash = split_record_key(locks.front().key).hash;
   return segment;
 }

@@ -1,4 +1,4 @@
-// Reads of a directory's entries. A segment is a run of its slots that one shard owns.
+// Reads of a directory's entries. A segment is a run of its name hashes that one shard owns.
 #pragma once
 
 #include <optional>
@@ -39,8 +39,8 @@ CANOPY_FIELDS(ScannedEntry, hash, name, value)
 
 // One shard's atomic answer to a query.
 struct Segment {
-  uint64_t first_slot = 0;
-  uint64_t end_slot = 0;
+  uint64_t first_hash = 0;
+  uint64_t last_hash = 0;
   Nanoseconds time_ns = 0;
   std::vector<ScannedEntry> entries;
   std::optional<uint64_t> next_hash;  // Of the first entry beyond the limit.
@@ -48,8 +48,9 @@ struct Segment {
       locked_hash;  // Of the first locked name, from which entries are in doubt.
 
   bool operator==(const Segment&) const = default;
+  size_t count_bytes() const;
 };
-CANOPY_EXTENSIBLE_FIELDS(Segment, first_slot, end_slot, time_ns, entries, next_hash, locked_hash)
+CANOPY_EXTENSIBLE_FIELDS(Segment, first_hash, last_hash, time_ns, entries, next_hash, locked_hash)
 
 struct EntryLock {
   std::string key;
@@ -57,10 +58,11 @@ struct EntryLock {
 };
 CANOPY_FIELDS(EntryLock, key, holder)
 
-// Reads the owned slots [first_slot, end_slot). Sets `locks` to the locks on names in the part that
-// was read, except for those of `reader`.
-Segment read_segment(const StateStore& state, const Query& query, uint64_t first_slot,
-                     uint64_t end_slot, const TransactionId& reader, std::vector<EntryLock>& locks);
+// Reads the owned hashes [first_hash, last_hash]. Sets `locks` to the locks on names in the part
+// that was read, except for those of `reader`.
+Segment read_segment(const StateStore& state, const Query& query, uint64_t first_hash,
+                     uint64_t last_hash, const TransactionId& reader,
+                     std::vector<EntryLock>& locks);
 
 enum class Consistency : uint8_t {
   kAtomic,       // The result held at one instant while the segments were read.

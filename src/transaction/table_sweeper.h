@@ -19,10 +19,12 @@ class TableSweeper {
     if (now_ns < next_slice_ns_) return next_slice_ns_;
     std::vector<std::string> garbage_keys;
     size_t visited_count = 0;
+    size_t byte_count = 0;
     const auto cursor = store_.get_state().scan_table(
         table_, cursor_, [&](std::string_view key, std::string_view value) {
           if (is_garbage(key, value)) garbage_keys.emplace_back(key);
-          return ++visited_count < kSliceRecordCount;
+          byte_count += value.size();
+          return ++visited_count < kSliceRecordCount && byte_count < kSliceBytes;
         });
     for (const std::string& key : garbage_keys) store_.erase_record(table_, key);
     cursor_ = cursor.value_or("");
@@ -32,6 +34,7 @@ class TableSweeper {
 
  private:
   static constexpr size_t kSliceRecordCount = 512;
+  static constexpr size_t kSliceBytes = 256 << 10;
   static constexpr Nanoseconds kSliceIntervalNs = 2 * kMillisecond;
 
   LoggedStore& store_;

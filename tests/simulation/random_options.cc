@@ -30,6 +30,7 @@ class SettingRandomizer {
 void vary_shard_settings(SettingRandomizer& randomizer, ShardSettings& shard) {
   VARY_SETTING(shard.migration.handoff_record_count, 1, 1, 2, 8);
   VARY_SETTING(shard.migration.handoff_window_bytes, 1, 1, 500);
+  VARY_SETTING(shard.migration.retry_scan_record_count, 1, 10);
   VARY_SETTING(shard.transaction.grant_cache_capacity, 1, 2, 8);
   VARY_SETTING(shard.transaction.optimistic_read_count, 1);
   VARY_SETTING(shard.retransmit_interval_ns, 2 * kMillisecond, 300 * kMillisecond);
@@ -59,6 +60,7 @@ void vary_replication_settings(SettingRandomizer& randomizer, ReplicationSetting
   VARY_SETTING(replication.window_bytes, 100, 4000);
   VARY_SETTING(replication.retained_log_bytes, 100, 4000);
   VARY_SETTING(replication.slice_bytes, 100, 1000);
+  VARY_SETTING(replication.fragment_bytes, 200, 5000);
   // A deferred task runs only when it is awaited, as on the slowest possible thread.
   replication.start_apply_task = [](std::function<void()> task) {
     return std::async(std::launch::deferred, std::move(task));
@@ -73,6 +75,10 @@ void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server)
   VARY_SETTING(server.log.checkpoint_log_bytes, 1, 64 << 10, 512 << 10);
   VARY_SETTING(server.log.checkpoint_slice_bytes, 100, 1000);
   VARY_SETTING(server.log.segment_bytes, 16 << 10, 64 << 10);
+  VARY_SETTING(server.work.turn_bytes, 1, 500, 4000);
+  VARY_SETTING(server.work.uncommitted_bytes, 1, 4000);
+  server.shard.migration.handoff_table_bytes =
+      std::min<uint64_t>(server.shard.migration.handoff_table_bytes, server.work.turn_bytes);
   VARY_SETTING(server.hold_timeout_ns, kMillisecond);
   VARY_SETTING(server.max_pending_bytes, 500);
   VARY_SETTING(server.shard.transaction.max_client_waiting_bytes, 3000);

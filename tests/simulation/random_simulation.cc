@@ -36,6 +36,19 @@ void check_outcomes(const SimulatedCluster& cluster, TracePointCounts& counts) {
   }
 }
 
+// The input, the tasks and the handoffs of a turn each have a limit, which their last step exceeds.
+void check_entry_sizes(SimulatedCluster& cluster) {
+  constexpr uint64_t kLastStepsBytes = 100 << 10;  // Several of the workload's largest records.
+  const uint64_t limit = 10 * cluster.get_options().server.work.turn_bytes + kLastStepsBytes;
+  for (ServerId server = 0; server < cluster.get_server_count(); ++server) {
+    const Server* process = cluster.find_server(server);
+    const uint64_t size = process == nullptr ? 0 : process->get_status().max_entry_bytes;
+    if (size <= limit) continue;
+    throw SimulationFailure(
+        fmt::format("oversized log entry: server={} size={} limit={}", server, size, limit));
+  }
+}
+
 // Each forward of a request names a higher generation than the previous one.
 void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
   uint64_t max_generation = 0;
@@ -80,10 +93,12 @@ SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
     workload.start_round(duration_ns);
     faults.start_round(duration_ns);
     cluster.run_for(duration_ns);
+    check_entry_sizes(cluster);
   }
   faults.stop_faults();
   wait_for_workload(cluster, workload);
   wait_until_quiescent(cluster);
+  check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);
   verify_cluster(cluster);
 

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxPlacementCount = 12;
 constexpr size_t kMaxScatteredCount = 24;
+// The bulk workers below it publish files with a large xattr, each through one temporary name.
+constexpr std::string_view kSpoolDirectory = "/spool";
+constexpr size_t kPublishedXattrSize = 10'000;
 constexpr int64_t kSliceCount = 16;
 constexpr int64_t kSliceSize = kSlotCount / kSliceCount;
 
@@ -48,6 +51,15 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
   if (has_bulk_directory) {
     add_workers(random_.draw_between(1, 6), "/bulk");
     setup_requests.push_back(make_mkdir("/bulk", 0777));
+  }
+  if (random_.draw_percent(12)) {
+    // In one directory, they would leave the checker too many orders for a concurrent listing.
+    for (int count = random_.draw_element({2, 20}); count > 0; --count) {
+      const std::string directory = fmt::format("{}/{}", kSpoolDirectory, count);
+      add_workers(1, directory);
+      workers_.back().planned_requests = {make_mkdir(directory, 0777)};
+    }
+    setup_requests.push_back(make_mkdir(std::string(kSpoolDirectory), 0777));
   }
   for (const Request& request : setup_requests) {
     handle_response(workers_[0], request, cluster.execute_request(request));
@@ -117,12 +129,19 @@ void RandomWorkload::schedule_request(Worker& worker) {
 
 void RandomWorkload::plan_bulk_requests(Worker& worker) {
   std::deque<Request>& planned = worker.planned_requests;
-  if (random_.draw_percent(4)) {
+  const bool is_publisher = worker.bulk_directory.starts_with(kSpoolDirectory);
+  if (!is_publisher && random_.draw_percent(4)) {
     planned.push_back(make_request(Operation::kReaddir, worker.bulk_directory));
     planned.back().limit = random_.draw_element({0, 10, 50});
     return;
   }
   const std::string path = fmt::format("{}/file{}", worker.bulk_directory, ++bulk_file_count_);
+  if (is_publisher) {
+    const std::string temporary = worker.bulk_directory + "/tmp";
+    planned = {make_create(temporary), make_set_xattr(temporary, kPublishedXattrSize),
+               make_link(temporary, path), make_unlink(temporary), make_chmod(path, 0600)};
+    return;
+  }
   planned.push_back(make_create(path));
   if (random_.draw_percent(30)) planned.push_back(make_rename(path, path + ".done"));
 }

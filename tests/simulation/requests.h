@@ -32,6 +32,13 @@ inline Request make_chmod(const std::string& path, uint32_t mode) {
       .operation = Operation::kSetattr, .location = {{}, path}, .flags = kSetMode, .mode = mode};
 }
 
+inline Request make_set_xattr(const std::string& path, size_t size) {
+  return {.operation = Operation::kSetXattr,
+          .location = {{}, path},
+          .name = "user.a",
+          .value = std::string(size, 'x')};
+}
+
 inline Request make_symlink(const std::string& target, const std::string& path) {
   return {.operation = Operation::kSymlink, .location = {{}, path}, .value = target};
 }

@@ -227,6 +227,8 @@ std::string describe_cause(const BlockedRequest& request) {
                             : "shard " + shards + " has not granted a record of the path";
     case WaitCause::kGrantRelease:
       return "shard " + shards + " has not released its copy of a record";
+    case WaitCause::kBacklog:
+      return "it is queued behind the work of other requests";
     case WaitCause::kRecovery:
       break;
   }

@@ -31,6 +31,8 @@ void ProtocolState::add_channel_messages(std::string_view messages) {
     const auto type = decoder.read<PeerMessageType>();
     if (type == PeerMessageType::kHandoff) {
       add_handoff(decoder.read<Handoff>());
+    } else if (type == PeerMessageType::kRetryRecordCopy) {
+      decoder.read<RetryRecordCopy>();
     } else if (type == PeerMessageType::kKeyed) {
       add_keyed_message(decoder.read<KeyedMessage>());
     } else {
@@ -73,7 +75,7 @@ void ProtocolState::add_transaction(std::string_view encoded) {
 void ProtocolState::add_parked_record(ShardId shard, const KeyValue& record) {
   if (record.key.starts_with(kParkedTransactionPrefix)) return add_transaction(record.value);
   const auto message = decode<KeyedMessage>(record.value);
-  held_keys_.emplace_back(shard, message.key);
+  held_messages_.emplace_back(shard, message.key, message.generation);
   add_keyed_message(message);
 }
 
@@ -120,8 +122,10 @@ std::vector<FsckProblem> ProtocolState::find_problems() const {
   std::vector<FsckProblem> problems = check_ownership(std::move(rows));
   check_locks(problems);
   const KeyRangeSet moving_keys(handoff_rows_);
-  for (const auto& [shard, key] : held_keys_) {
-    if (moving_keys.contains(key)) continue;
+  for (const auto& [shard, key, generation] : held_messages_) {
+    if (moving_keys.contains(key) ||
+        is_routable(range_maps_[shard].find_owner(key), shard, generation))
+      continue;
     problems.push_back({ProblemKind::kLeftoverTransaction,
                         fmt::format("shard {} holds a message for key {}, which is in no handoff",
                                     shard, format_key(key))});

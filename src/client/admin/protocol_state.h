@@ -54,7 +54,8 @@ class ProtocolState {
   // Unlock.
   std::set<std::pair<std::string, std::string>> locks_;
   std::set<std::pair<std::string, std::string>> claims_;
-  std::vector<std::pair<ShardId, std::string>> held_keys_;  // Of messages that await a handoff.
+  // The shard, key and generation of each message that has waited for a handoff.
+  std::vector<std::tuple<ShardId, std::string, uint64_t>> held_messages_;
 };
 
 }  // namespace canopy

@@ -25,7 +25,8 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   const bool is_device = S_ISCHR(mode) || S_ISBLK(mode);
   const bool is_whiteout = S_ISCHR(mode) && context.request.device == 0;
   if (is_device && !is_whiteout && !is_root(user)) return {EPERM};
-  if (context.execution.is_full_at(key)) return {ENOSPC};
+  if (context.execution.is_full_at(key) || context.execution.has_too_many_collisions(key))
+    return {ENOSPC};
 
   uint32_t gid = user.gid;
   if ((directory.inode.attributes.mode & S_ISGID) != 0) {

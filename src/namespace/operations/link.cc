@@ -19,7 +19,9 @@ Status execute_link(OperationContext& context) {
   // share, without locking it. An error in the source path still takes precedence.
   Result<NewName> name = resolve_new_name(context, context.request.destination, false);
   if (name.get_status().error == kBlocked) return name.get_status();
-  if (name.get_status().is_ok() && context.execution.is_full_at(name.get_value().key)) {
+  if (name.get_status().is_ok() &&
+      (context.execution.is_full_at(name.get_value().key) ||
+       context.execution.has_too_many_collisions(name.get_value().key))) {
     name = Status{ENOSPC};
   }
   if (!name.get_status().is_ok()) context.execution.declare_read_only();

@@ -139,8 +139,9 @@ Status execute_rename(OperationContext& context) {
   if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
     return {};
   RETURN_IF_ERROR(check_permissions(context, source, destination));
-  if (!destination.node && execution.is_full_at(destination.entry.key) &&
-      !execution.is_full_at(source.entry.key)) {
+  if (!destination.node &&
+      (execution.has_too_many_collisions(destination.entry.key) ||
+       (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {
     return {ENOSPC};
   }
 

@@ -114,13 +114,17 @@ enum RequestFlag : uint32_t {
   kSetAtimeNow = 1U << 13,
   kSetMtimeNow = 1U << 14,
   // The caller opened the file for writing, so kSetSize and kSetMtimeNow need no permission.
+  // With a client key, that does not extend to a file that only root may write.
   kOpenForWriting = 1U << 15,
-  // Only for `canopy mount`. kCreate: the new file may get an object in the data directory.
+  // Only for `canopy mount`. kCreate: the new file may get an object in the data directory, and
+  // `value` may hold its first writer. kSetattr: has no effect on a file with writers, unless
+  // `value` holds a SettleContents that has no conflict.
   kWithContents = 1U << 16,
   // Only for `canopy mount`. kStat: looks up each name of a relative path, follows no symlink, and
   // returns in `entries` the results before the first failure.
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
+  kIsRootSquashed = 1U << 18,  // The servers set it for a client key.
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
 
@@ -154,6 +158,11 @@ struct Attributes {
   int64_t atime_ns = 0;  // Reads do not update it (noatime).
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  // The rest is 0 unless a mount has opened the regular file for writing. See docs/mount.md.
+  uint64_t block_count = 0;      // The object's st_blocks. Not 0 if it has an object and a size.
+  uint64_t content_version = 0;  // Rises whenever a mount stores the size and mtime.
+  // While not 0, mounts may have written more than the size, mtime and ctime reflect.
+  uint32_t writer_count = 0;
 
   bool operator==(const Attributes&) const = default;
 };

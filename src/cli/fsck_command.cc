@@ -4,12 +4,15 @@
 #include "bench/tsv_file.h"
 #include "cli/client_session.h"
 #include "client/admin/fsck.h"
+#include "fuse/object_checker.h"
 
 namespace canopy {
 namespace {
 
 struct FsckArguments {
   bool is_json = false;
+  std::filesystem::path data_directory;
+  bool settles_sizes = false;
 };
 
 ReportJson make_fsck_json(const FsckReport& report) {
@@ -44,8 +47,16 @@ void print_fsck_text(ClientSession& session, const FsckReport& report) {
                   report.matching_replica_count));
 }
 
+FsckReport check_cluster(ClientSession& session, const FsckArguments& arguments) {
+  if (arguments.data_directory.empty()) return run_fsck(session.get_client());
+  const fuse::DataDirectory data(arguments.data_directory, session.get_identity().cluster_id,
+                                 /*creates_subdirectory=*/false);
+  fuse::ObjectChecker checker(session.get_client(), data, arguments.settles_sizes);
+  return run_fsck(session.get_client(), &checker);
+}
+
 void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
-  const FsckReport report = run_fsck(session.get_client());
+  const FsckReport report = check_cluster(session, arguments);
   arguments.is_json ? session.print_json(make_fsck_json(report)) : print_fsck_text(session, report);
   if (report.problems.empty()) return;
   throw CommandError(ExitCode::kInconsistent,
@@ -53,8 +64,17 @@ void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
 }
 
 void add_fsck_command(CLI::App& program, const GlobalOptions& global_options) {
-  SessionCommands<FsckArguments>{&program, &global_options}.add_report(
-      "fsck", "Check the ownership, the tree and the replicas; changes nothing", run_fsck_command);
+  const SessionCommands<FsckArguments> commands{&program, &global_options};
+  CLI::App* command = commands.add_report(
+      "fsck", "Check the ownership, the tree and the replicas; changes nothing without --settle",
+      run_fsck_command);
+  CLI::Option* data_directory = command->add_option(
+      "--data-directory", commands.arguments->data_directory,
+      "Also compare the files with their objects in the mounts' data directory");
+  command
+      ->add_flag("--settle", commands.arguments->settles_sizes,
+                 "Give each file the size of its object")
+      ->needs(data_directory);
 }
 
 const CommandGroup kFsckCommand(add_fsck_command);

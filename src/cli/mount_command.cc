@@ -19,6 +19,7 @@ struct MountArguments {
   std::string data_directory;
   std::string subtree = "/";
   uint32_t session_timeout_s = 30;
+  std::string passthrough = "on";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
 };
@@ -33,6 +34,12 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       .add_option("--session-timeout", arguments.session_timeout_s,
                   "Seconds without contact until this mount loses its locks")
       ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  command
+      .add_option("--passthrough", arguments.passthrough,
+                  "Let the kernel read and map a local data directory; an expired lock then stops "
+                  "only writes")
+      ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
   command.add_option("--subtree", arguments.subtree, "Directory of the cluster to mount")
       ->check([](const std::string& path) {
@@ -95,8 +102,11 @@ void run_mount_command(MountArguments arguments) {
         "a key that is confined to a subtree cannot mount; use an unconfined key with --subtree");
   }
   const fuse::MountOptions options{std::filesystem::canonical(arguments.mount_point),
-                                   arguments.data_directory, arguments.session_timeout_s * kSecond,
-                                   std::move(fuse_options), arguments.subtree};
+                                   arguments.data_directory,
+                                   arguments.session_timeout_s * kSecond,
+                                   std::move(fuse_options),
+                                   arguments.subtree,
+                                   arguments.passthrough == "on"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   try {
     fuse::run_mount(configuration, options, [&] {

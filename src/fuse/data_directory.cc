@@ -3,7 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
 
 #include "io/files.h"
 #include "io/random.h"
@@ -11,25 +16,69 @@
 namespace canopy::fuse {
 namespace {
 
-// An inode number is a counter and a 16-bit shard, so a directory holds at most 16,384 objects.
-std::filesystem::path make_object_path(uint64_t inode_number) {
+namespace fs = std::filesystem;
+
+constexpr char kGroupPrefix = 'g';
+
+// An inode number is a counter and a 16-bit shard. Consecutive ones of a shard go to 256
+// directories, each of which gets 1,024 objects per shard.
+fs::path make_object_path(uint64_t inode_number) {
+  return fmt::format("./{}{:x}/{:02x}/{}", kGroupPrefix, inode_number >> 34,
+                     ((inode_number >> 16) + 37 * inode_number) & 0xff, inode_number);
+}
+
+// Where format 1 of the data directory has its objects. They stay there.
+fs::path make_first_layout_path(uint64_t inode_number) {
   return fmt::format("./{:x}/{:x}/{}", inode_number & 0xffff, inode_number >> 30, inode_number);
 }
 
+bool has_first_layout(const fs::path& root) {
+  return std::any_of(fs::directory_iterator(root), {}, [](const fs::directory_entry& entry) {
+    return entry.is_directory() && !entry.path().filename().native().starts_with(kGroupPrefix);
+  });
+}
+
+StorageKind read_storage_kind(const FileDescriptor& directory) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<uint32_t, 7> kLocalTypes{
+      EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+      TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, kZfsMagic};
+  struct statfs usage {};
+  check_system_call(fstatfs(directory.get(), &usage), "statfs of the data directory");
+  const auto type = static_cast<uint32_t>(usage.f_type);
+  if (type == NFS_SUPER_MAGIC) return StorageKind::kNfs;
+  return std::ranges::count(kLocalTypes, type) > 0 ? StorageKind::kLocal : StorageKind::kOther;
+}
+
 // The target of a symlink is created atomically, so concurrent first mounts agree on it.
-uint64_t read_or_create_id(const std::filesystem::path& link) {
+uint64_t read_or_create_id(const fs::path& link) {
   if (symlink(std::to_string(generate_random_id()).c_str(), link.c_str()) < 0 && errno != EEXIST)
     check_system_call(-1, link.native());
   uint64_t id = 0;
-  if (absl::SimpleAtoi(std::filesystem::read_symlink(link).native(), &id)) return id;
+  if (absl::SimpleAtoi(fs::read_symlink(link).native(), &id)) return id;
   throw std::system_error(EINVAL, std::generic_category(), link.native() + " is not a number");
+}
+
+Status fill_with_zeros(const FileDescriptor& object, uint64_t size) {
+  RETURN_IF_ERROR(get_call_status(ftruncate(object.get(), size)));
+  const std::array<timespec, 2> times{};
+  RETURN_IF_ERROR(get_call_status(futimens(object.get(), times.data())));
+  return get_call_status(fsync(object.get()));
 }
 
 }  // namespace
 
-DataDirectory::DataDirectory(const std::filesystem::path& path, uint64_t cluster_id)
+Result<ObjectState> read_object_state(int descriptor, const char* path) {
+  struct statx state {};
+  RETURN_IF_ERROR(get_call_status(statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
+                                        STATX_SIZE | STATX_BLOCKS | STATX_MTIME, &state)));
+  return ObjectState{state.stx_size, state.stx_blocks,
+                     state.stx_mtime.tv_sec * kSecond + state.stx_mtime.tv_nsec};
+}
+
+DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory)
     : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
-  if (mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+  if (creates_subdirectory && mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     check_system_call(-1, "data directory " + path.native());
   root_ = open_file(path_, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
   struct stat attributes {};
@@ -40,39 +89,92 @@ DataDirectory::DataDirectory(const std::filesystem::path& path, uint64_t cluster
         fmt::format("{} must have mode 0700 and belong to uid {}", path_.native(), geteuid()));
   }
   id_ = read_or_create_id(path_ / "id");
+  storage_kind_ = read_storage_kind(root_);
+  has_first_layout_ = has_first_layout(path_);
   check_system_call(fsync(root_.get()), path_.native());
   check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());
 }
 
-Result<FileDescriptor> DataDirectory::open_path(const std::filesystem::path& path,
-                                                int flags) const {
+Result<FileDescriptor> DataDirectory::open_path(const fs::path& path, int flags) const {
   const int descriptor = openat(root_.get(), path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
   RETURN_IF_ERROR(get_call_status(descriptor));
   return FileDescriptor(descriptor);
 }
 
-Result<FileDescriptor> DataDirectory::open_object(uint64_t inode_number) const {
-  return open_path(make_object_path(inode_number), O_RDWR);
+Result<FileDescriptor> DataDirectory::open_object_path(const fs::path& path, int flags) const {
+  return open_path(path, storage_kind_ == StorageKind::kNfs ? flags | O_DIRECT : flags);
+}
+
+template <typename T>
+Result<T> DataDirectory::access_object(uint64_t inode_number,
+                                       absl::FunctionRef<Result<T>(const fs::path&)> access) const {
+  const fs::path path = make_object_path(inode_number);
+  Result<T> result = access(path);
+  if (result.get_status().error == ENOENT && has_first_layout_)
+    result = access(make_first_layout_path(inode_number));
+  if (result.get_status().error != ENOENT || storage_kind_ == StorageKind::kLocal) return result;
+  // NFS remembers that a name is absent until it sees a change of the directory.
+  fs::path directory;
+  for (const fs::path& name : path.parent_path())
+    RETURN_IF_ERROR(read_object_state(root_.get(), (directory /= name).c_str()).get_status());
+  return access(path);
+}
+
+Result<FileDescriptor> DataDirectory::open_object(uint64_t inode_number, bool is_writable) const {
+  return access_object<FileDescriptor>(inode_number, [&](const fs::path& path) {
+    return open_object_path(path, is_writable ? O_RDWR : O_RDONLY);
+  });
+}
+
+Result<std::optional<ObjectState>> DataDirectory::find_object(uint64_t inode_number) const {
+  Result<ObjectState> state = access_object<ObjectState>(inode_number, [&](const fs::path& path) {
+    return read_object_state(root_.get(), path.c_str());
+  });
+  if (state.get_status().error == ENOENT) return std::optional<ObjectState>();
+  RETURN_IF_ERROR(state.get_status());
+  return std::optional(state.get_value());
+}
+
+fs::path DataDirectory::find_object_path(uint64_t inode_number) const {
+  Result<fs::path> result = find_relative_path(inode_number);
+  return result.get_status().is_ok() ? (path_ / result.get_value()).lexically_normal() : fs::path();
+}
+
+Result<fs::path> DataDirectory::find_relative_path(uint64_t inode_number) const {
+  return access_object<fs::path>(inode_number, [&](const fs::path& path) -> Result<fs::path> {
+    RETURN_IF_ERROR(get_call_status(faccessat(root_.get(), path.c_str(), F_OK, 0)));
+    return path;
+  });
+}
+
+Result<FileDescriptor> DataDirectory::create_path(const fs::path& path) const {
+  Result<FileDescriptor> object = open_object_path(path, O_RDWR | O_CREAT);
+  if (object.get_status().error != ENOENT) return object;
+  for (const auto& directory : {path.parent_path().parent_path(), path.parent_path()}) {
+    if (mkdirat(root_.get(), directory.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+      return get_call_status(-1);
+  }
+  return open_object_path(path, O_RDWR | O_CREAT);
 }
 
 Result<FileDescriptor> DataDirectory::create_object(uint64_t inode_number, uint64_t size) const {
-  const std::filesystem::path path = make_object_path(inode_number);
-  Result<FileDescriptor> object = open_path(path, O_RDWR | O_CREAT | O_EXCL);
-  if (object.get_status().error == ENOENT) {
-    for (const auto& directory : {path.parent_path().parent_path(), path.parent_path()}) {
-      if (mkdirat(root_.get(), directory.c_str(), S_IRWXU) < 0 && errno != EEXIST)
-        return Status{errno};
-    }
-    object = open_path(path, O_RDWR | O_CREAT | O_EXCL);
-  }
-  if (object.get_status().error == EEXIST) return open_object(inode_number);
-  if (object.get_status().is_ok() && size > 0)
-    RETURN_IF_ERROR(get_call_status(ftruncate(object.get_value().get(), size)));
-  return object;
+  const fs::path path = make_object_path(inode_number);
+  if (size == 0) return create_path(path);
+  const std::string temporary = fmt::format("{}.{:x}", path.native(), generate_random_id());
+  ASSIGN_OR_RETURN(object, create_path(temporary));
+  Status status = fill_with_zeros(object, size);
+  if (status.is_ok())
+    status = get_call_status(linkat(root_.get(), temporary.c_str(), root_.get(), path.c_str(), 0));
+  object = {};
+  unlinkat(root_.get(), temporary.c_str(), 0);
+  if (!status.is_ok() && status.error != EEXIST) return status;
+  return open_object(inode_number, /*is_writable=*/true);
 }
 
 Status DataDirectory::sync_object_name(uint64_t inode_number) const {
-  for (auto path = make_object_path(inode_number).parent_path(); !path.empty();
+  Result<fs::path> object_path = find_relative_path(inode_number);
+  if (!object_path.get_status().is_ok()) return {EIO};
+  for (auto path = object_path.get_value().parent_path(); !path.empty();
        path = path.parent_path()) {
     ASSIGN_OR_RETURN(directory, open_path(path, O_RDONLY));
     RETURN_IF_ERROR(get_call_status(fsync(directory.get())));
@@ -81,8 +183,24 @@ Status DataDirectory::sync_object_name(uint64_t inode_number) const {
 }
 
 Status DataDirectory::remove_object(uint64_t inode_number) const {
-  const std::filesystem::path path = make_object_path(inode_number);
-  return {unlinkat(root_.get(), path.c_str(), 0) < 0 && errno != ENOENT ? errno : 0};
+  const auto remove_path = [&](const fs::path& path) -> Result<bool> {
+    RETURN_IF_ERROR(get_call_status(unlinkat(root_.get(), path.c_str(), 0)));
+    return true;
+  };
+  const Status status = access_object<bool>(inode_number, remove_path).get_status();
+  return status.error == ENOENT ? Status{} : status;
+}
+
+void DataDirectory::list_objects(absl::FunctionRef<void(uint64_t, const fs::path&)> visit) const {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
+    if (entry.is_symlink() || entry.is_directory()) continue;
+    const fs::path path = "." / entry.path().lexically_relative(path_);
+    uint64_t inode_number = 0;
+    const bool is_object =
+        absl::SimpleAtoi(path.filename().native(), &inode_number) &&
+        (path == make_object_path(inode_number) || path == make_first_layout_path(inode_number));
+    visit(is_object ? inode_number : 0, entry.path());
+  }
 }
 
 Result<struct statvfs> DataDirectory::read_usage() const {

@@ -3,15 +3,36 @@
 namespace canopy::fuse {
 namespace {
 
-void merge_inode(KnownInode& known, const KnownInode& observed) {
+// A time that is further ahead comes from a wrong clock.
+constexpr Nanoseconds kMaxTimeLead = 600 * kSecond;
+
+// Only a settlement, which raises the version, removes writers.
+auto get_order(const Attributes& attributes) {
+  return std::tuple(attributes.ctime_ns, attributes.content_version, attributes.writer_count);
+}
+
+}  // namespace
+
+void InodeTable::merge_inode(KnownInode& known, const KnownInode& observed) {
   if (observed.attributes.link_count > 0)
     known.linked_sequence = std::max(known.linked_sequence, observed.linked_sequence);
-  if (observed.attributes.ctime_ns < known.attributes.ctime_ns) return;
+  latest_time_ns_ = std::max(latest_time_ns_, observed.attributes.ctime_ns);
+  if (get_order(observed.attributes) < get_order(known.attributes)) return;
   known.attributes = observed.attributes;
   known.handle = observed.handle;
 }
 
-}  // namespace
+Attributes InodeTable::find_attributes(uint64_t inode_number) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(inode_number);
+  return entry == entries_.end() ? Attributes{} : entry->second.inode.attributes;
+}
+
+Nanoseconds InodeTable::issue_time(Nanoseconds wall_time_ns) {
+  const std::lock_guard lock(mutex_);
+  if (latest_time_ns_ > wall_time_ns + kMaxTimeLead) latest_time_ns_ = 0;
+  return latest_time_ns_ = std::max(latest_time_ns_ + 1, wall_time_ns);
+}
 
 Result<KnownInode> InodeTable::find_inode(uint64_t inode_number) const {
   const std::lock_guard lock(mutex_);

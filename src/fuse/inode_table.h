@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "canopy/types.h"
 
@@ -20,18 +21,24 @@ struct KnownInode {
   uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup.
 };
 
-// Thread-safe. Responses can arrive out of order, so the table keeps the one with the latest ctime.
+// Thread-safe. Responses can arrive out of order, so the table keeps the latest inode.
 class InodeTable {
  public:
   explicit InodeTable(const KnownInode& root) : entries_{{kRootInodeNumber, {root, 1}}} {}
 
   // Fails with ESTALE.
   Result<KnownInode> find_inode(uint64_t inode_number) const;
+  // All zero for an unknown inode.
+  Attributes find_attributes(uint64_t inode_number) const;
   // Counts one reference of the kernel.
   void add_reference(const KnownInode& inode);
   void remove_references(uint64_t inode_number, uint64_t count);
   // Ignores an inode without references.
   void update_inode(uint64_t inode_number, const KnownInode& inode);
+
+  // The time of a write: `wall_time_ns`, or later, so that it follows each earlier result and each
+  // ctime in the table.
+  Nanoseconds issue_time(Nanoseconds wall_time_ns);
 
  private:
   struct Entry {
@@ -39,8 +46,12 @@ class InodeTable {
     uint64_t reference_count = 0;
   };
 
+  // Requires `mutex_`.
+  void merge_inode(KnownInode& known, const KnownInode& observed);
+
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
+  Nanoseconds latest_time_ns_ = 0;
 };
 
 }  // namespace canopy::fuse

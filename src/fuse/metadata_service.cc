@@ -18,13 +18,17 @@ Result<Response> MetadataService::execute_request(Caller& caller, Request reques
   return wait_for_response(caller, pending, is_repeatable);
 }
 
+Result<bool> MetadataService::has_session_ended(Caller& caller, SessionId session) {
+  const Status status =
+      execute_call(caller, get_session_table_handle(), CheckSession{session}).get_status();
+  if (status.is_ok() || status.error == ESRCH) return !status.is_ok();
+  return status;
+}
+
 Result<bool> MetadataService::evict_ended_session(Caller& caller, const Handle& file,
                                                   SessionId session) {
-  // Unlike EvictSession, CheckSession logs nothing and does not lock the inode's record.
-  const Status check =
-      execute_call(caller, get_session_table_handle(), CheckSession{session}).get_status();
-  if (check.is_ok()) return false;
-  if (check.error != ESRCH) return check;
+  ASSIGN_OR_RETURN(has_ended, has_session_ended(caller, session));
+  if (!has_ended) return false;
   RETURN_IF_ERROR(execute_call(caller, file, EvictSession{session}).get_status());
   return true;
 }

@@ -34,6 +34,8 @@ class MetadataService {
   Result<Response> execute_call(Caller& caller, Handle handle, const MountCall& call) {
     return execute_request(caller, make_mount_request(std::move(handle), call));
   }
+  // Logs nothing, and locks no record.
+  Result<bool> has_session_ended(Caller& caller, SessionId session);
   // Removes what `session` holds on `file`, if it has ended. Returns whether it has.
   Result<bool> evict_ended_session(Caller& caller, const Handle& file, SessionId session);
 

@@ -127,7 +127,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   OpenFileTable& files = file_system.files;
   const absl::Cleanup close_session = [&] {
     DeadlineCaller caller(kShutdownTimeout);
-    if (!files.publish_all_writes(caller).is_ok() || !session.close_session(caller).is_ok())
+    if (!files.settle_open_files(caller, /*is_unmounting=*/true).is_ok() ||
+        !session.close_session(caller).is_ok())
       spdlog::warn("cannot close session {}; it will expire", session.get_status().session);
   };
 
@@ -140,7 +141,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {
     RETURN_IF_ERROR(files.register_files(caller, sequence));
     sequence = session.get_status().sequence;
-    return files.publish_all_writes(caller);
+    RETURN_IF_ERROR(files.settle_open_files(caller));
+    return files.settle_abandoned_files(caller);
   });
   Reclaimer reclaimer(services);
   const PeriodicTask reclamation("reclamation", interval_ns,

@@ -13,6 +13,7 @@ struct MountOptions {
   Nanoseconds session_timeout_ns = 0;
   std::vector<std::string> fuse_options;  // Such as "ro".
   std::string subtree = "/";              // The cluster's directory that appears at `mount_point`.
+  bool allows_passthrough = true;
 };
 
 // Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may

@@ -3,74 +3,170 @@
 namespace canopy::fuse {
 
 OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint64_t open_id)
-    : services_(services),
-      inode_number_(inode.attributes.inode_number),
-      linked_sequence_(inode.linked_sequence),
-      cached_size_(inode.attributes.size),
-      handle_(inode.handle),
-      registration_{.open_id = open_id} {}
+    : calls(services, inode),
+      registration(calls, inode.linked_sequence, open_id),
+      object(services.data, inode.attributes.inode_number),
+      pages(object, inode.attributes.inode_number, inode.attributes.size),
+      writer(calls, object, pages, open_id) {}
 
-Status OpenFile::register_if_older(Caller& caller, uint64_t sequence) {
-  ASSIGN_OR_RETURN(call_lock, lock_calls(caller));
-  const Status status = is_released_ ? Status{} : join_session(caller, sequence);
-  return is_lost_ ? Status{} : status;
+// The sizes differ after a restore, or after a host has lost writes that were not synced.
+Status OpenFile::prepare_reading(Caller& caller) {
+  if (object.is_open()) return {};
+  RETURN_IF_ERROR(open_existing_object());
+  const Attributes attributes = get_attributes();
+  if (!object.is_open() || attributes.writer_count > 0) return {};
+  ASSIGN_OR_RETURN(size, object.read_cached_size());
+  return size == attributes.size ? Status{}
+                                 : writer.settle_object(caller, WriterRelease::kNever).get_status();
 }
 
-Status OpenFile::release_registration(Caller& caller) {
-  ASSIGN_OR_RETURN(call_lock, lock_calls(caller));
-  is_released_ = true;
-  if (!may_be_registered_) return {};
-  return execute_call(caller, ReleaseFile{registration_}).get_status();
+Status OpenFile::prepare_writing(Caller& caller) {
+  const Attributes attributes = get_attributes();
+  const bool has_file_state = attributes.content_version > 0 || attributes.writer_count > 0;
+  return has_file_state ? Status{} : writer.register_writer(caller, nullptr);
 }
 
-Result<OpenFile::CallLock> OpenFile::lock_calls(Caller& caller) {
-  CallLock lock(call_mutex_, std::defer_lock);
-  // ThreadSanitizer does not intercept the wait on a steady clock that try_lock_for makes.
-  while (!lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval)) {
+Status OpenFile::open_existing_object() {
+  if (object.is_open()) return {};
+  const Attributes attributes = get_attributes();  // First, because an object can appear any time.
+  if (attributes.content_version == 0 && attributes.writer_count == 0) return {};
+  const Status status = object.open_object(/*is_writable=*/false);
+  if (status.error != ENOENT) return status;
+  return {attributes.block_count > 0 ? EIO : 0};
+}
+
+Status OpenFile::open_writable_object(Caller& caller, bool replaces_contents) {
+  if (object.is_writable()) return {};
+  const Attributes attributes = get_attributes();
+  if (!writer.is_file_new() || attributes.size > 0) {
+    const Status status = object.open_object(/*is_writable=*/true);
+    if (status.error != ENOENT) return status;
+    if (attributes.block_count > 0 && !replaces_contents) return {EIO};
+  }
+  // Without a session, a new object could outlive its inode.
+  RETURN_IF_ERROR(registration.register_if_older(caller));
+  return object.create_object(attributes.size);
+}
+
+Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset,
+                                    bool fills_pages) {
+  RETURN_IF_ERROR(registration.check_locks(caller));
+  const auto read = [&]() -> Result<size_t> {
+    RETURN_IF_ERROR(open_existing_object());
+    if (object.is_open()) return object.read_bytes(buffer, offset);
+    std::fill(buffer.begin(), buffer.end(), 0);
+    return std::min(buffer.size(), std::max(get_attributes().size, offset) - offset);
+  };
+  return fills_pages ? pages.read_pages(offset, buffer.size(), read) : read();
+}
+
+Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int whence) {
+  RETURN_IF_ERROR(registration.check_locks(caller));
+  RETURN_IF_ERROR(open_existing_object());
+  if (object.is_open()) return object.seek_extent(offset, whence);
+  if (whence == SEEK_HOLE && offset < get_attributes().size) return offset;
+  return Status{ENXIO};
+}
+
+Status OpenFile::change_contents(Caller& caller, const Credentials* user,
+                                 absl::FunctionRef<Status()> change, bool replaces_contents) {
+  RETURN_IF_ERROR(registration.check_locks(caller));
+  return writer.change_object(caller, user, [&] {
+    RETURN_IF_ERROR(open_writable_object(caller, replaces_contents));
+    RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
+    return change();
+  });
+}
+
+Result<AppendLock::Guard> OpenFile::acquire_append_lock(Caller& caller, bool is_exclusive) {
+  // Local storage makes each single call atomic by itself.
+  is_exclusive |= calls.services.data.get_storage_kind() != StorageKind::kLocal;
+  return append_lock.acquire_lock(is_exclusive, [&] {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return Status{EINTR};
-  }
-  if (pending_call_.valid())
-    std::ignore = services_.metadata.wait_for_response(caller, pending_call_, false);
-  if (pending_call_.valid()) return Status{EINTR};
-  return lock;
+    RETURN_IF_ERROR(writer.register_writer(caller, nullptr));
+    return registration.check_locks(caller);
+  });
 }
 
-Status OpenFile::mark_lost() {
-  is_lost_ = true;
-  return {EIO};
+Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& user,
+                                           const KernelWrite& write, PageCache* cache) {
+  WriteOutcome outcome{write.bytes.size()};
+  if (write.path == WritePath::kWriteback) {
+    RETURN_IF_ERROR(change_contents(caller, nullptr,
+                                    [&] { return pages.write_pages(write.bytes, write.offset); }));
+    return outcome;
+  }
+  const auto write_through_pages = [&](absl::FunctionRef<Result<size_t>()> write_object) {
+    ASSIGN_OR_RETURN(size, write.path == WritePath::kCached
+                               ? pages.write_cached_bytes(write.offset, write_object)
+                               : pages.write_uncached_bytes(*cache, write.bytes, write.offset,
+                                                            write.is_append, write_object));
+    outcome.size = size;
+    return Status{};
+  };
+  RETURN_IF_ERROR(change_contents(caller, &user, [&] {
+    if (!write.is_append)
+      return write_through_pages([&] { return object.write_bytes(write.bytes, write.offset); });
+    ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, write.is_continued));
+    return write_through_pages([&]() -> Result<size_t> {
+      ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, std::nullopt));
+      RETURN_IF_ERROR(object.flush_writes());
+      if (write.is_continued && size == write.bytes.size())
+        outcome.retention_id = guard.retain_lock();
+      guard.release_lock();
+      return size;
+    });
+  }));
+  return outcome;
 }
 
-Result<Response> OpenFile::execute_call(Caller& caller, const MountCall& call) {
-  Request request = make_mount_request(handle_, call);
-  {
-    const std::lock_guard lock(data_mutex_);
-    request.credentials = last_writer_;
-  }
-  pending_call_ = services_.metadata.start_request(std::move(request));
-  Result<Response> result =
-      services_.metadata.wait_for_response(caller, pending_call_, /*is_repeatable=*/false);
-  if (result.get_status().error == ESTALE) return mark_lost();
-  RETURN_IF_ERROR(result.get_status());
-  handle_ = result.get_value().handle;
-  services_.inodes.update_inode(inode_number_, {handle_, result.get_value().attributes});
-  return result;
+Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size) {
+  const auto truncate_object = [&] {
+    ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));
+    return pages.set_size(size, [&] { return object.set_size(size); });
+  };
+  return change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0);
 }
 
-Status OpenFile::join_session(Caller& caller, uint64_t min_linked_sequence) {
-  if (is_lost_) return {EIO};
-  ASSIGN_OR_RETURN(session, services_.session.wait_for_lease(caller));
-  if (session != registration_.session) {
-    if (locking_session_ != 0) return mark_lost();
-    registration_.session = session;
-    is_registered_ = may_be_registered_ = false;
+Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
+                                uint64_t length) {
+  return change_contents(caller, &user,
+                         [&] { return object.allocate_range(mode, offset, length); });
+}
+
+Status OpenFile::sync_object(Caller& caller) {
+  RETURN_IF_ERROR(registration.check_locks(caller));
+  RETURN_IF_ERROR(open_existing_object());
+  return object.is_open() ? object.sync_contents() : Status{};
+}
+
+Status OpenFile::sync_contents(Caller& caller) {
+  RETURN_IF_ERROR(sync_object(caller));
+  RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
+  return registration.confirm_locks(caller);
+}
+
+Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLock& lock,
+                                                   FileRegistration::Description description) {
+  if (lock.type != LockType::kExclusive)
+    RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kNever));
+  return registration.set_lock(caller, lock, description);
+}
+
+Status OpenFile::unlock_owners(
+    Caller& caller,
+    absl::FunctionRef<bool(const LockOwner&, FileRegistration::Description)> is_selected) {
+  for (const auto& [owner, description] : registration.list_lock_owners()) {
+    if (is_selected(owner, description))
+      RETURN_IF_ERROR(set_lock(caller, {.owner = owner}, description).get_status());
   }
-  if (is_registered_ || linked_sequence_ >= std::max(session, min_linked_sequence)) return {};
-  may_be_registered_ = true;
-  ASSIGN_OR_RETURN(response, execute_call(caller, RegisterFile{registration_}));
-  // Between the two sessions, the reclamation of an orphan may have begun.
-  if (linked_sequence_ < session && response.attributes.link_count == 0) return mark_lost();
-  is_registered_ = true;
   return {};
+}
+
+Status OpenFile::revalidate_cache(PageCache& cache, uint64_t node) {
+  const std::optional<uint64_t> version = writer.get_exclusive_version();
+  pages.revalidate_pages(cache, node, version);
+  return pages.raise_size(cache, version ? get_attributes().size : UINT64_MAX);
 }
 
 }  // namespace canopy::fuse

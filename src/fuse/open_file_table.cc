@@ -1,7 +1,12 @@
 #include "fuse/open_file_table.h"
 
+#include "fuse/settlement.h"
+
 namespace canopy::fuse {
 namespace {
+
+// Per settle_abandoned_files. Each can cost a request to the session table.
+constexpr size_t kMaxWrittenFileCount = 64;
 
 // Returns nullptr if every entry of the inode is lost.
 auto* find_usable_entry(auto& entries, uint64_t inode_number) {
@@ -10,6 +15,10 @@ auto* find_usable_entry(auto& entries, uint64_t inode_number) {
 }
 
 }  // namespace
+
+Registration OpenFileTable::make_writer_registration() {
+  return {services_.session.get_status().session, ++last_open_id_};
+}
 
 Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint64_t inode_number) {
   while (true) {
@@ -36,16 +45,25 @@ std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode) {
 }
 
 Status OpenFileTable::close_file(Caller& caller, const std::shared_ptr<OpenFile>& file) {
-  const Status publication = file->publish_writes(caller);
-  {
+  std::unique_lock lock(mutex_);
+  auto entry = entries_.lower_bound(file->get_inode_number());
+  while (entry->second.file != file) ++entry;
+  const bool is_last = --entry->second.open_count == 0;
+  if (is_last) entries_.erase(entry);
+  lock.unlock();
+  if (is_last) return release_file(caller, file);
+  if (file->writable_description_count > 0 || file->writer.is_mappable()) return {};
+  return file->writer.settle_writes(caller, WriterRelease::kAlways);
+}
+
+Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFile>& file) {
+  if (file->writer.is_mappable() && file->object.is_writable_elsewhere()) {
     const std::lock_guard lock(mutex_);
-    auto entry = entries_.lower_bound(file->get_inode_number());
-    while (entry->second.file != file) ++entry;
-    if (--entry->second.open_count > 0) return publication;
-    entries_.erase(entry);
+    if (mapped_files_.try_emplace(file->get_inode_number(), file).second) return {};
   }
-  RETURN_IF_ERROR(file->release_registration(caller));
-  return publication;
+  const Status settlement = file->writer.release_writer(caller);
+  RETURN_IF_ERROR(file->registration.release_registration(caller));
+  return settlement;
 }
 
 std::shared_ptr<OpenFile> OpenFileTable::find_file(uint64_t inode_number) const {
@@ -54,23 +72,104 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(uint64_t inode_number) const 
   return entry == nullptr ? nullptr : entry->file;
 }
 
+Result<Attributes> OpenFileTable::read_attributes(
+    PageCache& cache, uint64_t inode_number,
+    absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled) {
+  const std::shared_ptr<OpenFile> open_file = find_file(inode_number);
+  // In this order, a concurrent settlement cannot hide a write from both sources.
+  ASSIGN_OR_RETURN(is_settled, open_file ? open_file->writer.is_inode_current() : true);
+  ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
+  Attributes& attributes = inode.attributes;
+  if (open_file ? !is_settled : attributes.writer_count > 0) {
+    const auto file = open_file ? open_file : std::make_shared<OpenFile>(services_, inode, 0);
+    ASSIGN_OR_RETURN(current, read_unsettled(*file));
+    attributes = current;
+  }
+  if (open_file == nullptr) return attributes;
+  ASSIGN_OR_RETURN(size, open_file->pages.report_size(cache, attributes.size));
+  attributes.size = size;
+  return attributes;
+}
+
+Result<Attributes> OpenFileTable::report_size(PageCache& cache, uint64_t inode_number) {
+  return read_attributes(cache, inode_number, [&](OpenFile& file) -> Result<Attributes> {
+    ASSIGN_OR_RETURN(object, file.object.read_state());
+    Attributes attributes = services_.inodes.find_attributes(inode_number);
+    if (object) attributes.size = object->size;
+    return attributes;
+  });
+}
+
+Result<Attributes> OpenFileTable::report_attributes(Caller& caller, PageCache& cache,
+                                                    uint64_t inode_number) {
+  return read_attributes(cache, inode_number, [&](OpenFile& file) -> Result<Attributes> {
+    Result<Settlement> result = file.writer.settle_object(caller, WriterRelease::kFirstTime);
+    ASSIGN_OR_RETURN(settlement, file.is_lost() && !result.get_status().is_ok()
+                                     ? Status{ESTALE}
+                                     : std::move(result));
+    record_writers(inode_number, std::move(settlement.writers));
+    return settlement.attributes;
+  });
+}
+
+void OpenFileTable::record_writers(uint64_t inode_number, std::vector<Registration> writers) {
+  const SessionId session = services_.session.get_status().session;
+  std::erase_if(writers, [&](const Registration& writer) { return writer.session == session; });
+  Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
+  if (writers.empty() || !inode.get_status().is_ok()) return;
+  const std::lock_guard lock(mutex_);
+  if (written_files_.size() == kMaxWrittenFileCount) return;
+  written_files_[inode_number] = {decode_handle(inode.get_value().handle).value_or(InodeAddress{}),
+                                  std::move(writers)};
+}
+
+Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Request request) {
+  ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
+  std::shared_ptr<OpenFile> file = find_file(inode_number);
+  if (file == nullptr) file = std::make_shared<OpenFile>(services_, inode, 0);
+  const Status status = file->writer.set_attributes(caller, std::move(request));
+  return status.error == EIO && file->is_lost() ? Status{ESTALE} : status;
+}
+
 Status OpenFileTable::register_files(Caller& caller, uint64_t sequence) {
   {
     const std::lock_guard lock(mutex_);
     min_linked_sequence_ = sequence;
   }
-  for (const auto& file : list_files()) RETURN_IF_ERROR(file->register_if_older(caller, sequence));
+  for (const auto& file : list_files()) {
+    const Status status = file->registration.register_if_older(caller, sequence);
+    if (!status.is_ok() && !file->is_lost()) return status;
+  }
   services_.session.acknowledge_sequence(sequence);
   return {};
 }
 
-Status OpenFileTable::publish_all_writes(Caller& caller) {
+Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
   Status result;
+  const auto record_status = [&](const OpenFile& file, Status status) {
+    if (!status.is_ok() && !file.is_lost()) result = status;
+  };
+  std::unique_lock lock(mutex_);
+  const auto mapped_files = std::exchange(mapped_files_, {});
+  lock.unlock();
+  for (const auto& [inode_number, file] : mapped_files)
+    record_status(*file, release_file(caller, file));
   for (const auto& file : list_files()) {
-    const Status status = file->publish_writes(caller);
-    if (!status.is_ok() && !file->is_lost()) result = status;
+    FileWriter& writer = file->writer;
+    record_status(*file,
+                  is_unmounting ? writer.release_writer(caller) : writer.renew_writer(caller));
   }
   return result;
+}
+
+Status OpenFileTable::settle_abandoned_files(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  const auto files = std::exchange(written_files_, {});
+  lock.unlock();
+  WriterEviction eviction(services_.metadata, services_.data);
+  for (const auto& [inode_number, file] : files)
+    RETURN_IF_ERROR(eviction.settle_file(caller, file));
+  return {};
 }
 
 std::vector<std::shared_ptr<OpenFile>> OpenFileTable::list_files() const {
@@ -78,6 +177,7 @@ std::vector<std::shared_ptr<OpenFile>> OpenFileTable::list_files() const {
   std::vector<std::shared_ptr<OpenFile>> files;
   files.reserve(entries_.size());
   for (const auto& [inode_number, entry] : entries_) files.push_back(entry.file);
+  for (const auto& [inode_number, file] : mapped_files_) files.push_back(file);
   return files;
 }
 

@@ -1,8 +1,9 @@
 // The open files of a mount.
 //
-// An open writes nothing to the cluster. Instead, an orphan is reclaimed only after every session
-// has acknowledged a sequence number that was issued after the orphan was listed, and a mount
-// acknowledges one only after it has registered the open files that it has not seen linked since.
+// An open for reading writes nothing to the cluster. Instead, an orphan is reclaimed only after
+// every session has acknowledged a sequence number that was issued after the orphan was listed, and
+// a mount acknowledges one only after it has registered the open files that it has not seen linked
+// since.
 #pragma once
 
 #include <memory>
@@ -16,16 +17,30 @@ class OpenFileTable {
  public:
   explicit OpenFileTable(const MountServices& services) : services_(services) {}
 
+  // For the Request::value of a kCreate with kWithContents.
+  Registration make_writer_registration();
   // Requires an inode that is in the InodeTable. Fails with ESTALE if it may have been reclaimed.
   Result<std::shared_ptr<OpenFile>> open_file(Caller& caller, uint64_t inode_number);
-  // Undoes one open_file, also if it fails to publish the writes.
+  // Undoes one open_file, also if it fails to settle the writes.
   Status close_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
 
+  // The next three are for any regular file in the InodeTable.
+
+  // The attributes in that table, with the current size, for which it prepares `cache`.
+  Result<Attributes> report_size(PageCache& cache, uint64_t inode_number);
+  // The same with all attributes. Settles any writes, so that no mount reports another mtime for
+  // them.
+  Result<Attributes> report_attributes(Caller& caller, PageCache& cache, uint64_t inode_number);
+  // See FileWriter::set_attributes.
+  Status set_attributes(Caller& caller, uint64_t inode_number, Request request);
+
   // Registers the files that `sequence` requires, and acknowledges it.
   Status register_files(Caller& caller, uint64_t sequence);
-  Status publish_all_writes(Caller& caller);
+  Status settle_open_files(Caller& caller, bool is_unmounting = false);
+  // Settles the files in which report_attributes has found writers whose sessions have ended.
+  Status settle_abandoned_files(Caller& caller);
 
  private:
   struct Entry {
@@ -34,13 +49,22 @@ class OpenFileTable {
   };
 
   std::shared_ptr<OpenFile> add_open(const KnownInode& inode);
+  // Calls `read_unsettled` if the object is the authority and may differ from the inode.
+  Result<Attributes> read_attributes(
+      PageCache& cache, uint64_t inode_number,
+      absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled);
+  Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
+  void record_writers(uint64_t inode_number, std::vector<Registration> writers);
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
 
   const MountServices services_;
+  std::atomic<uint64_t> last_open_id_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;
-  uint64_t last_open_id_ = 0;
+  // The kernel releases a file while passthrough mappings of it remain. It stays a writer here.
+  std::map<uint64_t, std::shared_ptr<OpenFile>> mapped_files_;
+  std::map<uint64_t, WrittenFile> written_files_;
   uint64_t min_linked_sequence_ = 0;  // Of a new entry.
 };
 

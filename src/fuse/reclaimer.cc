@@ -1,5 +1,7 @@
 #include "fuse/reclaimer.h"
 
+#include "fuse/settlement.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -16,6 +18,10 @@ Result<bool> Reclaimer::scan_page(Caller& caller) {
   ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
   auto page = decode<OrphanPage>(response.value);
   RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
+  WriterEviction eviction(services_.metadata, services_.data);
+  for (const WrittenFile& file : page.written_files) {
+    if (eviction.settle_file(caller, file).error == EINTR) return Status{EINTR};
+  }
   if (page.next_cursor.empty()) RETURN_IF_ERROR(finish_scan(caller));
   cursor_ = std::move(page.next_cursor);
   return !cursor_.empty();

@@ -1,9 +1,10 @@
-// Deletes the contents of files that have no link and are open nowhere.
+// Deletes the contents of files that have no link and are open nowhere, and settles the separate
+// inodes whose writers' sessions have ended.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
-#include "fuse/open_file.h"
+#include "fuse/mount_services.h"
 
 namespace canopy::fuse {
 

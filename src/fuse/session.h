@@ -20,6 +20,7 @@ class Session {
         data_directory_id_(data_directory_id) {}
 
   Nanoseconds get_renewal_interval_ns() const { return std::min(timeout_ns_ / 8, 4 * kSecond); }
+  const Clock& get_clock() const { return clock_; }
   // The result of the last renewal.
   SessionStatus get_status() const;
 
@@ -31,6 +32,8 @@ class Session {
   void acknowledge_sequence(uint64_t sequence);
   // Waits until the last successful renewal was sent less than half of the timeout ago.
   Result<SessionId> wait_for_lease(Caller& caller);
+  // Whether wait_for_lease would return `session` at once.
+  bool has_lease(SessionId session) const;
 
  private:
   MetadataService& metadata_;

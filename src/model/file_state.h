@@ -49,13 +49,43 @@ struct FileLock {
 };
 CANOPY_EXTENSIBLE_FIELDS(FileLock, registration, owner, type, first_offset, last_offset, pid)
 
+// A mount that may change the object. While an inode has one, the object is the authority for the
+// size and mtime. Unlike a Registration, a Writer does not keep an orphan.
+struct Writer {
+  Registration registration;
+  bool is_privileged = true;  // Whether only root has written through it.
+
+  bool operator==(const Writer&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged)
+
+struct ObjectState {
+  uint64_t size = 0;
+  uint64_t block_count = 0;
+  Nanoseconds mtime_ns = 0;  // By the clock of the storage; 0 if unknown.
+};
+CANOPY_EXTENSIBLE_FIELDS(ObjectState, size, block_count, mtime_ns)
+
+// The st_blocks of `size` bytes without holes.
+constexpr uint64_t count_blocks(uint64_t size) { return (size + 511) / 512; }
+
 // An inode that has this may have an object in the data directory. Removing its last link makes it
 // an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
 struct FileState {
-  uint64_t content_version = 0;
+  uint64_t content_version = 0;  // The number of settlements.
   std::vector<Registration> registrations;
   std::vector<FileLock> locks;  // Each belongs to one of `registrations`.
+  std::vector<Writer> writers;
+  // The object at the last settlement. Each number is 0 if it is unknown.
+  bool has_object = false;
+  uint64_t block_count = 0;
+  Nanoseconds object_mtime_ns = 0;
+  // When the library set the mtime, if there have been writers since. Supersedes earlier writes.
+  Nanoseconds mtime_set_ns = 0;
+
+  bool operator==(const FileState&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks)
+CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks, writers, has_object,
+                         block_count, object_mtime_ns, mtime_set_ns)
 
 }  // namespace canopy

@@ -55,9 +55,14 @@ struct FileState {
 CANOPY_FIELDS(FileState, content_version, registrations, locks)
 
 canopy::FileState convert_value(const FileState& value) {
-  return {.content_version = value.content_version,
-          .registrations = convert_values(value.registrations),
-          .locks = convert_values(value.locks)};
+  canopy::FileState state{.content_version = value.content_version,
+                          .registrations = convert_values(value.registrations),
+                          .locks = convert_values(value.locks),
+                          .has_object = value.content_version > 0};
+  // Any of these may have left writes that the size lacks.
+  for (const canopy::Registration& registration : state.registrations)
+    state.writers.push_back({registration});
+  return state;
 }
 
 // The elements of a braced list are evaluated in order.
@@ -73,10 +78,12 @@ MountCall read_mount_call(Decoder& decoder) {
       return CloseSession{.session = decoder.read_varint()};
     case 2:
       return CheckSession{.session = decoder.read_varint()};
-    case 3:
-      return AttachContents{};
-    case 4:
-      return PublishContents{.size = decoder.read_varint(), .may_shrink = decoder.read<bool>()};
+    case 4:  // PublishContents. Its mount has ended without a response, so it need have no effect.
+      decoder.read_varint();
+      decoder.read<bool>();
+      [[fallthrough]];
+    case 3:  // AttachContents.
+      return SettleContents{.content_version = UINT64_MAX};
     case 5:
       return RegisterFile{.registration = read_registration(), .must_exist = decoder.read<bool>()};
     case 6:

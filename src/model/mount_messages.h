@@ -5,12 +5,14 @@
 #include <optional>
 #include <variant>
 
+#include "model/client_messages.h"
 #include "model/record.h"
 
 namespace canopy {
 
 inline constexpr uint64_t kMaxSessionTimeoutMs = 3'600'000;
-inline constexpr size_t kMaxFileLockCount = 4096;  // Per inode.
+inline constexpr size_t kMaxFileLockCount = 4096;        // Per inode.
+inline constexpr size_t kMaxRegistrationCount = 49'152;  // Per inode; also of its writers.
 
 // Calls on get_session_table_handle().
 
@@ -49,18 +51,50 @@ CANOPY_EXTENSIBLE_FIELDS(CheckSession, session)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
-// Gives the inode a FileState, as kWithContents does. Returns the content version.
-struct AttachContents {};
-
-// Records a change of the object: sets the mtime, and raises or sets the size. Clears set-ID bits
-// as a write by the request's user does. Returns the content version.
-struct PublishContents {
-  uint64_t size = 0;
-  bool may_shrink = false;
+// Adds a Writer, and a FileState if the inode has none. With a `user`, removes the privileges that
+// a write by that user removes. Fails with EACCES for a client key and a file that only root may
+// write, and with ENFILE beyond kMaxRegistrationCount.
+struct RegisterWriter {
+  Registration registration;
+  std::optional<Credentials> user;
 };
-CANOPY_EXTENSIBLE_FIELDS(PublishContents, size, may_shrink)
+CANOPY_EXTENSIBLE_FIELDS(RegisterWriter, registration, user)
 
-// Keeps the inode and its handle valid until ReleaseFile or the end of the session.
+struct LastWrite {
+  Nanoseconds time_ns = 0;
+  uint64_t content_version = 0;  // The latest that the mount knew before the write.
+  std::optional<Credentials>
+      user;  // One who has written since the last settlement and is not root.
+};
+CANOPY_EXTENSIBLE_FIELDS(LastWrite, time_ns, content_version, user)
+
+// Copies the state of the object to the inode, and removes `ended_writers`. Returns Settlement.
+// Stores nothing for a client key and a file that only root may write.
+struct SettleContents {
+  // Received before `object` was read. If the inode has another, the call has a conflict.
+  uint64_t content_version = 0;
+  std::optional<ObjectState> object;    // std::nullopt if it does not exist.
+  std::optional<LastWrite> last_write;  // The caller's, unless it has been settled.
+  std::vector<Registration> ended_writers;
+  // How much earlier than its write the object's mtime can be.
+  uint32_t time_granularity_ns = 0;
+  bool is_mappable = false;          // The caller's host may have stored to the object directly.
+  bool is_object_predicted = false;  // Then a second writer is a conflict too.
+  bool accepts_conflict = false;     // If a writer remains, proceed without storing `object`.
+};
+CANOPY_EXTENSIBLE_FIELDS(SettleContents, content_version, object, last_write, ended_writers,
+                         time_granularity_ns, is_mappable, is_object_predicted, accepts_conflict)
+
+struct Settlement {
+  bool has_conflict = false;  // Then the call had no effect.
+  bool is_stored = false;
+  Attributes attributes;              // What the call yields, whether or not it is stored.
+  std::vector<Registration> writers;  // Some of those that remain.
+};
+CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writers)
+
+// Keeps the inode and its handle valid until ReleaseFile or the end of the session. Fails with
+// ENFILE beyond kMaxRegistrationCount.
 struct RegisterFile {
   Registration registration;
   bool must_exist = false;  // Fail with ESTALE unless the registration exists already.
@@ -91,9 +125,8 @@ CANOPY_EXTENSIBLE_FIELDS(SetFileLock, lock, must_exist, is_test)
 struct LockResult {
   std::optional<FileLock> conflict;  // Set if the lock was not granted.
   bool owner_has_locks = false;      // After the call.
-  uint64_t content_version = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, content_version)
+CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks)
 
 // Fails with EBUSY if the inode has a link or a registration.
 struct EraseOrphan {};
@@ -104,21 +137,29 @@ struct ListOrphans {};
 
 struct Orphan {
   InodeAddress address;
-  std::vector<Registration> registrations;
+  std::vector<Registration> registrations;  // Some, if it has any.
 };
 CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations)
 
+struct WrittenFile {
+  InodeAddress address;
+  std::vector<Registration> writers;  // Some or all.
+};
+CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers)
+
 struct OrphanPage {
   std::vector<Orphan> orphans;
-  Handle next_cursor;  // Empty after the last page.
+  Handle next_cursor;                      // Empty after the last page.
+  std::vector<WrittenFile> written_files;  // The other inodes that have writers.
 };
-CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor)
+CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor, written_files)
 
+// The numbers 3 and 4 are retired.
 using MountCall = NumberedVariant<
     Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
-    Alternative<3, AttachContents>, Alternative<4, PublishContents>, Alternative<5, RegisterFile>,
-    Alternative<6, ReleaseFile>, Alternative<7, EvictSession>, Alternative<8, SetFileLock>,
-    Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>>;
+    Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
+    Alternative<8, SetFileLock>, Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>,
+    Alternative<11, RegisterWriter>, Alternative<12, SettleContents>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

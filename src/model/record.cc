@@ -38,6 +38,7 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasXattrs) != 0) read_all(inode.xattrs);
   if ((fields & kHasFormat1FileState) != 0) inode.file_state = format1::read_file_state(decoder);
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
+  if (inode.file_state) inode.describe_contents();
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
@@ -77,6 +78,14 @@ std::optional<HandleFields> parse_handle(std::string_view handle) {
 }
 
 }  // namespace
+
+void Inode::describe_contents() {
+  attributes.block_count = file_state->has_object && file_state->block_count == 0
+                               ? count_blocks(attributes.size)
+                               : file_state->block_count;
+  attributes.content_version = file_state->content_version;
+  attributes.writer_count = file_state->writers.size();
+}
 
 std::string encode_record(const Inode& inode) {
   const Attributes& attributes = inode.attributes;

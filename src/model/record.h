@@ -61,6 +61,8 @@ struct Inode {
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
   bool is_orphan() const { return file_state && attributes.link_count == 0; }
+  // Derives the last three attributes from `file_state`, which must be set.
+  void describe_contents();
 };
 
 // An entry whose inode is separate.

@@ -42,5 +42,10 @@ Status check_may_delete(const Credentials& user, const Inode& directory, const I
 
 // Maps uid 0 and gid 0 to nobody, and limits an approval to what other ids permit.
 void squash_root(Credentials& user);
+// The same, and sets kIsRootSquashed.
+inline void squash_root(Request& request) {
+  squash_root(request.credentials);
+  request.flags |= kIsRootSquashed;
+}
 
 }  // namespace canopy

@@ -48,7 +48,7 @@ class Shard::Components : public BalancerHost {
     ClientRequest& request = task->transaction.client_request;
     decode_into(decoder.get_remainder(), request);
     if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
-    if (sender.role == Role::kClient) squash_root(request.request.credentials);
+    if (sender.role == Role::kClient) squash_root(request.request);
     if (request.root != sender.root) request.root = sender.root;
 
     if (controls_.is_evicted(route.client.index)) {

@@ -10,11 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Nanoseconds read_mtime_ns(const fs::path& path) {
-  const timespec time = read_attributes(path).st_mtim;
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
-
 TEST_F(MountTest, PolledNameAppearsWithItsFinalSize) {
   for (int index = 1; index <= 50; ++index) {
     const std::string name = std::to_string(index);

@@ -1,5 +1,6 @@
 #include "cluster/mount_fixture.h"
 
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -24,6 +25,17 @@ std::string read_text(const FileDescriptor& file) {
   std::string text(4096, '\0');
   text.resize(check_system_call(pread(file.get(), text.data(), text.size(), 0), "pread"));
   return text;
+}
+
+Nanoseconds read_mtime_ns(const std::filesystem::path& path) {
+  const timespec time = read_attributes(path).st_mtim;
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+bool has_kernel_version(const char* version) {
+  utsname system{};
+  check_system_call(uname(&system), "uname");
+  return strverscmp(system.release, version) >= 0;
 }
 
 void MountTest::SetUp() {
@@ -54,6 +66,7 @@ std::filesystem::path MountTest::add_mount(const std::string& name, const Argume
                                            const Arguments& command_prefix) {
   std::filesystem::path mount_point = get_scratch().get_path() / name;
   Arguments command = prepare_mount(mount_point, command_prefix);
+  command.insert(command.end(), common_options.begin(), common_options.end());
   command.insert(command.end(), options.begin(), options.end());
   Subprocess& process = mounts_.try_emplace(mount_point, command).first->second;
   if (process.wait_for_error_text("mounted on")) return mount_point;

@@ -18,6 +18,9 @@ struct stat read_attributes(const std::filesystem::path& path);
 void write_text(const FileDescriptor& file, std::string_view text);
 void write_text(const std::filesystem::path& path, std::string_view text);
 std::string read_text(const FileDescriptor& file);
+Nanoseconds read_mtime_ns(const std::filesystem::path& path);
+// Whether Linux is at least as new as `version`.
+bool has_kernel_version(const char* version);
 
 // Skips the test if /dev/fuse is unusable.
 class MountTest : public ClusterTest {
@@ -41,6 +44,7 @@ class MountTest : public ClusterTest {
 
   std::filesystem::path first;
   std::filesystem::path second;
+  Arguments common_options;  // Of every mount that is added afterwards.
 
  private:
   std::map<std::filesystem::path, Subprocess> mounts_;

@@ -2,12 +2,12 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
-#include <sys/utsname.h>
 
 #include <future>
 #include <thread>
 
 #include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
 
 namespace canopy {
 namespace {
@@ -17,29 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kRecordSize = 70;
 constexpr std::string_view kHeader = "hhhhhhhh";
-
-// Maps the first `size` bytes of a file.
-class SharedMapping {
- public:
-  explicit SharedMapping(const fs::path& path, size_t size = kHeader.size())
-      : file_(open_file(path, O_RDWR)),
-        size_(size),
-        address_(static_cast<char*>(
-            mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0))) {
-    check_system_call(address_ == MAP_FAILED ? -1 : 0, "mmap");
-  }
-  ~SharedMapping() { munmap(address_, size_); }
-
-  void* get_address() const { return address_; }
-  int get_descriptor() const { return file_.get(); }
-  char load_byte(size_t offset = 0) const { return std::atomic_ref(address_[offset]); }
-  void store_byte(char byte) const { std::atomic_ref(*address_).store(byte); }
-
- private:
-  FileDescriptor file_;
-  size_t size_;
-  char* address_;
-};
 
 // Calls `step` in a loop until the returned thread is destroyed.
 std::jthread start_loop(std::function<void()> step) {
@@ -59,16 +36,18 @@ void publish_record(const FileDescriptor& file) {
   check_system_call(close(dup(file.get())), "close");
 }
 
-using MountPageCacheTest = MountTest;
+// With passthrough, mappings use the data directory's pages instead.
+class MountPageCacheTest : public MountTest {
+ protected:
+  MountPageCacheTest() { common_options = {"--passthrough", "off"}; }
+};
 
 // What holds only if reads and writes bypass the page cache.
-class MountGrowthTest : public MountTest {
+class MountGrowthTest : public MountPageCacheTest {
  protected:
   void SetUp() override {
     MountTest::SetUp();
-    utsname system{};
-    check_system_call(uname(&system), "uname");
-    if (strverscmp(system.release, "6.6") < 0) GTEST_SKIP() << "requires Linux 6.6";
+    if (!has_kernel_version("6.6")) GTEST_SKIP() << "requires Linux 6.6";
   }
 
   // Follows the end of first/log as `tail -f` does, and counts the wrong results.

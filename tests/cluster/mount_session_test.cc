@@ -114,17 +114,18 @@ TEST_F(MountTest, CrashedMountLosesItsLocksAndUnlinkedFiles) {
   const FileDescriptor holder = open_file(crashing / "lock", O_RDWR | O_CREAT);
   ASSERT_EQ(try_flock(holder), 0);
   ASSERT_EQ(lock_range(holder, F_WRLCK, 0, 0), 0);
+  const size_t linked_count = count_objects();  // With passthrough, an empty file has an object.
   const FileDescriptor unlinked = open_file(crashing / "unlinked", O_RDWR | O_CREAT);
   write_text(unlinked, "data");
   ASSERT_EQ(try_flock(unlinked), 0);
   fs::remove(crashing / "unlinked");
-  ASSERT_EQ(count_objects(), 1);
+  ASSERT_EQ(count_objects(), linked_count + 1);
   signal_mount(crashing, SIGKILL);
 
   const FileDescriptor contender = open_file(first / "lock", O_RDWR);
   EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
   EXPECT_EQ(lock_range(contender, F_WRLCK, 0, 0), 0);
-  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+  EXPECT_TRUE(wait_until([&] { return count_objects() == linked_count; }));
 }
 
 TEST_F(MountTest, StoppedMountRecoversAfterItsSessionHasExpired) {

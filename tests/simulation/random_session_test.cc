@@ -205,8 +205,8 @@ class SessionWorkload {
                   .type = random_.draw_element({LockType::kShared, LockType::kExclusive}),
                   .first_offset = random_.draw_index(3U)};
     lock.last_offset = lock.first_offset + random_.draw_index(3U);
-    ASSIGN_OR_RETURN(outcome, description.file->set_lock(mount, lock, nullptr));
-    if (outcome.conflict) {
+    ASSIGN_OR_RETURN(conflict, description.file->set_lock(mount, lock, nullptr));
+    if (conflict) {
       ++conflict_count_;
     } else {
       description.lock_index = locks_.size();
@@ -228,7 +228,7 @@ class SessionWorkload {
       linked_inodes.insert(file->get_inode_number());
       ASSERT_EQ(mount.session.renew_session(mount).error, 0);
       auto outcome = file->set_lock(mount, {.type = LockType::kExclusive}, nullptr);
-      EXPECT_TRUE(outcome.get_status().is_ok() && !outcome.get_value().conflict) << name;
+      EXPECT_TRUE(outcome.get_status().is_ok() && !outcome.get_value()) << name;
     }
     for (const uint64_t inode_number : written_inodes_)
       EXPECT_EQ(has_object(inode_number), linked_inodes.contains(inode_number)) << inode_number;

@@ -2,53 +2,20 @@
 #include <fcntl.h>
 
 #include "io/files.h"
-#include "simulation/scripted_fixture.h"
-#include "simulation/simulated_mount.h"
-#include "support/temporary_directory.h"
+#include "simulation/mount_fixture.h"
 
 namespace canopy::simulation {
 namespace {
 
-template <typename T>
-T require_value(Result<T> result) {
-  if (result.get_status().is_ok()) return std::move(result.get_value());
-  throw SimulationFailure(fmt::format("error={}", result.get_status().error));
-}
-
 // Returns EAGAIN for a conflict.
 int set_lock(SimulatedMount& mount, const OpenFilePointer& file,
              LockType type = LockType::kExclusive) {
-  Result<fuse::LockOutcome> outcome = file->set_lock(mount, {.type = type}, nullptr);
+  auto outcome = file->set_lock(mount, {.type = type}, nullptr);
   if (!outcome.get_status().is_ok()) return outcome.get_status().error;
-  return outcome.get_value().conflict ? EAGAIN : 0;
+  return outcome.get_value() ? EAGAIN : 0;
 }
 
-ClusterOptions make_options() {
-  ClusterOptions options = make_scripted_options();
-  options.records_history = false;  // The checker does not model mount calls.
-  return options;
-}
-
-class SessionTest : public ScriptedTest {
- protected:
-  SessionTest() : ScriptedTest(make_options()) {}
-
-  void run_mounts(std::initializer_list<SimulatedMount*> mounts,
-                  Nanoseconds duration_ns = 2 * kSessionTimeout) {
-    for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
-      run_for(kSessionTimeout / 16);
-      for (SimulatedMount* mount : mounts) mount->run_periodic_tasks();
-    }
-  }
-  bool has_object(const OpenFilePointer& file) const {
-    return data.open_object(file->get_inode_number()).get_status().is_ok();
-  }
-
-  TemporaryDirectory directory;
-  fuse::DataDirectory data{directory.get_path(), 0};
-  SimulatedMount first{*this, add_client(), data};
-  SimulatedMount second{*this, add_client(), data};
-};
+using SessionTest = SimulatedMountTest;
 
 TEST_F(SessionTest, ShortOpenWritesNothing) {
   ASSERT_EQ(first.files.close_file(first, require_value(first.create_file("/a/f"))).error, 0);
@@ -129,11 +96,11 @@ TEST_F(SessionTest, ExpiredSessionLosesLockedAndUnlinkedFilesOnly) {
   run_mounts({&second});
   EXPECT_EQ(set_lock(second, require_value(second.open_file(make_stat("/a/locked")))), 0);
   EXPECT_FALSE(has_object(unlinked));
-  EXPECT_EQ(locked->write_cached_bytes(first, {}, {"x", 0}).get_status().error,
+  EXPECT_EQ(first.write_text(*locked, "x").error,
             EINTR);  // It would block.
 
   first.run_periodic_tasks();
-  EXPECT_EQ(locked->write_cached_bytes(first, {}, {"x", 0}).get_status().error, EIO);
+  EXPECT_EQ(first.write_text(*locked, "x").error, EIO);
   EXPECT_EQ(set_lock(first, locked, LockType::kUnlocked), EIO);
   EXPECT_EQ(first.verify_contents(*unlinked).get_status().error, EIO);
   require_success(make_unlink("/a/plain"));
@@ -161,7 +128,7 @@ TEST_F(SessionTest, SyncKeepsFailingAfterOneWritebackError) {
   // The file's object will get the lowest unused descriptor.
   const int object_descriptor = open_file("/dev/null", O_RDONLY).get();
   const auto file = require_value(first.create_file("/a/f"));
-  require_value(file->write_cached_bytes(first, {}, {"contents", 0}));
+  ASSERT_EQ(first.write_text(*file, "contents").error, 0);
   const FileDescriptor object(dup(object_descriptor));
   ASSERT_EQ(file->sync_contents(first).error, 0);
 
@@ -169,7 +136,7 @@ TEST_F(SessionTest, SyncKeepsFailingAfterOneWritebackError) {
   ASSERT_EQ(file->sync_contents(first).error, EINVAL);
   dup2(object.get(), object_descriptor);
   EXPECT_EQ(file->sync_contents(first).error, EINVAL);
-  EXPECT_EQ(file->get_writeback_status().error, EINVAL);
+  EXPECT_EQ(file->object.get_writeback_status().error, EINVAL);
 }
 
 TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {
@@ -178,7 +145,7 @@ TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {
   const auto output = require_value(second.create_file("/b/output"));
   require_value(first.create_file("/a/input"));
   require_value(second.open_file(make_stat("/a/input")));
-  require_value(output->write_cached_bytes(second, {}, {"x", 0}));
+  ASSERT_EQ(second.write_text(*output, "x").error, 0);
   ASSERT_EQ(second.files.close_file(second, output).error, 0);
   EXPECT_GT(fetch_attributes("/b/output").mtime_ns, fetch_attributes("/a/input").mtime_ns);
 }

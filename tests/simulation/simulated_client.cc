@@ -21,6 +21,7 @@ Request apply_root_squash(Request request) {
   squash_id(request.credentials.uid);
   squash_id(request.credentials.gid);
   for (uint32_t& group : request.credentials.groups) squash_id(group);
+  request.flags |= kIsRootSquashed;
   return request;
 }
 

@@ -34,13 +34,31 @@ Result<OpenFilePointer> SimulatedMount::open_file(Request request) {
   return files.open_file(*this, response.attributes.inode_number);
 }
 
-Result<OpenFilePointer> SimulatedMount::create_file(const std::string& path) {
+Result<OpenFilePointer> SimulatedMount::create_empty_file(const std::string& path) {
+  const Registration writer = files.make_writer_registration();
   Request request = make_create(path);
   request.flags |= kWithContents;
+  request.value = encode(writer);
   ASSIGN_OR_RETURN(file, open_file(std::move(request)));
-  Status status = file->write_cached_bytes(*this, {}, {std::to_string(file->get_inode_number()), 0})
-                      .get_status();
-  if (status.is_ok()) status = file->publish_writes(*this);
+  file->writer.adopt_registration(writer, {});
+  return file;
+}
+
+Status SimulatedMount::write_text(fuse::OpenFile& file, std::string_view text, uint64_t offset,
+                                  const Credentials& user) {
+  return file.write_bytes(*this, user, {text, offset}).get_status();
+}
+
+Result<Attributes> SimulatedMount::stat_file(const std::string& path) {
+  ASSIGN_OR_RETURN(response, execute_request(*this, make_stat(path)));
+  inodes.add_reference({response.handle, response.attributes});
+  return files.report_attributes(*this, *this, response.attributes.inode_number);
+}
+
+Result<OpenFilePointer> SimulatedMount::create_file(const std::string& path) {
+  ASSIGN_OR_RETURN(file, create_empty_file(path));
+  Status status = write_text(*file, std::to_string(file->get_inode_number()));
+  if (status.is_ok()) status = file->writer.settle_writes(*this, fuse::WriterRelease::kNever);
   if (status.is_ok()) return file;
   std::ignore = files.close_file(*this, file);
   return status;
@@ -62,6 +80,8 @@ Status SimulatedMount::scan_orphans() {
 void SimulatedMount::run_periodic_tasks() {
   require_ok(session.renew_session(*this));
   require_ok(files.register_files(*this, session.get_status().sequence));
+  require_ok(files.settle_open_files(*this));
+  require_ok(files.settle_abandoned_files(*this));
   require_ok(scan_orphans());
 }
 

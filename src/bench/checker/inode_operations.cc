@@ -26,17 +26,26 @@ int validate_arguments(const Request& request) {
   }
 }
 
+// A client key may claim an open descriptor only for a file that a user other than root can open.
+bool is_open_for_writing(const Request& request, const Attributes& attributes) {
+  const bool is_root_only = attributes.uid == 0 && !(attributes.mode & S_IWOTH) &&
+                            (attributes.gid == 0 || !(attributes.mode & S_IWGRP));
+  return (request.flags & kOpenForWriting) && !((request.flags & kIsRootSquashed) && is_root_only);
+}
+
 int check_truncation(const Request& request, const Attributes& attributes) {
   if (!(request.flags & kSetSize)) return 0;
   if (!S_ISREG(attributes.mode)) return S_ISDIR(attributes.mode) ? EISDIR : EINVAL;
-  if (request.flags & kOpenForWriting) return 0;
+  if (is_open_for_writing(request, attributes)) return 0;
   return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
 }
 
 int check_time_change(const Request& request, const Attributes& attributes) {
   const uint32_t time_flags = request.flags & (kSetAtime | kSetMtime | kSetAtimeNow | kSetMtimeNow);
   if (time_flags == 0 || is_owner(request.credentials, attributes)) return 0;
-  if (time_flags == kSetMtimeNow && (request.flags & (kOpenForWriting | kSetSize))) return 0;
+  if (time_flags == kSetMtimeNow &&
+      ((request.flags & kSetSize) || is_open_for_writing(request, attributes)))
+    return 0;
   if (time_flags != (kSetAtimeNow | kSetMtimeNow)) return EPERM;
   return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
 }

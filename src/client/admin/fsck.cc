@@ -23,10 +23,16 @@ FsckReport check_replicas(BlockingClient& client) {
 
 }  // namespace
 
-FsckReport run_fsck(BlockingClient& client) {
+FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   std::optional<TreeChecker> checker;
   SnapshotResult snapshot = read_snapshot(
-      client, SnapshotOrder::kDependencies, [&] { checker.emplace(); },
+      client, SnapshotOrder::kDependencies,
+      [&] {
+        checker.emplace();
+        if (inode_checker == nullptr) return;
+        inode_checker->begin_attempt();
+        checker->set_inode_observer(std::bind_front(&InodeChecker::add_inode, inode_checker));
+      },
       [&](Table table, std::string_view key, std::string_view value) {
         if (table != Table::kDirectoryTime) checker->add_record(table, key, value);
       });
@@ -36,6 +42,7 @@ FsckReport run_fsck(BlockingClient& client) {
   for (FsckProblem& problem : snapshot.problems) report.problems.push_back(std::move(problem));
   for (FsckProblem& problem : checker->find_problems())
     report.problems.push_back(std::move(problem));
+  if (inode_checker != nullptr) inode_checker->finish_report(*checker, report);
   return report;
 }
 

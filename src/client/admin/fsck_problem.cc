@@ -11,8 +11,9 @@ std::string_view get_problem_name(ProblemKind kind) {
       "dangling_reference", "duplicate_inode",      "wrong_link_count",
       "wrong_parent",       "wrong_placement",      "cycle",
       "leftover_lock",      "leftover_transaction", "replica_mismatch",
-      "lagging_replica"};
-  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kLaggingReplica) + 1);
+      "lagging_replica",    "missing_object",       "surplus_object",
+      "mismatched_object"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kMismatchedObject) + 1);
   return kNames[static_cast<size_t>(kind)];
 }
 

@@ -24,6 +24,9 @@ enum class ProblemKind : uint8_t {
   kLeftoverTransaction,
   kReplicaMismatch,
   kLaggingReplica,
+  kMissingObject,
+  kSurplusObject,
+  kMismatchedObject,
 };
 
 struct FsckProblem {

@@ -46,6 +46,7 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record)
   if (const auto* inode = std::get_if<Inode>(&record)) {
     inodes_.push_back({inode->attributes.inode_number, directory_index});
     add_inode(key, *inode);
+    if (inode_observer_) inode_observer_(key, *inode);
   } else if (const auto* reference = std::get_if<Reference>(&record)) {
     if (!is_entry) throw DecodeError("an inode key holds a reference");
     LinkTarget& target = link_targets_[reference->address.key];
@@ -117,6 +118,14 @@ void TreeChecker::check_duplicates() {
                      directories_.format_directory_path(first.directory_index),
                      directories_.format_directory_path(second.directory_index))});
   }
+}
+
+std::string TreeChecker::format_inode_path(const std::string& key) {
+  if (get_record_table(key) == Table::kEntry) return directories_.format_entry_path(key);
+  const auto target = link_targets_.find(key);
+  if (target == link_targets_.end() || target->second.links.empty())
+    return "key " + format_key(key);
+  return directories_.format_entry_path(target->second.links.front().entry_key);
 }
 
 std::vector<FsckProblem> TreeChecker::find_problems() {

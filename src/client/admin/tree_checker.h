@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -25,11 +26,17 @@ class TreeChecker {
   TreeChecker() = default;
   TreeChecker(const TreeChecker&) = delete;
 
+  // Is called for each valid inode that is added afterwards, with its key.
+  void set_inode_observer(std::function<void(std::string_view, const Inode&)> observer) {
+    inode_observer_ = std::move(observer);
+  }
   // Adds a record of kEntry, kInode or kLock. The order is irrelevant; the bytes may be invalid.
   void add_record(Table table, std::string_view key, std::string_view value);
   // Call once, after the last record.
   std::vector<FsckProblem> find_problems();
   const TreeCounts& get_counts() const { return counts_; }
+  // One path of the inode at `key`. Follows find_problems.
+  std::string format_inode_path(const std::string& key);
 
  private:
   struct InodeSummary {
@@ -65,6 +72,7 @@ class TreeChecker {
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
   TreeCounts counts_;
+  std::function<void(std::string_view, const Inode&)> inode_observer_;
 };
 
 }  // namespace canopy

@@ -11,40 +11,23 @@ constexpr std::string_view kCapabilityXattr = "security.capability";
 // SELinux labels a FUSE mount as a whole. `ls -l` queries each entry unless it gets EOPNOTSUPP.
 constexpr std::string_view kSelinuxXattr = "security.selinux";
 
-Status send_attributes(KernelRequest& request, uint64_t inode_number, bool is_removed = false) {
-  ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
-  if (is_removed) attributes.st_nlink = 0;
-  return request.send_attributes(attributes);
-}
-
-// Only a read or a seek at the end of the file passes `info`, and needs only the size.
-bool has_current_size(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
-  Result<KnownInode> inode = request.file_system.inodes.find_inode(inode_number);
-  Result<uint64_t> size = get_description(info).file->read_object_size();
-  return inode.get_status().is_ok() && size.get_status().is_ok() &&
-         (size.get_value() == inode.get_value().attributes.size ||
-          get_description(info).file->has_unpublished_writes());
-}
-
-// Otherwise the close would later change an mtime that the caller has read or set.
-// Returns whether that has fetched the attributes.
-Result<bool> publish_writes(KernelRequest& request, uint64_t inode_number) {
-  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
-  return file ? file->publish_size(request) : false;
+Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
+  Result<Attributes> attributes = request.fetch_attributes(inode_number);
+  if (attributes.get_status().is_ok()) {
+    // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
+    if (S_ISDIR(attributes.get_value().mode)) return attributes;
+    attributes = request.file_system.files.report_attributes(request, request, inode_number);
+  }
+  if (attributes.get_status().error != ESTALE) return attributes;
+  ASSIGN_OR_RETURN(removed, request.file_system.files.report_size(request, inode_number));
+  removed.link_count = 0;
+  return removed;
 }
 
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
-  if (info != nullptr && has_current_size(request, inode_number, info))
-    return send_attributes(request, inode_number);
-  Result<Attributes> attributes = info == nullptr ? request.fetch_attributes(inode_number)
-                                                  : request.refresh_inode(inode_number);
-  const Status status = attributes.get_status();
-  if (!status.is_ok() && status.error != ESTALE) return status;
-  // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
-  if (status.is_ok() && S_ISDIR(attributes.get_value().mode))
-    return request.send_attributes(convert_attributes(attributes.get_value()));
-  if (info == nullptr) RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
-  return send_attributes(request, inode_number, /*is_removed=*/!status.is_ok());
+  ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
+                                               : report_description_size(request, info));
+  return request.send_attributes(convert_attributes(attributes));
 }
 
 // Like other file systems, clamps a time to the range that it can store.
@@ -80,12 +63,7 @@ Request make_setattr(const struct stat& values, int fields) {
 
 Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t size,
                          fuse_file_info* info) {
-  if (info != nullptr) {
-    const FileDescription& description = get_description(info);
-    RETURN_IF_ERROR(description.file->resize_contents(request, description.user, size));
-  } else {
-    RETURN_IF_ERROR(truncate_inode(request, inode_number, size));
-  }
+  RETURN_IF_ERROR(truncate_inode(request, inode_number, size, info));
   // A truncation must not make PageCache calls, so its reply omits any later growth.
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   inode.attributes.size = size;
@@ -97,9 +75,9 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0)
     return handle_truncation(request, inode_number, values->st_size, info);
-  RETURN_IF_ERROR(publish_writes(request, inode_number).get_status());
-  RETURN_IF_ERROR(request.refresh_inode(inode_number, make_setattr(*values, fields)).get_status());
-  return send_attributes(request, inode_number);
+  RETURN_IF_ERROR(request.set_attributes(inode_number, make_setattr(*values, fields)));
+  ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
+  return request.send_attributes(attributes);
 }
 
 Status handle_statfs(KernelRequest& request, uint64_t /*inode_number*/) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <climits>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <thread>
 
@@ -122,6 +123,18 @@ std::string read_registers(pid_t thread) {
   return {};
 }
 
+// Sets only the number and the arguments.
+std::optional<SystemCall> read_arguments(pid_t thread) {
+  std::string registers = read_registers(thread);
+  char* position = registers.data();
+  SystemCall call{std::strtoll(position, &position, 10)};
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  // A 32-bit program has other system call numbers.
+  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
+  if (stack_pointer <= UINT32_MAX) return std::nullopt;
+  return call;
+}
+
 }  // namespace
 
 bool has_termination_signal(pid_t thread) {
@@ -139,14 +152,11 @@ bool has_termination_signal(pid_t thread) {
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread) {
-  std::string registers = read_registers(thread);
-  char* position = registers.data();
-  SystemCall call{std::strtoll(position, &position, 10)};
-  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-  // A 32-bit program has other system call numbers.
-  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
+  std::optional<SystemCall> result = read_arguments(thread);
+  if (!result) return std::nullopt;
+  SystemCall& call = *result;
   const auto* signature = std::ranges::find(kSignatures, call.number, &Signature::number);
-  if (stack_pointer <= UINT32_MAX || signature == kSignatures.end()) return std::nullopt;
+  if (signature == kSignatures.end()) return std::nullopt;
 
   const auto has_flag = [&](SignatureFlag flag) { return (signature->flags & flag) != 0; };
   call.follows_final_symlink = has_flag(kFollows) && (call.arguments[signature->no_follow_index] &
@@ -160,7 +170,24 @@ std::optional<SystemCall> read_system_call(pid_t thread) {
         has_flag(kHasDirectories) ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
     argument.path = read_path(thread, call.arguments[index++]);
   }
-  return call;
+  return result;
+}
+
+std::optional<WriteCall> read_write_call(pid_t thread) {
+  const std::optional<SystemCall> call = read_arguments(thread);
+  if (!call) return std::nullopt;
+  const auto& [descriptor, address, count, low_offset, high_offset, flags] = call->arguments;
+  if (call->number == SYS_write || call->number == SYS_pwrite64) return WriteCall{count};
+  const bool has_flags = call->number == SYS_pwritev2;
+  if ((!has_flags && call->number != SYS_writev && call->number != SYS_pwritev) || count > IOV_MAX)
+    return std::nullopt;
+  const std::string bytes = read_memory(thread, address, count * sizeof(iovec));
+  std::vector<iovec> buffers(bytes.size() / sizeof(iovec));
+  if (buffers.empty() || buffers.size() != count) return std::nullopt;
+  std::memcpy(buffers.data(), bytes.data(), bytes.size());
+  WriteCall write{.flags = has_flags ? static_cast<int>(flags) : 0};
+  for (const iovec& buffer : buffers) write.size += buffer.iov_len;
+  return write;
 }
 
 }  // namespace canopy::fuse

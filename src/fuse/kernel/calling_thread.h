@@ -37,4 +37,12 @@ struct SystemCall {
 // within a bounded number of attempts, or if it is not in a known system call of the native ABI.
 std::optional<SystemCall> read_system_call(pid_t thread);
 
+struct WriteCall {
+  uint64_t size = 0;  // Of all buffers.
+  int flags = 0;      // Of pwritev2(2).
+};
+
+// Returns std::nullopt if `thread` cannot be read, or is not in a variant of write(2).
+std::optional<WriteCall> read_write_call(pid_t thread);
+
 }  // namespace canopy::fuse

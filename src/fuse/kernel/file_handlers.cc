@@ -1,10 +1,22 @@
-// Open regular files.
-#include "fuse/kernel/handlers.h"
+// Opens and closes regular files.
+#include <linux/fuse.h>
+
+#include <cstring>
+
+#include "fuse/kernel/file_descriptions.h"
 
 namespace canopy::fuse {
 namespace {
 
-constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+constexpr int kOpenForExecution = 0x20;         // The kernel's __FMODE_EXEC.
+constexpr uint32_t kOpenPassthrough = 1U << 7;  // FOPEN_PASSTHROUGH.
+
+// fuse_open_out of Linux 6.9, which libfuse 3.14 cannot send.
+struct OpenReply {
+  uint64_t handle = 0;
+  uint32_t flags = 0;
+  int32_t backing_id = 0;
+};
 
 Status close_node(KernelRequest& request, const std::shared_ptr<OpenFile>& file) {
   request.nodes.remove_open(request.node);
@@ -27,32 +39,89 @@ Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint6
   return file->is_lost() ? Status{ESTALE} : status;
 }
 
-Status open_description(KernelRequest& request, uint64_t inode_number, fuse_file_info* info,
-                        bool is_new) {
-  const uint32_t access = get_open_access(info->flags);
-  if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, access));
-  const auto prepare = [&](OpenFile& file) -> Status {
-    RETURN_IF_ERROR(file.check_locks(request));
-    if (is_new || (access & W_OK) == 0) return {};
-    RETURN_IF_ERROR(file.attach_contents(request));
-    if ((info->flags & O_TRUNC) == 0) return {};
-    return file.resize_contents(request, request.get_user(), 0);
-  };
-  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
+// A failure to open the object is left to the read or write that needs it.
+Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool is_new,
+                        bool wants_passthrough) {
+  RETURN_IF_ERROR(file.registration.check_locks(request));
+  const int mode = flags & O_ACCMODE;
+  if (!is_new && (flags & O_TRUNC) != 0) return file.set_size(request, request.get_user(), 0);
+  if (mode != O_RDONLY) RETURN_IF_ERROR(file.prepare_writing(request));
+  Status status;
+  if (!is_new && (mode != O_WRONLY || wants_passthrough)) status = file.prepare_reading(request);
+  if (status.is_ok() && mode != O_RDONLY && wants_passthrough && !file.object.is_open())
+    status = file.open_writable_object(request);
+  return status.error == EINTR ? status : Status{};
+}
+
+// Passthrough serves mappings, and read-only descriptions altogether. All writes come to the mount,
+// which registers, timestamps and fences them. See journal/mount-contents.md.
+Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool is_new,
+                        bool wants_passthrough, FileDescription& description) {
+  KernelConnection& connection = get_connection(request.native);
+  const int device = fuse_session_fd(connection.session);
+  const bool is_mappable = (flags & O_ACCMODE) == O_RDWR;
+  description.backing_id = connection.backings.add_open(
+      device, request.node, wants_passthrough ? file.object.get_descriptor() : -1);
+  if (description.backing_id != 0) {
+    description.bypasses_cache = true;
+    const Status status = is_mappable ? file.writer.register_mappable(request) : Status{};
+    if (!status.is_ok()) connection.backings.remove_open(device, request.node);
+    return status;
+  }
   // The page cache splits appends, and a read from it can return zeros while the file grows. An
   // older kernel needs it for every description that can be mapped, and for writes that readers
   // must see in place; see journal/mount-page-cache.md.
-  const bool bypasses_cache = (get_connection(request.native).features & kDirectIoAllowMmap) != 0 ||
-                              (info->flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
-  info->direct_io = bypasses_cache;
-  info->fh = request.get_descriptions().add_description(
-      FileDescription{std::move(file), request.get_user(), bypasses_cache});
+  description.bypasses_cache = (connection.features & kDirectIoAllowMmap) != 0 ||
+                               (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  if (is_mappable || !description.bypasses_cache) file.pages.expect_pages();
+  if (!is_new) std::ignore = file.revalidate_cache(request, request.node);
   return {};
 }
 
+// `writer` is the registration that the file's kCreate has made, if this call has created it.
+Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
+                                   bool is_new, std::optional<Registration> writer = {}) {
+  if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
+  const KernelConnection& connection = get_connection(request.native);
+  const bool wants_passthrough =
+      (connection.features & kPassthrough) != 0 && connection.backings.is_usable();
+  FileDescription description{.is_writable = (flags & O_ACCMODE) != O_RDONLY};
+  if (description.is_writable) {
+    description.user = request.get_user();
+    description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
+    description.appends = std::make_shared<AppendDetector>();
+  }
+  const auto prepare = [&](OpenFile& file) {
+    if (writer) file.writer.adopt_registration(*writer, description.user);
+    RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
+    return select_data_path(request, file, flags, is_new, wants_passthrough, description);
+  };
+  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
+  file->writable_description_count += description.is_writable;
+  description.file = std::move(file);
+
+  OpenReply reply{.backing_id = description.backing_id};
+  if (description.backing_id != 0) {
+    reply.flags = kOpenPassthrough | (description.is_writable ? FOPEN_DIRECT_IO : 0);
+  } else {
+    reply.flags = FOPEN_KEEP_CACHE | (description.bypasses_cache ? FOPEN_DIRECT_IO : 0);
+  }
+  reply.handle = request.get_descriptions().add_description(std::move(description));
+  return reply;
+}
+
 Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
-  RETURN_IF_ERROR(open_description(request, inode_number, info, /*is_new=*/false));
-  return send_reply(request, fuse_reply_open, info);
+  ASSIGN_OR_RETURN(reply, open_description(request, inode_number, info->flags, /*is_new=*/false));
+  return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);
+}
+
+Status send_create_reply(KernelRequest& request, const fuse_entry_param& entry,
+                         const OpenReply& reply) {
+  // The encoding of a directory entry starts with that of `entry`.
+  std::array<char, sizeof(fuse_direntplus) + sizeof reply> bytes{};
+  fuse_add_direntry_plus(request.native, bytes.data(), bytes.size(), "", &entry, 0);
+  std::memcpy(&bytes[sizeof(fuse_entry_out)], &reply, sizeof reply);
+  return send_reply(request, fuse_reply_buf, bytes.data(), sizeof(fuse_entry_out) + sizeof reply);
 }
 
 // The kernel treats the result of a create as a new regular file, and does not check its mode.
@@ -66,13 +135,12 @@ bool may_open_unchecked(KernelRequest& request, const Attributes& attributes, in
 
 // Another client may have added `name` since the kernel's lookup. After ESTALE, the kernel opens
 // that file itself.
-Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory, const char* name,
-                                     mode_t mode, int flags) {
+Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
+                                     const Request& creation, int flags) {
   while (true) {
-    Result<Response> result = request.execute_at(
-        directory, {Operation::kCreate, {{}, name}, {}, kExclusive | kWithContents, mode});
+    Result<Response> result = request.execute_at(directory, creation);
     if (result.get_status().error != EEXIST || (flags & O_EXCL) != 0) return result;
-    result = request.execute_at(directory, {Operation::kStat, {{}, name}});
+    result = request.execute_at(directory, {Operation::kStat, creation.location});
     if (result.get_status().is_ok() &&
         !may_open_unchecked(request, result.get_value().attributes, flags))
       return Status{ESTALE};
@@ -82,100 +150,54 @@ Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
 
 Status handle_create(KernelRequest& request, uint64_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
-  const uint64_t sequence = request.file_system.session.get_status().sequence;
-  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, name, mode, info->flags));
-  ASSIGN_OR_RETURN(entry,
-                   request.make_entry({request.node, name},
-                                      KnownInode{response.handle, response.attributes, sequence}));
+  FileSystem& file_system = request.file_system;
+  const uint64_t sequence = file_system.session.get_status().sequence;
+  std::optional<Registration> writer;
+  if ((info->flags & O_ACCMODE) != O_RDONLY) writer = file_system.files.make_writer_registration();
+  const Request creation{.operation = Operation::kCreate,
+                         .location = {{}, name},
+                         .flags = kExclusive | kWithContents,
+                         .mode = mode,
+                         .value = writer ? encode(*writer) : ""};
+  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, creation, info->flags));
+  if (!response.created) writer.reset();
+  const KnownInode inode{response.handle, response.attributes, sequence};
+  KnownInode unwritten = inode;  // Spares make_entry the search for an object.
+  if (writer) unwritten.attributes.writer_count = 0;
+  ASSIGN_OR_RETURN(entry, request.make_entry({request.node, name}, std::move(unwritten)));
+  file_system.inodes.update_inode(inode.attributes.inode_number, inode);
   request.node = entry.ino;
-  const Status status =
-      open_description(request, response.attributes.inode_number, info, response.created);
-  if (status.is_ok()) return send_reply(request, fuse_reply_create, &entry, info);
+  Result<OpenReply> reply = open_description(request, inode.attributes.inode_number, info->flags,
+                                             response.created, writer);
+  if (reply.get_status().is_ok()) return send_create_reply(request, entry, reply.get_value());
   request.remove_references(entry.ino, 1);
-  return status;
-}
-
-// The kernel sends no getattr before an uncached read, so a short one looks for a newer size
-// itself.
-Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
-                                   uint64_t offset) {
-  ASSIGN_OR_RETURN(read_size, file.read_bytes(request, buffer, offset));
-  if (read_size == buffer.size()) return read_size;
-  Result<uint64_t> size = file.read_object_size();
-  if (size.get_status().error == ENOENT) {
-    const Status refreshed = request.refresh_inode(file.get_inode_number()).get_status();
-    if (refreshed.error != ESTALE) RETURN_IF_ERROR(refreshed);
-  } else {
-    RETURN_IF_ERROR(size.get_status());
-    if (size.get_value() <= offset + read_size) return read_size;
-  }
-  return file.read_bytes(request, buffer, offset);
-}
-
-Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
-                   fuse_file_info* info) {
-  OpenFile& file = *get_description(info).file;
-  const auto storage = std::make_unique_for_overwrite<char[]>(size);
-  const std::span buffer(storage.get(), size);
-  // Only a read that bypasses the page cache names its process.
-  ASSIGN_OR_RETURN(read_size, info->lock_owner == 0
-                                  ? file.read_pages(request, buffer, offset)
-                                  : read_uncached_bytes(request, file, buffer, offset));
-  return send_reply(request, fuse_reply_buf, buffer.data(), read_size);
-}
-
-Result<size_t> execute_write(KernelRequest& request, const FileDescription& description,
-                             const KernelWrite& write, bool is_writeback) {
-  OpenFile& file = *description.file;
-  if (is_writeback) return file.write_pages(request, description.user, write);
-  return description.bypasses_cache
-             ? file.write_uncached_bytes(request, description.user, write, request)
-             : file.write_cached_bytes(request, description.user, write);
-}
-
-Status handle_write(KernelRequest& request, uint64_t inode_number, const char* bytes, size_t size,
-                    off_t offset, fuse_file_info* info) {
-  const FileDescription& description = get_description(info);
-  const KernelWrite write{{bytes, size},
-                          static_cast<uint64_t>(offset),
-                          (info->flags & O_APPEND) != 0 && !info->writepage};
-  ASSIGN_OR_RETURN(written_size, execute_write(request, description, write, info->writepage));
-  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
-  if ((inode.attributes.mode & (S_ISUID | S_ISGID)) != 0 && description.user.uid != 0)
-    RETURN_IF_ERROR(description.file->publish_writes(request));  // Clears those bits.
-  if (!write.is_append || description.bypasses_cache)
-    return send_reply(request, fuse_reply_write, written_size);
-  // After another mount's append, the kernel has cached these bytes at a wrong offset. It may hold
-  // that page's lock until the reply, after which `description` may be released.
-  const std::shared_ptr<OpenFile> file = description.file;
-  const Status status = send_reply(request, fuse_reply_write, written_size);
-  std::ignore = file->report_attributes(request);
-  return status;
-}
-
-Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
-                    fuse_file_info* info) {
-  return send_status(request, get_description(info).file->sync_contents(request));
+  return reply.get_status();
 }
 
 // Each close(2) sends a flush, and removes the fcntl locks of its process.
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
-  OpenFile& file = *get_description(info).file;
-  RETURN_IF_ERROR(file.publish_writes(request));
-  const auto is_closing_process = [&](const LockOwner& owner, OpenFile::Description) {
+  const FileDescription& description = get_file_description(info);
+  OpenFile& file = *description.file;
+  if (description.is_writable)
+    RETURN_IF_ERROR(file.writer.settle_writes(request, WriterRelease::kFirstTime));
+  if (file.is_lost()) return {EIO};
+  const auto is_closing_process = [&](const LockOwner& owner, FileRegistration::Description) {
     return owner == LockOwner{LockKind::kFcntl, info->lock_owner};
   };
   RETURN_IF_ERROR(file.unlock_owners(request, is_closing_process));
-  return send_status(request, file.get_writeback_status());
+  return send_status(request, file.object.get_writeback_status());
 }
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
 Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
-  const FileDescription& released = get_description(info);
+  const FileDescription& released = get_file_description(info);
   std::ignore = released.file->unlock_owners(
-      request, [&](const LockOwner&, OpenFile::Description description) {
+      request, [&](const LockOwner&, FileRegistration::Description description) {
         return description == &released;
       });
+  KernelConnection& connection = get_connection(request.native);
+  connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
+  released.file->writable_description_count -= released.is_writable;
   const Status status = close_node(request, released.file);
   request.get_descriptions().remove_description(info->fh);
   return send_status(request, status);
@@ -194,11 +216,17 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
   return request.check_access(inode.attributes, access);
 }
 
-Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size) {
+Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
+                      fuse_file_info* info) {
+  if (info != nullptr) {
+    const FileDescription& description = get_file_description(info);
+    RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size));
+    return description.file->writer.settle_writes(request, WriterRelease::kNever);
+  }
   RETURN_IF_ERROR(check_open_access(request, inode_number, W_OK));
   const auto resize = [&](OpenFile& file) {
-    RETURN_IF_ERROR(file.attach_contents(request));
-    return file.resize_contents(request, request.get_user(), size);
+    RETURN_IF_ERROR(file.set_size(request, request.get_user(), size));
+    return file.writer.settle_writes(request, WriterRelease::kFirstTime);
   };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, resize));
   return close_node(request, file);
@@ -207,9 +235,6 @@ Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t si
 void add_file_handlers(fuse_lowlevel_ops& handlers) {
   handlers.open = dispatch_request<handle_open>;
   handlers.create = dispatch_request<handle_create>;
-  handlers.read = dispatch_request<handle_read, /*kEndsLookups=*/false>;
-  handlers.write = dispatch_request<handle_write, /*kEndsLookups=*/false>;
-  handlers.fsync = dispatch_request<handle_fsync>;
   handlers.flush = dispatch_request<handle_flush>;
   handlers.release = dispatch_request<handle_release, /*kEndsLookups=*/false>;
 }

@@ -9,17 +9,11 @@ void add_name_handlers(fuse_lowlevel_ops& handlers);
 void add_attribute_handlers(fuse_lowlevel_ops& handlers);
 void add_directory_handlers(fuse_lowlevel_ops& handlers);
 void add_file_handlers(fuse_lowlevel_ops& handlers);
+void add_content_handlers(fuse_lowlevel_ops& handlers);
 void add_lock_handlers(fuse_lowlevel_ops& handlers);
 
-// The state of one open(2) of a regular file.
-struct FileDescription {
-  std::shared_ptr<OpenFile> file;
-  Credentials user;
-  bool bypasses_cache = false;
-};
-
 // From the open to the release, fuse_file_info::fh points into the DescriptionTable.
-template <typename Description = FileDescription>
+template <typename Description>
 Description& get_description(const fuse_file_info* info) {
   return *reinterpret_cast<Description*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
 }
@@ -28,7 +22,10 @@ Description& get_description(const fuse_file_info* info) {
 uint32_t get_open_access(int flags);
 // KernelRequest::check_access with the attributes that the kernel has just checked.
 Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t access);
-// truncate(2), with its permission check.
-Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size);
+// ftruncate(2), or without `info` truncate(2).
+Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
+                      fuse_file_info* info);
+// For the getattr of a read or a seek at the end of a file. Only the size is current.
+Result<Attributes> report_description_size(KernelRequest& request, fuse_file_info* info);
 
 }  // namespace canopy::fuse

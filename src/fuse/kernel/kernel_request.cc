@@ -38,7 +38,7 @@ struct stat convert_attributes(const Attributes& attributes) {
   result.st_rdev = attributes.device;
   result.st_size = attributes.size;
   result.st_blksize = kPreferredTransferSize;
-  result.st_blocks = (attributes.size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_blocks = attributes.block_count;
   result.st_atim = make_timespec(attributes.atime_ns);
   result.st_mtim = make_timespec(attributes.mtime_ns);
   result.st_ctim = make_timespec(attributes.ctime_ns);
@@ -112,7 +112,7 @@ Status KernelRequest::check_access(const Attributes& attributes, uint32_t access
   return canopy::check_access(make_approved_user(), Inode{attributes}, access);
 }
 
-Result<Response> KernelRequest::execute_as_caller(Request request) {
+Status KernelRequest::add_credentials(Request& request) {
   const bool is_fstat = request.operation == Operation::kStat && request.location.path.empty();
   if (!is_fstat) RETURN_IF_ERROR(check_caller());
   Credentials& user = request.credentials = make_approved_user();
@@ -120,6 +120,11 @@ Result<Response> KernelRequest::execute_as_caller(Request request) {
     user.groups = get_user().groups;
     user.approval->inodes = nodes.list_checked_permissions(get_thread(), checked_nodes_);
   }
+  return {};
+}
+
+Result<Response> KernelRequest::execute_as_caller(Request request) {
+  RETURN_IF_ERROR(add_credentials(request));
   return file_system.metadata.execute_request(*this, std::move(request));
 }
 
@@ -141,6 +146,13 @@ Result<Attributes> KernelRequest::refresh_inode(uint64_t inode_number, Request r
   return response.attributes;
 }
 
+Status KernelRequest::set_attributes(uint64_t inode_number, Request request) {
+  if (!S_ISREG(file_system.inodes.find_attributes(inode_number).mode))
+    return refresh_inode(inode_number, std::move(request)).get_status();
+  RETURN_IF_ERROR(add_credentials(request));
+  return file_system.files.set_attributes(*this, inode_number, std::move(request));
+}
+
 Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
   ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
   return use_prefetch([&](PathPrefetch& prefetch) -> Result<Attributes> {
@@ -160,12 +172,8 @@ Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
 }
 
 Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
-  if (const auto file = file_system.files.find_file(inode_number)) {
-    ASSIGN_OR_RETURN(attributes, file->report_attributes(*this));
-    return convert_attributes(attributes);
-  }
-  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
-  return convert_attributes(inode.attributes);
+  ASSIGN_OR_RETURN(attributes, file_system.files.report_size(*this, inode_number));
+  return convert_attributes(attributes);
 }
 
 Status KernelRequest::send_attributes(const struct stat& attributes) const {

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fuse/kernel/backing_table.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
@@ -21,6 +22,7 @@ struct KernelConnection {
   NodeTable nodes;
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;
+  BackingTable backings;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
 };
 
@@ -56,14 +58,15 @@ class KernelRequest : public Caller, public PageCache {
   Result<Response> execute_as_caller(Request request);
   // The same, with the handle of `inode_number` as the base of the request's location.
   Result<Response> execute_at(uint64_t inode_number, Request request);
+  // Executes a kSetattr, and stores its result in the InodeTable.
+  Status set_attributes(uint64_t inode_number, Request request);
   // Executes a kStat or kSetattr, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
   // For a getattr without a description: returns attributes that were current during the caller's
   // system call, which may need no request. The InodeTable then has them, or later ones.
   Result<Attributes> fetch_attributes(uint64_t inode_number);
-  // The attributes in the InodeTable, or OpenFile::report_attributes, which may make PageCache
-  // calls.
+  // The attributes in the InodeTable, with a regular file's current size. May make PageCache calls.
   Result<struct stat> make_stat(uint64_t inode_number);
   // Replies with the attributes of `node`.
   Status send_attributes(const struct stat& attributes) const;
@@ -86,6 +89,7 @@ class KernelRequest : public Caller, public PageCache {
  private:
   // Without groups, and with an approval of every inode unless the caller is squashed.
   Credentials make_approved_user() const;
+  Status add_credentials(Request& request);
 
   fuse_session* session_;
   absl::InlinedVector<NodeId, 4> checked_nodes_{node};

@@ -21,6 +21,8 @@ constexpr uint64_t kRequestedFeatures =
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  // The parts of a large append would arrive in any order.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_background = kMaxBackgroundCount;
 }
 
@@ -30,6 +32,7 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
   add_attribute_handlers(handlers);
   add_directory_handlers(handlers);
   add_file_handlers(handlers);
+  add_content_handlers(handlers);
   add_lock_handlers(handlers);
 
   std::string option_list = geteuid() == 0 ? "-oallow_other," : "-o";
@@ -60,7 +63,12 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
     throw std::runtime_error("cannot mount on " + options.mount_point.native());
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
-  connection.features = negotiate_features(session, kRequestedFeatures);
+  // With passthrough, a network file system would serve reads from a cache that can be outdated.
+  const bool is_local = file_system.data.get_storage_kind() == StorageKind::kLocal;
+  connection.features = negotiate_features(
+      session,
+      kRequestedFeatures |
+          (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device);
   on_mounted();

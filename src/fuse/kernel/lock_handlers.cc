@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "fuse/kernel/handlers.h"
+#include "fuse/kernel/file_descriptions.h"
 
 namespace canopy::fuse {
 namespace {
@@ -29,18 +29,18 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
-  if (lock.type != LockType::kExclusive && file.may_have_exclusive_lock(lock.owner))
+  if (lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner))
     request.invalidate_all_pages(file.get_inode_number());
   int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
   for (auto interval = kMinPollInterval;;
        interval = std::min(2 * interval, kInterruptPollInterval)) {
-    ASSIGN_OR_RETURN(outcome, file.set_lock(request, lock, &description));
-    if (outcome.content_version) {
-      file.revalidate_pages(request, *outcome.content_version);
-      // Raises the cached size, at which splice(2) ends. The lock is held even if this fails.
-      std::ignore = file.report_attributes(request);
+    ASSIGN_OR_RETURN(conflict, file.set_lock(request, lock, &description));
+    if (!conflict) {
+      // The lock is held even if this fails.
+      if (lock.type != LockType::kUnlocked)
+        std::ignore = file.revalidate_cache(request, request.node);
+      return send_status(request, {});
     }
-    if (!outcome.conflict) return send_status(request, {});
     if (!is_blocking && --attempt_count == 0) return {EAGAIN};
     std::this_thread::sleep_for(interval);
     if (is_blocking && request.has_signal()) return {EINTR};
@@ -49,10 +49,10 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
 
 Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock) {
-  ASSIGN_OR_RETURN(outcome,
-                   get_description(info).file->test_lock(request, convert_lock(*lock, info)));
+  ASSIGN_OR_RETURN(held, get_file_description(info).file->registration.test_lock(
+                             request, convert_lock(*lock, info)));
   lock->l_type = F_UNLCK;
-  if (const std::optional<FileLock>& held = outcome.conflict) {
+  if (held) {
     const bool is_local =
         held->registration.session == request.file_system.session.get_status().session;
     lock->l_type = held->type == LockType::kShared ? F_RDLCK : F_WRLCK;
@@ -66,7 +66,8 @@ Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 
 Status handle_setlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock, int is_blocking) {
-  return acquire_lock(request, get_description(info), convert_lock(*lock, info), is_blocking != 0);
+  return acquire_lock(request, get_file_description(info), convert_lock(*lock, info),
+                      is_blocking != 0);
 }
 
 Status handle_flock(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
@@ -75,7 +76,7 @@ Status handle_flock(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
                       .type = (operation & LOCK_SH) != 0   ? LockType::kShared
                               : (operation & LOCK_EX) != 0 ? LockType::kExclusive
                                                            : LockType::kUnlocked};
-  return acquire_lock(request, get_description(info), lock, (operation & LOCK_NB) == 0);
+  return acquire_lock(request, get_file_description(info), lock, (operation & LOCK_NB) == 0);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
     node.inode.parent = directory.get_address();
     node.inode.mtime_set_ns = now_ns;
   } else if (S_ISREG(mode) && context.has_flag(kWithContents)) {
-    node.inode.file_state.emplace();
+    RETURN_IF_ERROR(attach_contents(context, node.inode));
   }
   write_entry(execution, directory, node.key, encode_record(node.inode));
   describe_node(node, context.response);

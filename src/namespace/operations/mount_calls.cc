@@ -3,14 +3,7 @@
 namespace canopy {
 
 Status execute_mount_call(OperationContext& context) {
-  MountCall call;
-  try {
-    call = decode_strictly<MountCall>(context.request.value);
-  } catch (const UnsupportedError&) {
-    return {kUnsupportedRequest};
-  } catch (const DecodeError&) {
-    return {EINVAL};
-  }
+  ASSIGN_OR_RETURN(call, decode_argument<MountCall>(context));
   return std::visit([&](const auto& arguments) { return execute_call(context, arguments); }, call);
 }
 

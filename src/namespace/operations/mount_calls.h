@@ -9,8 +9,8 @@ namespace canopy {
 Status execute_call(OperationContext& context, const RenewSession& call);
 Status execute_call(OperationContext& context, const CloseSession& call);
 Status execute_call(OperationContext& context, const CheckSession& call);
-Status execute_call(OperationContext& context, const AttachContents& call);
-Status execute_call(OperationContext& context, const PublishContents& call);
+Status execute_call(OperationContext& context, const RegisterWriter& call);
+Status execute_call(OperationContext& context, const SettleContents& call);
 Status execute_call(OperationContext& context, const RegisterFile& call);
 Status execute_call(OperationContext& context, const ReleaseFile& call);
 Status execute_call(OperationContext& context, const EvictSession& call);
@@ -18,6 +18,26 @@ Status execute_call(OperationContext& context, const SetFileLock& call);
 Status execute_call(OperationContext& context, const EraseOrphan& call);
 Status execute_call(OperationContext& context, const ListOrphans& call);
 
+// Decodes Request::value. Fails with EINVAL or kUnsupportedRequest.
+template <typename T>
+Result<T> decode_argument(const OperationContext& context) try {
+  return decode_strictly<T>(context.request.value);
+} catch (const UnsupportedError&) {
+  return Status{kUnsupportedRequest};
+} catch (const DecodeError&) {
+  return Status{EINVAL};
+}
+
+// How many registrations or writers of one inode a response lists.
+inline constexpr size_t kMaxListedRegistrationCount = 16;
+
 Result<bool> is_session_open(Execution& execution, SessionId session);
+// Fails with EINVAL for another file type.
+Result<Node> resolve_regular_file(OperationContext& context);
+// Adds one if the inode has none.
+FileState& get_file_state(Node& node);
+// Stores and describes `node`. Unlike update_node, this leaves the ctime unchanged.
+Status write_file(OperationContext& context, const Node& node);
+std::vector<Registration> list_some_writers(const FileState& state);
 
 }  // namespace canopy

@@ -1,4 +1,4 @@
-// The mount calls that change the FileState of one inode.
+// The mount calls that change the registrations and locks of one inode.
 #include "namespace/file_locks.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
@@ -6,32 +6,17 @@
 namespace canopy {
 namespace {
 
-Result<Node> resolve_regular_file(OperationContext& context) {
-  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!S_ISREG(node.inode.attributes.mode)) return Status{EINVAL};
-  return std::move(node);
-}
-
-FileState& get_file_state(Node& node) {
-  std::optional<FileState>& state = node.inode.file_state;
-  return state ? *state : state.emplace();
-}
-
 bool is_registered(const FileState& state, const Registration& registration) {
   return std::count(state.registrations.begin(), state.registrations.end(), registration) > 0;
-}
-
-// Unlike update_node, this leaves the ctime unchanged.
-Status write_file(OperationContext& context, const Node& node) {
-  context.execution.write_record(node.key, encode_record(node.inode));
-  describe_node(node, context.response);
-  return {};
 }
 
 Status write_registered_file(OperationContext& context, Node& node,
                              const Registration& registration) {
   FileState& state = get_file_state(node);
-  if (!is_registered(state, registration)) state.registrations.push_back(registration);
+  if (!is_registered(state, registration)) {
+    if (state.registrations.size() >= kMaxRegistrationCount) return {ENFILE};
+    state.registrations.push_back(registration);
+  }
   RETURN_IF_ERROR(separate_node(context.execution, node));
   return write_file(context, node);
 }
@@ -51,23 +36,19 @@ bool is_valid_lock(const FileLock& lock) {
 
 }  // namespace
 
-Status execute_call(OperationContext& context, const AttachContents& /*call*/) {
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  describe_node(node, context.response);
-  const bool had_state = node.inode.file_state.has_value();
-  context.response.value = encode(get_file_state(node).content_version);
-  return had_state ? Status{} : write_file(context, node);
+Result<Node> resolve_regular_file(OperationContext& context) {
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (!S_ISREG(node.inode.attributes.mode)) return Status{EINVAL};
+  return std::move(node);
 }
 
-Status execute_call(OperationContext& context, const PublishContents& call) {
-  if (call.size > INT64_MAX) return {EINVAL};
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  Attributes& attributes = node.inode.attributes;
-  attributes.size = call.may_shrink ? call.size : std::max(attributes.size, call.size);
-  attributes.mtime_ns = compute_next_time(context.execution, node.inode, attributes.mtime_ns);
-  remove_privileges_on_write(context.user, node.inode);
-  context.response.value = encode(++get_file_state(node).content_version);
-  update_node(context.execution, node);
+FileState& get_file_state(Node& node) {
+  std::optional<FileState>& state = node.inode.file_state;
+  return state ? *state : state.emplace();
+}
+
+Status write_file(OperationContext& context, const Node& node) {
+  context.execution.write_record(node.key, encode_record(node.inode));
   describe_node(node, context.response);
   return {};
 }
@@ -115,8 +96,7 @@ Status execute_call(OperationContext& context, const SetFileLock& call) {
   }
   if (state.locks.size() > kMaxFileLockCount) return {ENOLCK};
   context.response.value =
-      encode(LockResult{conflict, std::any_of(state.locks.begin(), state.locks.end(), is_owned),
-                        state.content_version});
+      encode(LockResult{conflict, std::any_of(state.locks.begin(), state.locks.end(), is_owned)});
   describe_node(node, context.response);
   if (state.locks == previous_locks) return {};
   return write_registered_file(context, node, lock.registration);

@@ -43,6 +43,14 @@ Status execute_remove_xattr(OperationContext& context);
 Status execute_retain_handle(OperationContext& context);
 Status execute_mount_call(OperationContext& context);
 
+// False for a client key and a file that only root may write. Any other file can be written by some
+// user, and such a key can act as that user.
+bool may_change_contents(const OperationContext& context, const Inode& inode);
+// The part of a kCreate with kWithContents.
+Status attach_contents(const OperationContext& context, Inode& inode);
+// Orders a kSetattr after the writes that are not settled. Returns whether it may proceed.
+Result<bool> settle_before_setattr(OperationContext& context, Inode& inode);
+
 // A name that does not exist yet.
 struct NewName {
   DirectoryNode directory;

@@ -16,9 +16,15 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
   const auto add_orphan = [&](std::string_view key, std::string_view value) {
     Record record = decode_record(value);
     auto* inode = std::get_if<Inode>(&record);
-    if (inode == nullptr || !inode->is_orphan()) return;
-    page.orphans.push_back({{inode->attributes.inode_number, std::string(key)},
-                            std::move(inode->file_state->registrations)});
+    if (inode == nullptr || !inode->file_state) return;
+    InodeAddress address{inode->attributes.inode_number, std::string(key)};
+    FileState& state = *inode->file_state;
+    if (inode->is_orphan()) {
+      state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
+      page.orphans.push_back({std::move(address), std::move(state.registrations)});
+    } else if (!state.writers.empty()) {
+      page.written_files.push_back({std::move(address), list_some_writers(state)});
+    }
   };
   ASSIGN_OR_RETURN(next_key,
                    context.execution.scan_inode_table(cursor->key, kMaxVisitedCount, add_orphan));

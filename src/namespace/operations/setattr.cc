@@ -4,11 +4,15 @@
 namespace canopy {
 namespace {
 
+bool is_open_for_writing(const OperationContext& context, const Inode& inode) {
+  return context.has_flag(kOpenForWriting) && may_change_contents(context, inode);
+}
+
 Status check_size(const OperationContext& context, const Inode& inode) {
   if (inode.is_directory()) return {EISDIR};
   if (!S_ISREG(inode.attributes.mode)) return {EINVAL};
   if (inode.file_state) return {EOPNOTSUPP};  // Only a mount can resize the object too.
-  return context.has_flag(kOpenForWriting) ? Status{} : check_access(context.user, inode, W_OK);
+  return is_open_for_writing(context, inode) ? Status{} : check_access(context.user, inode, W_OK);
 }
 
 bool assigns_uid(const OperationContext& context) {
@@ -38,7 +42,9 @@ Status check_mode(const OperationContext& context, const Inode& inode) {
 Status check_times(const OperationContext& context, const Inode& inode) {
   if (has_owner_rights(context.user, inode)) return {};
   if (context.has_flag(kSetAtime | kSetMtime)) return {EPERM};
-  if (!context.has_flag(kSetAtimeNow) && context.has_flag(kOpenForWriting | kSetSize)) return {};
+  if (!context.has_flag(kSetAtimeNow) &&
+      (context.has_flag(kSetSize) || is_open_for_writing(context, inode)))
+    return {};
   if (!context.has_flag(kSetAtimeNow) || !context.has_flag(kSetMtimeNow)) return {EPERM};
   return check_access(context.user, inode, W_OK);
 }
@@ -78,6 +84,11 @@ void apply_changes(const OperationContext& context, Inode& inode) {
 Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetSize) && context.request.size > INT64_MAX) return {EINVAL};
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  ASSIGN_OR_RETURN(may_proceed, settle_before_setattr(context, node.inode));
+  if (!may_proceed) {
+    describe_node(node, context.response);
+    return {};
+  }
   if (context.has_flag(kSetSize)) RETURN_IF_ERROR(check_size(context, node.inode));
   if (context.has_flag(kSetMode)) RETURN_IF_ERROR(check_mode(context, node.inode));
   if (context.has_flag(kSetUid | kSetGid)) RETURN_IF_ERROR(check_ownership(context, node.inode));

@@ -1,0 +1,47 @@
+// Makes appends atomic across mounts, with an OFD lock on the object.
+#pragma once
+
+#include <condition_variable>
+
+#include "fuse/file_object.h"
+
+namespace canopy::fuse {
+
+// On a network file system, an append reads the size and then writes. On any storage, the kernel
+// sends a large append in parts, between which the lock is retained. Thread-safe.
+class AppendLock {
+ public:
+  class Guard {
+   public:
+    Guard(AppendLock& lock, std::unique_lock<std::mutex> thread_lock)
+        : lock_(&lock), thread_lock_(std::move(thread_lock)) {}
+    Guard(Guard&&) = default;
+    ~Guard() { release_lock(); }
+
+    void release_lock();
+    // Leaves an exclusive lock to the next acquire_lock. Returns the id for expire_retention.
+    uint64_t retain_lock();
+
+   private:
+    AppendLock* lock_;
+    std::unique_lock<std::mutex> thread_lock_;
+  };
+
+  explicit AppendLock(const FileObject& object) : object_(object) {}
+
+  // Requires a writable object. Calls `check` between attempts, and fails if that does.
+  Result<Guard> acquire_lock(bool is_exclusive, absl::FunctionRef<Status()> check);
+  // Waits for the next acquire_lock, and releases the retained lock if none comes within `timeout`.
+  void expire_retention(uint64_t retention_id, std::chrono::milliseconds timeout);
+
+ private:
+  Status set_object_lock(int16_t type) const;
+
+  const FileObject& object_;
+  std::mutex mutex_;  // Guards the members below. The threads of a mount share one OFD lock.
+  std::condition_variable retention_ended_;
+  uint64_t last_retention_id_ = 0;
+  bool is_retained_ = false;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,164 @@
+#include "fuse/cached_pages.h"
+
+#include <algorithm>
+
+namespace canopy::fuse {
+
+void CachedPages::expect_pages() {
+  const std::lock_guard lock(cache_mutex_);
+  may_have_pages_ = true;
+}
+
+// The version changes afterwards, so that a concurrent call cannot return too early.
+void CachedPages::revalidate_pages(PageCache& cache, uint64_t node,
+                                   std::optional<uint64_t> content_version) {
+  std::unique_lock lock(version_mutex_);
+  if (content_version && validated_version_ == content_version && validated_node_ == node) return;
+  lock.unlock();
+  cache.invalidate_all_pages(inode_number_);
+  lock.lock();
+  validated_node_ = node;
+  validated_version_ = content_version;
+}
+
+void CachedPages::advance_version(uint64_t content_version) {
+  const std::lock_guard lock(version_mutex_);
+  if (validated_version_ == content_version - 1) validated_version_ = content_version;
+}
+
+Result<uint64_t> CachedPages::report_size(PageCache& cache, uint64_t observed_size) {
+  std::unique_lock cache_lock(cache_mutex_);
+  if (observed_size == cached_size_ || (observed_size > cached_size_ && !may_have_pages_))
+    return cached_size_ = observed_size;
+  cache_lock.unlock();
+  const std::lock_guard invalidation_lock(invalidation_mutex_);
+  return adopt_object_size(cache, observed_size);
+}
+
+Status CachedPages::raise_size(PageCache& cache, uint64_t max_size) {
+  if (const std::shared_lock lock(cache_mutex_); max_size <= cached_size_) return {};
+  const std::lock_guard invalidation_lock(invalidation_mutex_);
+  return adopt_object_size(cache, std::nullopt).get_status();
+}
+
+Result<uint64_t> CachedPages::adopt_object_size(PageCache& cache,
+                                                std::optional<uint64_t> size_without_object) {
+  std::unique_lock cache_lock(cache_mutex_);
+  ASSIGN_OR_RETURN(object, object_.read_state());
+  const Growth growth{object ? object->size : size_without_object.value_or(cached_size_),
+                      truncation_count_, object ? std::nullopt : std::optional('\0')};
+  if (growth.size <= cached_size_) return cached_size_ = growth.size;
+  cache_lock.unlock();
+  // The mount that extended the file may also have overwritten it.
+  cache.invalidate_all_pages(inode_number_);
+  // The kernel now discards the size in a reply, and only a store can raise it instead.
+  RETURN_IF_ERROR(raise_cached_size(cache, growth));
+  return growth.size;
+}
+
+// Until the size is raised, each write-back zeroes the rest of the last page, even of one that has
+// just been read. So that page is dropped again, and meanwhile its rest is not written back.
+//
+// A truncation can come between the check and the store, and leave the kernel's size too large
+// until its next getattr or short read. That exposes no byte, because the stored page is dropped,
+// and changes none, because a write-back ends at the object's size.
+Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
+  char last_byte = growth.last_byte.value_or(0);
+  if (!growth.last_byte) {
+    RETURN_IF_ERROR(object_.open_object(/*is_writable=*/false));
+    ASSIGN_OR_RETURN(read_size, object_.read_bytes({&last_byte, 1}, growth.size - 1));
+    if (read_size == 0) return {};  // The file has been truncated.
+  }
+  std::unique_lock lock(cache_mutex_);
+  if (truncation_count_ != growth.truncation_count) return {};
+  is_raising_size_ = true;
+  const uint64_t begin_offset = std::min(cached_size_, growth.size - 1);  // `last_byte` may be old.
+  lock.unlock();
+  cache.raise_size(inode_number_, growth.size, last_byte);
+  cache.invalidate_pages(inode_number_, begin_offset, growth.size - begin_offset);
+  lock.lock();
+  is_raising_size_ = false;
+  if (truncation_count_ == growth.truncation_count)
+    cached_size_ = std::max(cached_size_, growth.size);
+  return {};
+}
+
+Result<size_t> CachedPages::read_pages(uint64_t offset, size_t size,
+                                       absl::FunctionRef<Result<size_t>()> read) {
+  const std::shared_lock cache_lock(cache_mutex_);
+  may_have_pages_ = true;
+  if (const std::lock_guard lock(version_mutex_); pending_overwrite_)
+    pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
+  return read();
+}
+
+Status CachedPages::write_pages(std::string_view bytes, uint64_t offset) {
+  const std::lock_guard lock(cache_mutex_);
+  ASSIGN_OR_RETURN(object, read_object_state(object_.get_descriptor()));
+  const uint64_t end_offset = is_raising_size_ ? std::min(object.size, cached_size_) : object.size;
+  bytes = bytes.substr(0, std::max(end_offset, offset) - offset);
+  std::string patched_bytes;
+  if (pending_overwrite_) {
+    pending_overwrite_->patch_pages(patched_bytes = bytes, offset);
+    bytes = patched_bytes;
+  }
+  // The kernel does not continue a short write-back.
+  for (size_t written_size = 0; written_size < bytes.size();) {
+    ASSIGN_OR_RETURN(size, object_.write_bytes(bytes.substr(written_size), offset + written_size));
+    written_size += size;
+  }
+  return {};
+}
+
+Result<size_t> CachedPages::write_cached_bytes(uint64_t offset,
+                                               absl::FunctionRef<Result<size_t>()> write) {
+  const std::lock_guard lock(cache_mutex_);
+  ASSIGN_OR_RETURN(size, write());
+  cached_size_ = std::max(cached_size_, offset + size);
+  return size;
+}
+
+Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_view bytes,
+                                                 uint64_t offset, bool is_append,
+                                                 absl::FunctionRef<Result<size_t>()> write) {
+  const std::lock_guard invalidation_lock(invalidation_mutex_);
+  std::unique_lock cache_lock(cache_mutex_);
+  ASSIGN_OR_RETURN(size, write());
+  if (size == 0) return size;
+  const Growth growth{offset + size, truncation_count_,
+                      is_append ? std::nullopt : std::optional(bytes[size - 1])};
+  if (may_have_pages_) {
+    if (!is_append) pending_overwrite_ = {bytes.substr(0, size), offset};
+    const uint64_t begin_offset = std::min(offset, cached_size_);
+    const bool has_grown = growth.size > cached_size_;
+    cache_lock.unlock();
+    cache.invalidate_pages(inode_number_, begin_offset, growth.size - begin_offset);
+    if (has_grown) std::ignore = raise_cached_size(cache, growth);  // The write has succeeded.
+    cache_lock.lock();
+    pending_overwrite_.reset();
+  }
+  cached_size_ = std::max(cached_size_, growth.size);
+  return size;
+}
+
+Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {
+  const std::lock_guard lock(cache_mutex_);
+  RETURN_IF_ERROR(change());
+  ++truncation_count_;
+  cached_size_ = size;
+  return {};
+}
+
+void CachedPages::PendingOverwrite::patch_pages(std::span<char> pages,
+                                                uint64_t pages_offset) const {
+  const uint64_t end_offset = std::min(offset + bytes.size(), pages_offset + pages.size());
+  for (uint64_t position = std::max(offset, pages_offset); position < end_offset; ++position) {
+    const auto contains_position = [&](const auto& range) {
+      return range.first <= position && position < range.second;
+    };
+    if (std::ranges::none_of(reloaded_ranges, contains_position))
+      pages[position - pages_offset] = bytes[position - offset];
+  }
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,34 @@
+#include "fuse/file_calls.h"
+
+namespace canopy::fuse {
+
+Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
+  Lock lock(mutex_, std::defer_lock);
+  // ThreadSanitizer does not intercept the wait on a steady clock that try_lock_for makes.
+  while (!lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval)) {
+    if (caller.is_interrupted(/*is_repeatable=*/false)) return Status{EINTR};
+  }
+  if (pending_response_.valid())
+    std::ignore = services.metadata.wait_for_response(caller, pending_response_, false);
+  if (pending_response_.valid()) return Status{EINTR};
+  return lock;
+}
+
+Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller, Request request) {
+  request.location.base = handle_;
+  pending_response_ = services.metadata.start_request(std::move(request));
+  Result<Response> result =
+      services.metadata.wait_for_response(caller, pending_response_, /*is_repeatable=*/false);
+  if (result.get_status().error == ESTALE) return mark_lost();
+  RETURN_IF_ERROR(result.get_status());
+  handle_ = result.get_value().handle;
+  services.inodes.update_inode(inode_number, {handle_, result.get_value().attributes});
+  return result;
+}
+
+Status FileCalls::mark_lost() {
+  is_lost_ = true;
+  return {EIO};
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,45 @@
+// Orders the requests that change the state of one open file.
+#pragma once
+
+#include <atomic>
+
+#include "fuse/mount_services.h"
+
+namespace canopy::fuse {
+
+// Thread-safe. A request starts only after the previous one has been answered, also if the wait for
+// that one was interrupted.
+class FileCalls {
+ public:
+  using Lock = std::unique_lock<std::timed_mutex>;
+
+  FileCalls(const MountServices& mount_services, const KnownInode& inode)
+      : services(mount_services),
+        inode_number(inode.attributes.inode_number),
+        handle_(inode.handle) {}
+
+  // Fails with EINTR.
+  Result<Lock> lock_calls(Caller& caller);
+  // Executes `request` on the file's handle, and stores the resulting inode in the InodeTable. If
+  // the inode no longer exists, the file is lost.
+  Result<Response> execute_request(const Lock& lock, Caller& caller, Request request);
+  Result<Response> execute_call(const Lock& lock, Caller& caller, const MountCall& call) {
+    return execute_request(lock, caller, make_mount_request({}, call));
+  }
+  const Handle& get_handle(const Lock& /*lock*/) const { return handle_; }
+
+  bool is_lost() const { return is_lost_; }
+  // Returns EIO.
+  Status mark_lost();
+
+  const MountServices services;
+  const uint64_t inode_number;
+
+ private:
+  std::atomic<bool> is_lost_ = false;
+  std::timed_mutex mutex_;  // Guards the members below.
+  PendingResponse pending_response_;
+  Handle handle_;
+};
+
+}  // namespace canopy::fuse

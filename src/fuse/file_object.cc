@@ -1,0 +1,147 @@
+#include "fuse/file_object.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <csignal>
+
+namespace canopy::fuse {
+
+Status FileObject::open_object(bool is_writable) {
+  if (is_open() && (is_writable_ || !is_writable)) return {};
+  return store_descriptor(data_.open_object(inode_number_, is_writable), is_writable);
+}
+
+Status FileObject::create_object(uint64_t size) {
+  return store_descriptor(data_.create_object(inode_number_, size), /*is_writable=*/true);
+}
+
+Status FileObject::store_descriptor(Result<FileDescriptor> object, bool is_writable) {
+  RETURN_IF_ERROR(object.get_status());
+  const std::lock_guard lock(open_mutex_);
+  if (!object_.is_open()) {
+    object_ = std::move(object.get_value());
+    predicted_size_ = 0;
+    descriptor_ = object_.get();
+  } else if (is_writable && !is_writable_) {
+    RETURN_IF_ERROR(get_call_status(dup3(object.get_value().get(), object_.get(), O_CLOEXEC)));
+  }
+  if (is_writable) is_writable_ = true;
+  return {};
+}
+
+// The kernel refuses a read lease on a file that is open for writing.
+bool FileObject::is_writable_elsewhere() {
+  const std::lock_guard lock(open_mutex_);
+  Result<FileDescriptor> object = data_.open_object(inode_number_);
+  if (!object.get_status().is_ok()) return false;
+  const int descriptor = object.get_value().get();
+  is_writable_ = false;
+  dup3(descriptor, object_.get(), O_CLOEXEC);
+  fcntl(descriptor, F_SETSIG, SIGURG);  // An open that breaks the lease would send a fatal SIGIO.
+  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) < 0) return errno == EAGAIN;
+  fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+Result<std::optional<ObjectState>> FileObject::read_state() const {
+  if (!is_open()) return data_.find_object(inode_number_);
+  ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
+  return std::optional(state);
+}
+
+std::optional<ObjectState> FileObject::predict_state() const {
+  const uint64_t size = predicted_size_;
+  if (size == kUnknownSize || data_.get_storage_kind() == StorageKind::kLocal) return std::nullopt;
+  return ObjectState{size, count_blocks(size)};
+}
+
+Result<uint64_t> FileObject::read_cached_size() const {
+  struct statx state {};
+  RETURN_IF_ERROR(get_call_status(
+      statx(descriptor_, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &state)));
+  return state.stx_size;
+}
+
+Result<size_t> FileObject::read_bytes(std::span<char> buffer, uint64_t offset) const {
+  const ssize_t size = pread(descriptor_, buffer.data(), buffer.size(), offset);
+  RETURN_IF_ERROR(get_call_status(size));
+  if (static_cast<size_t>(size) == buffer.size() || data_.get_storage_kind() != StorageKind::kOther)
+    return size;
+  // The read may have ended at a cached size.
+  ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
+  if (state.size <= offset + size) return size;
+  const ssize_t current_size = pread(descriptor_, buffer.data(), buffer.size(), offset);
+  RETURN_IF_ERROR(get_call_status(current_size));
+  return current_size;
+}
+
+Result<uint64_t> FileObject::seek_extent(uint64_t offset, int whence) const {
+  RETURN_IF_ERROR(read_state().get_status());  // Before NFS 4.2, the cached size is the only hole.
+  const off_t result = lseek(descriptor_, offset, whence);
+  RETURN_IF_ERROR(get_call_status(result));
+  return result;
+}
+
+Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uint64_t> offset) {
+  if (!offset && data_.get_storage_kind() != StorageKind::kLocal) {
+    ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
+    offset = state.size;
+  }
+  const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
+  const ssize_t size =
+      pwritev2(descriptor_, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
+  uint64_t expected_size = offset.value_or(0);
+  if (size < 0 || !offset ||
+      !predicted_size_.compare_exchange_strong(expected_size, *offset + size)) {
+    predicted_size_ = kUnknownSize;
+  }
+  RETURN_IF_ERROR(get_call_status(size));
+  return size;
+}
+
+Status FileObject::set_size(uint64_t size) {
+  predicted_size_ = kUnknownSize;
+  // NFS omits a truncation to its cached size.
+  if (data_.get_storage_kind() != StorageKind::kLocal) RETURN_IF_ERROR(read_state().get_status());
+  return get_call_status(ftruncate(descriptor_, size));
+}
+
+Status FileObject::set_mtime(Nanoseconds time_ns) const {
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT},
+                         timespec{time_ns / kSecond, time_ns % kSecond}};
+  return get_call_status(futimens(descriptor_, times.data()));
+}
+
+Status FileObject::allocate_range(int mode, uint64_t offset, uint64_t length) {
+  predicted_size_ = kUnknownSize;
+  return get_call_status(fallocate(descriptor_, mode, offset, length));
+}
+
+Status FileObject::flush_writes() {
+  if (!is_writable_ || data_.get_storage_kind() != StorageKind::kOther) return {};
+  const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  RETURN_IF_ERROR(get_call_status(duplicate));
+  return record_writeback(close(duplicate));
+}
+
+Status FileObject::sync_contents() {
+  const std::lock_guard lock(sync_mutex_);
+  RETURN_IF_ERROR(record_writeback(fdatasync(descriptor_)));
+  RETURN_IF_ERROR(get_writeback_status());
+  if (!is_name_durable_) RETURN_IF_ERROR(data_.sync_object_name(inode_number_));
+  is_name_durable_ = true;
+  return {};
+}
+
+// Linux reports a write-back error once per file description, and all local users of the file share
+// one.
+Status FileObject::record_writeback(int call_result) {
+  const Status status = get_call_status(call_result);
+  if (!status.is_ok()) writeback_error_ = status.error;
+  return status;
+}
+
+}  // namespace canopy::fuse

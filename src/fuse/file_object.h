@@ -1,0 +1,76 @@
+// The system calls on the object of one open file.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+
+#include "fuse/data_directory.h"
+
+namespace canopy::fuse {
+
+// Thread-safe. The calls that change the object require is_writable(), and the others is_open()
+// unless their comment says otherwise.
+class FileObject {
+ public:
+  FileObject(const DataDirectory& data, uint64_t inode_number)
+      : data_(data), inode_number_(inode_number) {}
+
+  bool is_open() const { return descriptor_ >= 0; }
+  bool is_writable() const { return is_writable_; }
+  int get_descriptor() const { return descriptor_; }
+  // Also for an object that is open already. Fails with ENOENT.
+  Status open_object(bool is_writable);
+  // See DataDirectory::create_object.
+  Status create_object(uint64_t size);
+  // Whether any process on this host has the object open for writing, which includes the kernel for
+  // a passthrough mapping. Makes this descriptor read-only.
+  bool is_writable_elsewhere();
+
+  // Also for an object that is not open. Returns std::nullopt if it does not exist.
+  Result<std::optional<ObjectState>> read_state() const;
+  // Saves a request to a network file system: the state of an object that was empty and that only
+  // this instance has changed. Known while it is written sequentially. The mtime is 0.
+  std::optional<ObjectState> predict_state() const;
+  // Right after the open, this is current and costs no request to a network file system.
+  Result<uint64_t> read_cached_size() const;
+  Result<size_t> read_bytes(std::span<char> buffer, uint64_t offset) const;
+  // lseek(2) with SEEK_DATA or SEEK_HOLE.
+  Result<uint64_t> seek_extent(uint64_t offset, int whence) const;
+
+  // Appends without an `offset`, which requires an AppendLock.
+  Result<size_t> write_bytes(std::string_view bytes, std::optional<uint64_t> offset);
+  // Requires an AppendLock.
+  Status set_size(uint64_t size);
+  Status set_mtime(Nanoseconds time_ns) const;
+  // fallocate(2).
+  Status allocate_range(int mode, uint64_t offset, uint64_t length);
+
+  // Makes completed writes visible to other hosts. Also for an object that is not open.
+  Status flush_writes();
+  // Makes the contents and the name durable.
+  Status sync_contents();
+  // Fails for good once one of the two previous calls has failed to write back the contents.
+  Status get_writeback_status() const { return {writeback_error_}; }
+
+ private:
+  static constexpr uint64_t kUnknownSize = UINT64_MAX;
+
+  Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
+  Status record_writeback(int call_result);
+
+  const DataDirectory& data_;
+  const uint64_t inode_number_;
+  std::atomic<int> descriptor_ = -1;  // Never changes its number.
+  std::atomic<bool> is_writable_ = false;
+  std::atomic<uint64_t> predicted_size_ = kUnknownSize;
+  std::atomic<int> writeback_error_ = 0;
+
+  std::mutex open_mutex_;
+  FileDescriptor object_;
+
+  std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
+  bool is_name_durable_ = false;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,66 @@
+// The registration that keeps an open file from being reclaimed, and the locks that belong to it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "fuse/file_calls.h"
+
+namespace canopy::fuse {
+
+// Thread-safe. The file is lost if its session ends while it has locks or no link. Otherwise it is
+// registered again under the next session.
+class FileRegistration {
+ public:
+  // Identifies an open file description.
+  using Description = const void*;
+
+  FileRegistration(FileCalls& calls, uint64_t linked_sequence, uint64_t open_id)
+      : calls_(calls), linked_sequence_(linked_sequence), registration_{.open_id = open_id} {}
+
+  // Registers the file, unless it was seen linked at or after `sequence` and in this session. Fails
+  // with EIO if it is lost.
+  Status register_if_older(Caller& caller, uint64_t sequence = 0);
+  // After the last close.
+  Status release_registration(Caller& caller);
+
+  // Returns the conflicting lock, if any, and does not wait for it. Sets `lock.registration`.
+  Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description);
+  Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
+  // The owners that may have a lock. An owner's description is that of its last set_lock.
+  std::vector<std::pair<LockOwner, Description>> list_lock_owners();
+  // Whether `owner` has requested an exclusive lock since it last had no lock.
+  bool may_have_exclusive_lock(const LockOwner& owner);
+  // Waits while the file has locks that may have expired. Fails with EIO if it is lost.
+  Status check_locks(Caller& caller);
+  // The same, but asks the cluster, and so does not depend on clocks.
+  Status confirm_locks(Caller& caller);
+
+ private:
+  struct OwnerState {
+    Description description = nullptr;
+    bool has_requested_exclusive = false;
+  };
+
+  // Ensures that a session with a valid lease protects the file.
+  Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
+                      uint64_t min_linked_sequence = 0);
+  Result<LockResult> execute_lock_call(const FileCalls::Lock& call_lock, Caller& caller,
+                                       FileLock lock, bool is_test);
+
+  FileCalls& calls_;
+  const uint64_t linked_sequence_;
+  std::atomic<SessionId> locking_session_ = 0;  // 0 without locks.
+
+  std::mutex owner_mutex_;  // Never held during a request.
+  std::map<LockOwner, OwnerState> lock_owners_;
+
+  // Guarded by the FileCalls::Lock.
+  Registration registration_;
+  bool is_registered_ = false;
+  bool may_be_registered_ = false;
+  bool is_released_ = false;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,218 @@
+#include "fuse/file_writer.h"
+
+#include <thread>
+
+#include "fuse/settlement.h"
+#include "namespace/permissions.h"
+
+namespace canopy::fuse {
+
+void FileWriter::adopt_registration(const Registration& registration, const Credentials& user) {
+  const std::lock_guard lock(mutex_);
+  // Another thread may have found the file and written it already.
+  if (possible_registrations_.empty() && change_count_ == 0) {
+    registration_ = registration;
+    is_privileged_ = is_root(user);
+    is_file_new_ = true;
+  }
+  possible_registrations_.push_back(registration);
+}
+
+Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
+  while (true) {
+    ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
+    if (const std::lock_guard lock(mutex_); is_registration_sufficient(session, user)) return {};
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    std::unique_lock lock(mutex_);
+    if (is_registration_sufficient(session, user)) continue;
+    const bool is_renewal = registration_ && registration_->session == session;
+    const Registration registration = is_renewal ? *registration_ : Registration{session, open_id_};
+    if (std::ranges::count(possible_registrations_, registration) == 0)
+      possible_registrations_.push_back(registration);
+    lock.unlock();
+    RegisterWriter call{registration};
+    if (user != nullptr) call.user = *user;
+    RETURN_IF_ERROR(calls_.execute_call(call_lock, caller, call).get_status());
+    lock.lock();
+    registration_ = registration;
+    is_privileged_ = (is_privileged_ || !is_renewal) && (user == nullptr || is_root(*user));
+  }
+}
+
+bool FileWriter::is_registration_sufficient(SessionId session, const Credentials* user) const {
+  if (!registration_ || registration_->session != session) return false;
+  if (user == nullptr || is_root(*user)) return true;
+  const Attributes attributes = get_attributes();
+  return !is_privileged_ && compute_unprivileged_mode(*user, attributes) == attributes.mode;
+}
+
+Attributes FileWriter::get_attributes() const {
+  return calls_.services.inodes.find_attributes(calls_.inode_number);
+}
+
+Status FileWriter::change_object(Caller& caller, const Credentials* user,
+                                 absl::FunctionRef<Status()> change) {
+  std::unique_lock lock(mutex_);
+  ++active_change_count_;
+  lock.unlock();
+  Status status = register_writer(caller, user);
+  const uint64_t content_version = get_attributes().content_version;
+  if (status.is_ok()) status = change();
+  if (status.is_ok()) {
+    record_write(user, content_version);
+    // If the session has expired during the change, the file may have been settled without it.
+    std::ignore = register_writer(caller, nullptr);
+  }
+  lock.lock();
+  --active_change_count_;
+  return status;
+}
+
+void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
+  const MountServices& services = calls_.services;
+  const Nanoseconds time_ns =
+      services.inodes.issue_time(services.session.get_clock().get_wall_ns());
+  if (services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
+  const std::lock_guard lock(mutex_);
+  ++change_count_;
+  if (!last_write_) last_write_.emplace();
+  last_write_->time_ns = std::max(last_write_->time_ns, time_ns);
+  last_write_->content_version = std::max(last_write_->content_version, content_version);
+  if (user != nullptr && !is_root(*user)) last_write_->user = *user;
+}
+
+Status FileWriter::register_mappable(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  is_mappable_ = has_been_mappable_ = true;
+  lock.unlock();
+  return register_writer(caller, nullptr);
+}
+
+Status FileWriter::renew_writer(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  const bool is_outdated = is_mappable_ && registration_ &&
+                           registration_->session != calls_.services.session.get_status().session;
+  lock.unlock();
+  if (is_outdated) RETURN_IF_ERROR(register_writer(caller, nullptr));
+  return settle_writes(caller, WriterRelease::kNever);
+}
+
+Status FileWriter::release_writer(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  is_mappable_ = false;
+  lock.unlock();
+  return settle_writes(caller, WriterRelease::kAlways);
+}
+
+bool FileWriter::is_mappable() {
+  const std::lock_guard lock(mutex_);
+  return is_mappable_;
+}
+
+bool FileWriter::is_file_new() {
+  const std::lock_guard lock(mutex_);
+  return is_file_new_;
+}
+
+std::optional<uint64_t> FileWriter::get_exclusive_version() {
+  const std::lock_guard lock(mutex_);
+  const bool is_registered =
+      registration_ && calls_.services.session.has_lease(registration_->session);
+  const Attributes attributes = get_attributes();
+  if (attributes.writer_count > (is_registered ? 1 : 0)) return std::nullopt;
+  return attributes.content_version;
+}
+
+bool FileWriter::may_be_registered() {
+  const std::lock_guard lock(mutex_);
+  return !possible_registrations_.empty();
+}
+
+Result<bool> FileWriter::has_unsettled_writes() {
+  std::unique_lock lock(mutex_);
+  if (last_write_ || active_change_count_ > 0) return true;
+  if (!is_mappable_) return false;
+  const ObjectState settled = settled_object_.value_or(ObjectState{});
+  lock.unlock();
+  ASSIGN_OR_RETURN(object, object_.read_state());
+  return object && object->size > 0 && object->mtime_ns != settled.mtime_ns;
+}
+
+Result<bool> FileWriter::is_inode_current() {
+  ASSIGN_OR_RETURN(is_unsettled, has_unsettled_writes());
+  return !is_unsettled && get_exclusive_version();
+}
+
+Status FileWriter::settle_writes(Caller& caller, WriterRelease release) {
+  ASSIGN_OR_RETURN(is_unsettled, has_unsettled_writes());
+  const bool is_needed = is_unsettled || (release == WriterRelease::kAlways && may_be_registered());
+  return is_needed ? settle_object(caller, release).get_status() : Status{};
+}
+
+Result<Settlement> FileWriter::settle_object(Caller& caller, WriterRelease release) {
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  return execute_settlement(call_lock, caller, release, {Operation::kMountCall});
+}
+
+Status FileWriter::set_attributes(Caller& caller, Request request) {
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  request.flags |= kWithContents;
+  if (get_attributes().writer_count == 0 && !may_be_registered()) {
+    ASSIGN_OR_RETURN(response, calls_.execute_request(call_lock, caller, request));
+    if (response.attributes.writer_count == 0) return {};  // Otherwise it had no effect.
+  }
+  RETURN_IF_ERROR(
+      execute_settlement(call_lock, caller, WriterRelease::kFirstTime, std::move(request))
+          .get_status());
+  call_lock.unlock();
+  // Only the object's mtime shows that another mount's write follows this call.
+  if (!get_exclusive_version())
+    std::this_thread::sleep_for(
+        std::chrono::nanoseconds(calls_.services.data.get_time_granularity_ns()));
+  return {};
+}
+
+Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
+                                                  WriterRelease release, Request request) {
+  std::unique_lock lock(mutex_);
+  if (release == WriterRelease::kFirstTime && has_released_) release = WriterRelease::kNever;
+  if (release != WriterRelease::kNever && active_change_count_ == 0 && !is_mappable_) {
+    has_released_ |= registration_.has_value();
+    registration_.reset();
+  }
+  SettleContents call{.content_version = get_attributes().content_version,
+                      .last_write = last_write_,
+                      .time_granularity_ns = calls_.services.data.get_time_granularity_ns(),
+                      .is_mappable = has_been_mappable_};
+  if (is_file_new_ && call.content_version == 0 && active_change_count_ == 0) {
+    call.object = object_.predict_state();
+    call.is_object_predicted = call.object || !object_.is_open();
+  }
+  for (const Registration& registration : possible_registrations_) {
+    if (registration != registration_) call.ended_writers.push_back(registration);
+  }
+  const uint64_t change_count = change_count_;
+  lock.unlock();
+
+  RETURN_IF_ERROR(object_.flush_writes());
+  std::optional<ObjectState> object;
+  const auto send = [&](const SettleContents& attempt) {
+    object = attempt.object;
+    request.value =
+        request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
+    return calls_.execute_request(call_lock, caller, request);
+  };
+  ASSIGN_OR_RETURN(settlement, run_settlement(
+                                   call, [&] { return object_.read_state(); }, send));
+  if (settlement.is_stored) pages_.advance_version(settlement.attributes.content_version);
+
+  lock.lock();
+  settled_object_ = object;
+  std::erase_if(possible_registrations_, [&](const Registration& registration) {
+    return std::ranges::count(call.ended_writers, registration) > 0;
+  });
+  if (change_count_ == change_count) last_write_.reset();
+  return std::move(settlement);
+}
+
+}  // namespace canopy::fuse

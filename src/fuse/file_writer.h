@@ -1,0 +1,85 @@
+// One mount's role as a writer of one file.
+//
+// While an inode has writers, its object is the authority for the size and mtime. So a mount
+// registers before it changes the object, and ends that registration only with a settlement.
+#pragma once
+
+#include "fuse/cached_pages.h"
+#include "fuse/file_calls.h"
+
+namespace canopy::fuse {
+
+// Whether a settlement also ends the registration. A later write registers again.
+enum class WriterRelease : uint8_t {
+  kNever,
+  // For a call that probably follows the last write. Saves the commit after the last close, and
+  // costs at most one more if the guess is wrong.
+  kFirstTime,
+  kAlways,  // Also without unsettled writes.
+};
+
+// Thread-safe.
+class FileWriter {
+ public:
+  FileWriter(FileCalls& calls, FileObject& object, CachedPages& pages, uint64_t open_id)
+      : calls_(calls), object_(object), pages_(pages), open_id_(open_id) {}
+
+  // Takes over the registration that the file's kCreate by `user` has made.
+  void adopt_registration(const Registration& registration, const Credentials& user);
+  // Waits for a valid lease, and registers unless that has been done under its session. With a
+  // `user`, also removes the privileges that a write by that user removes.
+  Status register_writer(Caller& caller, const Credentials* user);
+  // Runs `change` on the object while registered. `user` is nullptr for stores to a mapping.
+  Status change_object(Caller& caller, const Credentials* user, absl::FunctionRef<Status()> change);
+  // Registers until release_writer, because the kernel can change the object without a request.
+  Status register_mappable(Caller& caller);
+  bool is_mappable();
+  // Whether this instance has adopted the registration of a kCreate.
+  bool is_file_new();
+  // Whether the inode in the InodeTable has no other writer, and includes this one's writes.
+  Result<bool> is_inode_current();
+  // The version in the InodeTable, or std::nullopt if that inode may have another writer.
+  std::optional<uint64_t> get_exclusive_version();
+
+  // Makes the size and mtime of completed writes visible to the library, if there are any.
+  Status settle_writes(Caller& caller, WriterRelease release);
+  // Settles also without such writes.
+  Result<Settlement> settle_object(Caller& caller, WriterRelease release);
+  // The periodic step: settles writes, and registers a mappable file under a new session.
+  Status renew_writer(Caller& caller);
+  // After the last close.
+  Status release_writer(Caller& caller);
+  // Executes a kSetattr, ordered after the completed writes of all mounts.
+  Status set_attributes(Caller& caller, Request request);
+
+ private:
+  // Requires `mutex_`.
+  bool is_registration_sufficient(SessionId session, const Credentials* user) const;
+  // The inode in the InodeTable; all zero if the kernel has forgotten it.
+  Attributes get_attributes() const;
+  void record_write(const Credentials* user, uint64_t content_version);
+  bool may_be_registered();
+  Result<bool> has_unsettled_writes();
+  Result<Settlement> execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
+                                        WriterRelease release, Request request);
+
+  FileCalls& calls_;
+  FileObject& object_;
+  CachedPages& pages_;
+  const uint64_t open_id_;
+
+  std::mutex mutex_;  // Guards the members below. Never held during a request.
+  std::optional<Registration> registration_;  // Set while it permits writes.
+  std::vector<Registration> possible_registrations_;
+  bool is_privileged_ = true;  // Writer::is_privileged of `registration_`.
+  bool is_mappable_ = false;
+  bool has_been_mappable_ = false;
+  bool has_released_ = false;
+  bool is_file_new_ = false;
+  size_t active_change_count_ = 0;
+  uint64_t change_count_ = 0;
+  std::optional<LastWrite> last_write_;  // Set until it is settled.
+  std::optional<ObjectState> settled_object_;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,146 @@
+// Reads and writes open regular files.
+#include "fuse/kernel/file_descriptions.h"
+#include "namespace/permissions.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Without an object, only the cluster knows whether the file has grown.
+Status refresh_unopened_file(KernelRequest& request, const OpenFile& file) {
+  if (file.object.is_open()) return {};
+  const Status status = request.refresh_inode(file.get_inode_number()).get_status();
+  return status.error == ESTALE ? Status{} : status;
+}
+
+// The kernel sends no getattr before an uncached read.
+Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
+                                   uint64_t offset) {
+  const bool had_object = file.object.is_open();
+  ASSIGN_OR_RETURN(size, file.read_bytes(request, buffer, offset));
+  if (size == buffer.size() || had_object) return size;
+  RETURN_IF_ERROR(refresh_unopened_file(request, file));
+  return file.read_bytes(request, buffer, offset);
+}
+
+Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
+                   fuse_file_info* info) {
+  OpenFile& file = *get_file_description(info).file;
+  const auto storage = std::make_unique_for_overwrite<char[]>(size);
+  const std::span buffer(storage.get(), size);
+  // Only a read that bypasses the page cache names its process.
+  ASSIGN_OR_RETURN(read_size, info->lock_owner == 0
+                                  ? file.read_bytes(request, buffer, offset, /*fills_pages=*/true)
+                                  : read_uncached_bytes(request, file, buffer, offset));
+  return send_reply(request, fuse_reply_buf, buffer.data(), read_size);
+}
+
+// False if the answer would cost a request to a network file system.
+bool is_end_of_object(const KernelRequest& request, const FileObject& object, uint64_t offset) {
+  if (request.file_system.data.get_storage_kind() != StorageKind::kLocal || !object.is_open())
+    return false;
+  Result<uint64_t> size = object.read_cached_size();
+  return size.get_status().is_ok() && size.get_value() == offset;
+}
+
+// After another mount's change of the size, the kernel has cached an append at a wrong offset. It
+// may hold that page's lock until the reply.
+void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_offset) {
+  Result<ObjectState> object = read_object_state(file.object.get_descriptor());
+  if (!object.get_status().is_ok() || object.get_value().size == end_offset) return;
+  request.invalidate_all_pages(file.get_inode_number());
+  std::ignore = file.pages.raise_size(request);
+}
+
+Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const char* bytes,
+                    size_t size, off_t offset, fuse_file_info* info) {
+  const FileDescription& description = get_file_description(info);
+  const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
+  KernelWrite write{{bytes, size}, static_cast<uint64_t>(offset), WritePath::kWriteback};
+  if (info->writepage) {
+    RETURN_IF_ERROR(file->write_bytes(request, description.user, write).get_status());
+    return send_reply(request, fuse_reply_write, size);
+  }
+  write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
+  write.is_append = (info->flags & O_APPEND) != 0;
+  const std::chrono::milliseconds part_timeout = description.appends->classify_write(
+      request.get_thread(), is_end_of_object(request, file->object, offset), write);
+  Result<WriteOutcome> result =
+      file->write_bytes(request, get_writer(request, description), write, &request);
+  Status status = result.get_status();
+  const WriteOutcome outcome = status.is_ok() ? result.get_value() : WriteOutcome{};
+  // O_SYNC includes this bit. The kernel follows only a cached write with an fsync.
+  if (status.is_ok() && (info->flags & O_DSYNC) != 0 && description.bypasses_cache)
+    status = file->sync_object(request);
+  if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
+
+  if (status.is_ok()) std::ignore = send_reply(request, fuse_reply_write, outcome.size);
+  if (outcome.retention_id) {
+    file->append_lock.expire_retention(*outcome.retention_id,
+                                       status.is_ok() ? part_timeout : part_timeout.zero());
+  }
+  if (status.is_ok() && write.is_append && write.path == WritePath::kCached)
+    correct_cached_append(request, *file, write.offset + outcome.size);
+  return status;
+}
+
+Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
+                    fuse_file_info* info) {
+  return send_status(request, get_file_description(info).file->sync_contents(request));
+}
+
+Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int mode, off_t offset,
+                        off_t length, fuse_file_info* info) {
+  const FileDescription& description = get_file_description(info);
+  OpenFile& file = *description.file;
+  RETURN_IF_ERROR(
+      file.allocate_range(request, get_writer(request, description), mode, offset, length));
+  // The reply raises the kernel's size.
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0)
+    std::ignore = file.pages.report_size(request, offset + length);
+  return send_status(request, {});
+}
+
+Status handle_lseek(KernelRequest& request, uint64_t inode_number, off_t offset, int whence,
+                    fuse_file_info* info) {
+  const FileDescription& description = get_file_description(info);
+  OpenFile& file = *description.file;
+  // A store to a mapping may have filled a hole.
+  if (description.backing_id == 0 && file.writable_description_count > 0)
+    request.invalidate_all_pages(inode_number);
+  RETURN_IF_ERROR(refresh_unopened_file(request, file));
+  ASSIGN_OR_RETURN(result, file.seek_extent(request, offset, whence));
+  return send_reply(request, fuse_reply_lseek, result);
+}
+
+}  // namespace
+
+Credentials get_writer(const KernelRequest& request, const FileDescription& description) {
+  const fuse_ctx& context = *fuse_req_ctx(request.native);
+  if (context.uid == description.unsquashed_uid) return description.user;
+  Credentials user{context.uid, context.gid};
+  if (request.file_system.squashes_root) squash_root(user);
+  return user;
+}
+
+Result<Attributes> report_description_size(KernelRequest& request, fuse_file_info* info) {
+  OpenFile& file = *get_file_description(info).file;
+  if (!file.object.is_open()) {
+    RETURN_IF_ERROR(refresh_unopened_file(request, file));
+    return request.file_system.files.report_size(request, file.get_inode_number());
+  }
+  ASSIGN_OR_RETURN(object, read_object_state(file.object.get_descriptor()));
+  ASSIGN_OR_RETURN(size, file.pages.report_size(request, object.size));
+  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(file.get_inode_number()));
+  inode.attributes.size = size;
+  return inode.attributes;
+}
+
+void add_content_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.read = dispatch_request<handle_read, /*kEndsLookups=*/false>;
+  handlers.write = dispatch_request<handle_write, /*kEndsLookups=*/false>;
+  handlers.fsync = dispatch_request<handle_fsync>;
+  handlers.fallocate = dispatch_request<handle_fallocate>;
+  handlers.lseek = dispatch_request<handle_lseek>;
+}
+
+}  // namespace canopy::fuse

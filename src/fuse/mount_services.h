@@ -1,0 +1,17 @@
+// What all files of a mount share.
+#pragma once
+
+#include "fuse/data_directory.h"
+#include "fuse/inode_table.h"
+#include "fuse/session.h"
+
+namespace canopy::fuse {
+
+struct MountServices {
+  MetadataService& metadata;
+  const DataDirectory& data;
+  Session& session;
+  InodeTable& inodes;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,39 @@
+// Compares the inodes with the objects in a data directory, for `canopy fsck`.
+#pragma once
+
+#include "client/admin/fsck.h"
+#include "fuse/data_directory.h"
+#include "fuse/metadata_service.h"
+
+namespace canopy::fuse {
+
+// Mounts may run meanwhile. Keeps 24 bytes per object.
+class ObjectChecker : public InodeChecker, private MetadataService, private Caller {
+ public:
+  // With `settles_sizes`, the object's size replaces a different one in the inode.
+  ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes);
+
+  void begin_attempt() override;
+  void add_inode(std::string_view key, const Inode& inode) override;
+  void finish_report(TreeChecker& tree, FsckReport& report) override;
+
+ private:
+  struct ListedObject {
+    uint64_t inode_number = 0;
+    uint64_t size = 0;
+    bool has_inode = false;
+  };
+
+  PendingResponse start_request(Request request) override;
+  bool is_interrupted(bool /*is_repeatable*/) override { return false; }
+  void check_file(const WrittenFile& file, const std::string& path, FsckReport& report);
+
+  BlockingClient& client_;
+  const DataDirectory& data_;
+  const bool settles_sizes_;
+  std::vector<ListedObject> objects_;  // Sorted by inode number. Listed before the snapshot.
+  std::vector<std::filesystem::path> unknown_paths_;
+  std::vector<WrittenFile> suspected_files_;
+};
+
+}  // namespace canopy::fuse

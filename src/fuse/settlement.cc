@@ -1,0 +1,45 @@
+#include "fuse/settlement.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Without a limit, n writers that close at once would make n * n / 2 calls.
+constexpr int kMaxConflictCount = 3;
+
+}  // namespace
+
+Result<Settlement> run_settlement(SettleContents call, ObjectReader read_object,
+                                  SettlementSender send) {
+  for (int conflict_count = 0;; ++conflict_count) {
+    if (conflict_count > 0 || !call.is_object_predicted) {
+      ASSIGN_OR_RETURN(object, read_object());
+      call.object = object;
+      call.is_object_predicted = false;
+    }
+    call.accepts_conflict = conflict_count >= kMaxConflictCount;
+    ASSIGN_OR_RETURN(response, send(call));
+    auto settlement = decode<Settlement>(response.value);
+    if (!settlement.has_conflict) return settlement;
+    call.content_version = response.attributes.content_version;
+  }
+}
+
+Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool is_forced) {
+  SettleContents call{.time_granularity_ns = data_.get_time_granularity_ns()};
+  for (const Registration& writer : file.writers) {
+    if (!has_ended_by_session_.contains(writer.session)) {
+      ASSIGN_OR_RETURN(has_ended, metadata_.has_session_ended(caller, writer.session));
+      has_ended_by_session_[writer.session] = has_ended;
+    }
+    if (has_ended_by_session_[writer.session]) call.ended_writers.push_back(writer);
+  }
+  if (call.ended_writers.empty() && !is_forced) return {};
+  const auto send = [&](const SettleContents& attempt) {
+    return metadata_.execute_call(caller, encode_handle(file.address), attempt);
+  };
+  const auto read_object = [&] { return data_.find_object(file.address.inode_number); };
+  const Status status = run_settlement(std::move(call), read_object, send).get_status();
+  return status.error == ESTALE ? Status{} : status;
+}
+
+}  // namespace canopy::fuse

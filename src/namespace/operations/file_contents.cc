@@ -1,0 +1,180 @@
+// The writers of a file, and the settlement of its size and mtime. See journal/mount-contents.md.
+#include "namespace/operations/mount_calls.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// Stands for a writer that is only known not to be root.
+Credentials make_unprivileged_user() {
+  Credentials user;
+  squash_root(user);
+  return user;
+}
+
+Credentials get_writing_user(const OperationContext& context,
+                             const std::optional<Credentials>& claimed_user) {
+  Credentials user = claimed_user.value_or(Credentials{});
+  if (context.has_flag(kIsRootSquashed)) squash_root(user);
+  return user;
+}
+
+// Whether the object has changed since the last settlement.
+bool has_object_changed(const Inode& inode, const ObjectState& object) {
+  const FileState& state = *inode.file_state;
+  if (object.size != inode.attributes.size) return true;
+  if (state.writers.empty()) return false;  // The data directory may have been copied.
+  if (!state.has_object) return object.size > 0 && object.mtime_ns != 0;
+  return state.object_mtime_ns != 0 ? object.mtime_ns != state.object_mtime_ns
+                                    : object.mtime_ns > inode.attributes.ctime_ns;
+}
+
+// The time is between `earliest_ns` and `latest_ns`. The later bound keeps an output from seeming
+// older than its input, whose mtime was fixed when it was opened.
+void set_write_time(Execution& execution, Inode& inode, Nanoseconds earliest_ns,
+                    Nanoseconds latest_ns) {
+  Attributes& attributes = inode.attributes;
+  if (earliest_ns >= inode.file_state->mtime_set_ns) {
+    const Nanoseconds min_time_ns =
+        attributes.mtime_ns <= attributes.ctime_ns ? attributes.mtime_ns + 1 : 0;
+    attributes.mtime_ns = std::max(std::min(latest_ns, execution.get_time_ns()), min_time_ns);
+  }
+  raise_ctime(execution, inode);
+}
+
+// `object` is that of `call`, or nullptr if it is absent or outdated.
+void apply_writes(const OperationContext& context, const SettleContents& call,
+                  const ObjectState* object, Inode& inode) {
+  const FileState& state = *inode.file_state;
+  const LastWrite last_write = call.last_write.value_or(LastWrite{});
+  // Otherwise another settlement may have covered it, and a chmod or utimes may have followed.
+  const bool is_write_new =
+      call.last_write && (last_write.content_version == state.content_version || !object);
+  if (!is_write_new && !(object && has_object_changed(inode, *object))) return;
+  const bool is_only_writer = call.last_write && state.writers.size() <= 1;
+  if (object && (!is_only_writer || call.is_mappable) && object->mtime_ns > last_write.time_ns) {
+    const Nanoseconds time_ns = std::min(object->mtime_ns, INT64_MAX - call.time_granularity_ns);
+    set_write_time(context.execution, inode, time_ns, time_ns + call.time_granularity_ns);
+  } else {
+    set_write_time(context.execution, inode, last_write.time_ns, last_write.time_ns);
+  }
+  const bool has_unknown_user =
+      !is_only_writer && !std::ranges::all_of(state.writers, &Writer::is_privileged);
+  remove_privileges_on_write(
+      has_unknown_user ? make_unprivileged_user() : get_writing_user(context, last_write.user),
+      inode);
+}
+
+// Returns false, and leaves `inode` unchanged, if the object must be read again.
+bool apply_settlement(const OperationContext& context, const SettleContents& call, Inode& inode) {
+  FileState& state = *inode.file_state;
+  const auto has_ended = [&](const Writer& writer) {
+    return std::ranges::count(call.ended_writers, writer.registration) > 0;
+  };
+  const bool is_current = call.content_version == state.content_version &&
+                          !(call.is_object_predicted && state.writers.size() > 1);
+  // A remaining writer keeps the object the authority, and will read it later.
+  if (!is_current && (!call.accepts_conflict || std::ranges::all_of(state.writers, has_ended)))
+    return false;
+  const ObjectState* object = call.object && is_current ? &*call.object : nullptr;
+  apply_writes(context, call, object, inode);
+  if (object) {
+    inode.attributes.size = object->size;
+    state.has_object = true;
+    // Some file systems count blocks only after a write-back, and 0 would declare a hole.
+    state.block_count = std::max<uint64_t>(object->block_count, object->size > 0);
+    state.object_mtime_ns = object->mtime_ns;
+  }
+  std::erase_if(state.writers, has_ended);
+  if (state.writers.empty()) state.mtime_set_ns = 0;
+  return true;
+}
+
+// Applies `call` to `inode` if it is to be stored.
+Result<Settlement> settle_inode(const OperationContext& context, const SettleContents& call,
+                                Inode& inode) {
+  if (call.object && call.object->size > INT64_MAX) return Status{EINVAL};
+  Settlement settlement{.attributes = inode.attributes};
+  if (!inode.file_state) return settlement;
+  Inode settled = inode;
+  settlement.has_conflict = !apply_settlement(context, call, settled);
+  if (settlement.has_conflict) mark_trace_point("contents.conflict");
+  settlement.is_stored =
+      may_change_contents(context, inode) &&
+      (settled.attributes != inode.attributes || settled.file_state != inode.file_state);
+  settled.file_state->content_version += settlement.is_stored;
+  settled.describe_contents();
+  settlement.attributes = settled.attributes;
+  if (call.object) settlement.attributes.size = call.object->size;
+  settlement.writers = list_some_writers(*settled.file_state);
+  if (settlement.is_stored) inode = std::move(settled);
+  return settlement;
+}
+
+}  // namespace
+
+bool may_change_contents(const OperationContext& context, const Inode& inode) {
+  const Attributes& attributes = inode.attributes;
+  return !context.has_flag(kIsRootSquashed) || attributes.uid != 0 ||
+         (attributes.mode & (attributes.gid != 0 ? S_IWGRP | S_IWOTH : S_IWOTH)) != 0;
+}
+
+std::vector<Registration> list_some_writers(const FileState& state) {
+  std::vector<Registration> writers(std::min(state.writers.size(), kMaxListedRegistrationCount));
+  for (size_t index = 0; index < writers.size(); ++index)
+    writers[index] = state.writers[index].registration;
+  return writers;
+}
+
+Status attach_contents(const OperationContext& context, Inode& inode) {
+  FileState& state = inode.file_state.emplace();
+  if (context.request.value.empty()) return {};
+  ASSIGN_OR_RETURN(registration, decode_argument<Registration>(context));
+  state.writers.push_back({registration, is_root(context.user)});
+  inode.describe_contents();
+  return {};
+}
+
+Result<bool> settle_before_setattr(OperationContext& context, Inode& inode) {
+  if (!context.has_flag(kWithContents)) {
+    if (inode.attributes.writer_count > 0 && context.has_flag(kSetMtime | kSetMtimeNow))
+      inode.file_state->mtime_set_ns = context.execution.get_time_ns();
+    return true;
+  }
+  if (context.request.value.empty()) return inode.attributes.writer_count == 0;
+  ASSIGN_OR_RETURN(call, decode_argument<SettleContents>(context));
+  call.accepts_conflict = false;
+  ASSIGN_OR_RETURN(settlement, settle_inode(context, call, inode));
+  context.response.value = encode(settlement);
+  return !settlement.has_conflict;
+}
+
+Status execute_call(OperationContext& context, const RegisterWriter& call) {
+  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
+  if (!may_change_contents(context, node.inode)) return {EACCES};
+  std::vector<Writer>& writers = get_file_state(node).writers;
+  auto writer = std::ranges::find(writers, call.registration, &Writer::registration);
+  if (writer == writers.end()) {
+    if (writers.size() >= kMaxRegistrationCount) return {ENFILE};
+    writer = writers.insert(writer, {call.registration});
+  }
+  node.inode.describe_contents();
+  if (!call.user) return write_file(context, node);
+  const Credentials user = get_writing_user(context, call.user);
+  writer->is_privileged &= is_root(user);
+  if (!remove_privileges_on_write(user, node.inode)) return write_file(context, node);
+  update_node(context.execution, node);
+  describe_node(node, context.response);
+  return {};
+}
+
+Status execute_call(OperationContext& context, const SettleContents& call) {
+  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
+  ASSIGN_OR_RETURN(settlement, settle_inode(context, call, node.inode));
+  context.response.value = encode(settlement);
+  if (settlement.is_stored) return write_file(context, node);
+  describe_node(node, context.response);
+  return {};
+}
+
+}  // namespace canopy

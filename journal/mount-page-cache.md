@@ -78,7 +78,7 @@ Small reads are the price of a right answer. There is no option for the faster d
 
 ## What remains
 
-[The manual](../docs/mount.md#consistency) lists the kernel's limits. `RWF_APPEND` was confirmed to overwrite another mount's append: its request equals that of a `pwrite`.
+[The manual](../docs/mount.md#remaining-violations) lists the kernel's limits. `RWF_APPEND` was confirmed to overwrite another mount's append: its request equals that of a `pwrite`.
 
 - The path for older kernels was tested on 7.3 with the feature disabled, not on such a kernel.
 - Kernels that write back from a temporary copy, such as 6.12, do not make an invalidation wait for a periodic write-back that has already begun.

@@ -153,7 +153,7 @@ TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {
 TEST_F(SessionTest, RefusesInvalidCalls) {
   require_value(first.create_file("/a/f"));
   const Handle file = require_success(make_stat("/a/f")).handle;
-  EXPECT_EQ(get_error({.operation = Operation::kMountCall, .value = "\x7f"}), EINVAL);
+  EXPECT_EQ(get_error({.operation = Operation::kMountCall, .value = "\x7f"}), kUnsupportedRequest);
   EXPECT_EQ(get_error(make_mount_request(get_session_table_handle(), RenewSession{})), EINVAL);
   EXPECT_EQ(get_error(make_mount_request(file, SetFileLock{{.first_offset = 2, .last_offset = 1}})),
             EINVAL);

@@ -22,16 +22,21 @@ Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::
   return file.read_bytes(request, buffer, offset);
 }
 
-Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
+Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, off_t offset,
                    fuse_file_info* info) {
-  OpenFile& file = *get_file_description(info).file;
+  const FileDescription& description = get_file_description(info);
+  OpenFile& file = *description.file;
   const auto storage = std::make_unique_for_overwrite<char[]>(size);
   const std::span buffer(storage.get(), size);
   // Only a read that bypasses the page cache names its process.
   ASSIGN_OR_RETURN(read_size, info->lock_owner == 0
                                   ? file.read_bytes(request, buffer, offset, /*fills_pages=*/true)
                                   : read_uncached_bytes(request, file, buffer, offset));
-  return send_reply(request, fuse_reply_buf, buffer.data(), read_size);
+  // Some kernels cache these pages for a splice, although stores to a mapping bypass them.
+  const bool drops_pages = info->lock_owner == 0 && description.backing_id != 0;
+  const Status status = send_reply(request, fuse_reply_buf, buffer.data(), read_size);
+  if (drops_pages) request.invalidate_pages(inode_number, offset, size);
+  return status;
 }
 
 // False if the answer would cost a request to a network file system.

@@ -24,11 +24,11 @@ endif
 PACKAGES += python3-pytest
 # For metrics and the dashboard.
 PACKAGES += libcivetweb-dev prometheus-cpp-dev
-TEST_PACKAGES := chromium chromium-sandbox prometheus
+TEST_PACKAGES := chromium chromium-sandbox prometheus tcpdump
 LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
-PYTHON_FILES = $(shell find python tests -name '*.py')
+PYTHON_FILES = $(shell find python scripts tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
 	$(wildcard tests/*/*.sh scripts/*.sh spec/*.sh)
 

@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Runs a series of benchmarks on separate machines. Start it once on each; see docs/benchmarks.md.
+
+Each machine derives everything that it runs from its own copy of the plan.
+"""
+import argparse
+import gzip
+import json
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from call_tracer import Record
+from machine_group import GroupDisconnected, MachineGroup, RunFailure
+from series_plan import CONTROLLER_PORTS, ETCD_PORT, GROUP_PORT, SERVER_PORT, Plan, Run
+from series_report import format_run_details, format_table, make_run_row
+from series_run import Directories, SeriesRun
+
+
+def write_site(plan: Plan) -> None:
+    def join_addresses(hosts: list[str], ports: tuple[int, ...]) -> str:
+        return ",".join(plan.format_address(host, port) for host in hosts for port in ports)
+
+    command = [str(plan.tools / "canopy"), "cluster", "init", str(plan.site), "--dedicated-etcd"]
+    command += ["--servers", join_addresses(plan.servers, (SERVER_PORT,)), "--data-root", "data"]
+    command += ["--controllers", join_addresses([plan.coordinator], CONTROLLER_PORTS)]
+    command += ["--etcd", join_addresses([plan.coordinator], (ETCD_PORT,))]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def write_json(path: Path, value: object) -> None:
+    path.write_bytes(gzip.compress(json.dumps(value).encode(), compresslevel=3))
+
+
+class Series:
+    def __init__(self, plan: Plan, arguments: argparse.Namespace, workload_directory: Path) -> None:
+        self.plan = plan
+        self.arguments = arguments
+        self.workload_directory = workload_directory
+        self.workload: tuple[str, ...] = ()  # What `workload_directory` holds.
+        self.duration_seconds = 0.0
+        address = (plan.coordinator, GROUP_PORT + plan.port_offset)
+        self.group = MachineGroup(address, arguments.index, len(plan.hosts), plan.digest)
+
+    def generate_workload(self, workload: tuple[str, ...]) -> None:
+        if workload != self.workload and self.group.index >= len(self.plan.servers):
+            self.workload = ()
+            command = [str(self.plan.tools / "canopy"), "bench", "generate", workload[0]]
+            command += [str(self.workload_directory), *workload[1:], "--json"]
+            output = subprocess.run(command, capture_output=True, text=True)
+            if output.returncode != 0:
+                raise RuntimeError(output.stderr[-300:])
+            self.duration_seconds = json.loads(output.stdout)["workload"]["duration_s"]
+        self.workload = workload
+        self.duration_seconds = float(self.group.broadcast_value(lambda: self.duration_seconds))
+
+    def save_result(self, run: Run, result: Record, output: Path) -> Record:
+        write_json(output / "transits.json.gz", result.pop("transits"))
+        write_json(output / "result.json.gz", result | {"workload": run.workload})
+        (output / "details.txt").write_text(format_run_details(result))
+        return make_run_row(result, len(self.plan.servers))
+
+    def perform_run(self, run: Run, output: Path) -> Record:
+        """Returns its row of the summary. Raises RunFailure on all machines if one fails."""
+        with (
+            tempfile.TemporaryDirectory(dir=self.arguments.data) as data,
+            tempfile.TemporaryDirectory(dir=self.arguments.scratch) as scratch,
+        ):
+            directories = Directories(Path(data), Path(scratch), self.workload_directory, output)
+            machine_run = SeriesRun(self.plan, run, self.group, directories)
+            try:
+                self.generate_workload(run.workload)
+                result = machine_run.perform_run(self.duration_seconds)
+                row = self.save_result(run, result, output) if self.group.is_coordinator else {}
+                self.group.wait_for_all()
+                return row
+            except (RunFailure, GroupDisconnected):
+                raise
+            except Exception as error:
+                self.group.gather_values(None, error=f"{type(error).__name__}: {error}")
+                raise
+            finally:
+                machine_run.stop_processes()
+                for log in Path(scratch).glob("*.log"):
+                    (output / f"{log.name}.gz").write_bytes(gzip.compress(log.read_bytes()))
+
+    def perform_runs(self) -> bool:
+        """Returns whether every run has finished with right results."""
+        rows: list[Record] = []
+        is_correct = True
+        for run in self.plan.runs:
+            output = self.arguments.output / run.name
+            output.mkdir(parents=True, exist_ok=True)
+            start_seconds = time.monotonic()
+            row: Record = {"run": run.name}
+            try:
+                row |= self.perform_run(run, output)
+            except RunFailure as failure:
+                row["failure"] = str(failure)
+            is_correct &= not any(map(row.get, ("failure", "errors", "tree_differences")))
+            rows.append(row | {"wall_s": round(time.monotonic() - start_seconds)})
+            (self.arguments.output / "summary.txt").write_text(format_table(rows))
+        if self.group.is_coordinator:
+            print(format_table(rows), end="")
+        return is_correct
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", type=Path)
+    action = parser.add_mutually_exclusive_group(required=True)
+    action.add_argument("--write-site", action="store_true", help="write keys and configurations")
+    action.add_argument("--index", type=int, help="among the servers, clients and coordinator")
+    parser.add_argument("--output", type=Path, default=Path("series"), help="results and logs")
+    parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="the measured disk")
+    parser.add_argument("--scratch", type=Path, default=Path("/dev/shm"), help="a memory directory")
+    arguments = parser.parse_args()
+    for name in ("output", "data", "scratch"):
+        setattr(arguments, name, getattr(arguments, name).resolve())
+    return arguments
+
+
+def run_main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # Stops the child processes.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    try:
+        plan = Plan(arguments.plan)
+        if arguments.write_site:
+            write_site(plan)
+            return 0
+        if not 0 <= arguments.index < len(plan.hosts):
+            raise ValueError(f"--index is {arguments.index}, expected 0 to {len(plan.hosts) - 1}")
+        if any(run.is_traced for run in plan.runs) and not shutil.which("tcpdump"):
+            raise ValueError("tcpdump is not installed; install it, or set trace = false")
+        with tempfile.TemporaryDirectory(dir=arguments.scratch) as workload_directory:
+            return 0 if Series(plan, arguments, Path(workload_directory)).perform_runs() else 1
+    except (ValueError, OSError, GroupDisconnected, subprocess.CalledProcessError) as error:
+        print(error, file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(run_main())

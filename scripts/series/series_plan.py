@@ -1,0 +1,97 @@
+"""The plan of a series. docs/benchmarks.md describes its file."""
+import hashlib
+import shlex
+import tomllib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+SERVER_PORT = 7000
+CONTROLLER_PORTS = (7100, 7101, 7102)
+ETCD_PORT = 7200
+GROUP_PORT = 7300
+ECHO = "echo"
+
+
+@dataclass(frozen=True)
+class Candidate:
+    program: str
+    server_settings: str = ""  # TOML that precedes the generated configuration.
+    client_settings: str = ""
+    replay_options: str = ""
+    mounts: int = 0  # On each client machine. With 0, the replay uses the library.
+    environment: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Fault:
+    action: str  # "kill" or "pause".
+    at_seconds: float
+    seconds: float = 0  # Until the restart or the resumption; 0 for never.
+    server: int = 0
+    owner_of: str = ""  # Instead of `server`: this directory's owner, a second before the fault.
+
+
+@dataclass(frozen=True)
+class Run:
+    name: str
+    workload: tuple[str, ...]  # The kind, and the options of `canopy bench generate`.
+    candidate_name: str
+    fault: Fault | None
+    is_traced: bool
+
+
+class Plan:
+    def __init__(self, path: Path) -> None:
+        """Raises ValueError."""
+        text = path.read_text()
+        self.digest = hashlib.sha256(text.encode()).hexdigest()
+        self.runs: list[Run] = []
+        try:
+            values = tomllib.loads(text)
+            self.servers: list[str] = values.pop("servers").split()
+            self.clients: list[str] = values.pop("clients").split()
+            self.coordinator: str = values.pop("coordinator")
+            self.port_offset: int = values.pop("port_offset", 0)
+            self.process_count: int = values.pop("processes", 12)
+            self.start_delay_seconds: float = values.pop("start_delay_seconds", 12)
+            self.workload_options: list[str] = shlex.split(values.pop("workload_options", ""))
+            directory = path.resolve().parent
+            self.site = directory / values.pop("site", "site")
+            self.tools = directory / values.pop("tools")
+            self.candidates = {
+                name: Candidate(**fields | {"program": str(directory / fields["program"])})
+                for name, fields in values.pop("candidates").items()
+            }
+            for group in values.pop("runs"):
+                self.add_runs(**group)
+        except KeyError as error:
+            raise ValueError(f"{path}: the key {error} is missing") from error
+        except (TypeError, AttributeError, ValueError) as error:
+            raise ValueError(f"{path}: {error}") from error
+        if values:
+            raise ValueError(f"{path}: unknown keys {sorted(values)}")
+        self.hosts = [*self.servers, *self.clients, self.coordinator]
+
+    def add_runs(
+        self,
+        workload: str,
+        candidates: list[str],
+        repeat: int = 1,
+        fault: dict[str, str] | None = None,
+        trace: bool = True,
+    ) -> None:
+        kind, *options = shlex.split(workload)
+        # An option of the group replaces the common one.
+        common = dict(zip(self.workload_options[::2], self.workload_options[1::2]))
+        options += [word for pair in common.items() if pair[0] not in options for word in pair]
+        parsed_fault = Fault(**fault) if fault else None  # type: ignore[arg-type]
+        if parsed_fault and (parsed_fault.action not in ("kill", "pause") or ECHO in candidates):
+            raise ValueError("a fault needs the action kill or pause, and no echo among candidates")
+        for name in candidates * repeat:
+            if name != ECHO and name not in self.candidates:
+                raise ValueError(f"unknown candidate {name!r}")
+            run_name = f"{len(self.runs):02}-{kind}-{name}"
+            self.runs.append(Run(run_name, (kind, *options), name, parsed_fault, trace))
+
+    def format_address(self, host: str, port: int) -> str:
+        return f"{host}:{port + self.port_offset}"

@@ -1,0 +1,98 @@
+"""The text reports of a series."""
+import statistics
+from typing import Any
+
+import call_tracer
+from call_tracer import Record
+
+OUTLIER_FACTOR = 3
+
+
+def format_table(rows: list[Record]) -> str:
+    columns = list(dict.fromkeys(key for row in rows for key in row))
+
+    def format_cell(value: Any) -> str:
+        if isinstance(value, float):
+            return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+        return "-" if value is None else str(value)
+
+    lines = [columns] + [[format_cell(row.get(key)) for key in columns] for row in rows]
+    widths = [max(map(len, cells)) for cells in zip(*lines)]
+    return "".join("  ".join(map(str.ljust, line, widths)).rstrip() + "\n" for line in lines)
+
+
+def make_run_row(result: Record, server_count: int) -> Record:
+    report, machines = result["report"], result["machines"]
+    run, worst = report["run"], report["worst_burst"]
+    quiet = report["between_bursts"] or run
+    costs = machines[server_count]["replay"].get("servers", {})
+    packet_count = sum(machine.get("packet_count", 0) for machine in machines)
+    return {
+        "onset": worst.get("onset_p999_ms"),
+        "relief": worst.get("relative_relief_ms"),
+        "longest": run["longest_write_ms"],
+        "over_300": sum(machine.get("slow_writes", 0) for machine in machines),
+        "excused": sum(machine.get("excused_writes", 0) for machine in machines),
+        "read": quiet["median_read_ms"],
+        "write": quiet["median_write_ms"],
+        "write_p999": quiet["write_p999_ms"],
+        "before_p999": report["before_bursts"].get("write_p999_ms"),
+        "background_p999": run["background_p999_ms"],
+        "forwards": costs.get("forwards_per_op"),
+        "packets": packet_count / run["operations"] or None,
+        "cpu_us": costs.get("cpu_us_per_op"),
+        "errors": run["wrong_results"] + run["unknown_results"],
+        "tree_differences": report.get("final_tree", {}).get("differences"),
+    }
+
+
+def make_machine_row(result: Record, index: int) -> Record:
+    machine = result["machines"][index]
+    counters = machine["counters"]
+    tick_count = sum(count for name, count in counters.items() if name.startswith("cpu."))
+    # Gaps between packets mean nothing while the load is still rising.
+    begin_us = round(call_tracer.find_quiet_start_us(result["report"]))
+    end_us = round(result["report"]["run"]["duration_s"] * 1e6)
+    row = {
+        "host": machine["host"],
+        "idle%": 100 * counters.get("cpu.idle", 0) / tick_count,
+        "steal%": 100 * counters.get("cpu.steal", 0) / tick_count,
+    }
+    for kind in ("pause", "receive gap", "slow turn", "slow disk-log"):
+        intervals = machine["incidents"].get(kind, [])
+        label = kind.split()[-1]
+        total_us = call_tracer.measure_overlap_us(intervals, begin_us, end_us)
+        row[f"{label}%"] = 100 * total_us / (end_us - begin_us)
+        lengths_us = [end - begin for begin, end in intervals if begin_us < begin and end < end_us]
+        row[f"max_{label}"] = max(lengths_us, default=0) / 1000
+    row |= {name: counters.get(name, 0) for name in ("RetransSegs", "dropped_packets")}
+    row |= {name: machine.get(name) for name in ("send_ms", "receive_ms")}
+    row["drift_ms"] = machine["clock_drift_us"] / 1000
+    if "report" in machine:
+        run = machine["report"]["run"]
+        return row | {"median": run["median_ms"], "write_p999": run["write_p999_ms"],
+                      "longest": run["longest_write_ms"], "over_300": machine.get("slow_writes", 0)}
+    durations_ms = [
+        (call["end_us"] - call["start_us"]) / 1000
+        for operation in result["operations"]
+        if operation["class"].startswith("typical")
+        and (call := operation["chain"][0]).get("server") == index
+    ]
+    return row | {"median": statistics.median(durations_ms) if durations_ms else None,
+                  "fault": machine.get("fault")}
+
+
+def list_outliers(machine_rows: list[Record]) -> list[str]:
+    """The machines whose median call is OUTLIER_FACTOR times that of the median machine."""
+    medians = {row["host"]: row["median"] for row in machine_rows if row["median"]}
+    limit = OUTLIER_FACTOR * statistics.median(medians.values())
+    return [host for host, median in medians.items() if median >= limit]
+
+
+def format_run_details(result: Record) -> str:
+    rows = [make_machine_row(result, index) for index in range(len(result["machines"]))]
+    text = format_table(result["report"]["bursts"]) + f"outliers: {list_outliers(rows)}\n"
+    classes = call_tracer.summarize_operations(result["operations"], result["machines"])
+    for name, figures in classes.items():
+        text += f"{name}\n" + "".join(f"  {key}: {value}\n" for key, value in figures.items())
+    return text + format_table(rows)

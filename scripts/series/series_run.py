@@ -1,0 +1,362 @@
+"""One run of a series, as one machine performs it."""
+import base64
+import json
+import os
+import shlex
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import call_tracer
+import transit_times
+from call_tracer import Record
+from machine_counters import Flow, list_child_connections, read_counters, resolve_host
+from machine_group import MachineGroup, get_wall_us
+from packet_capture import PacketCapture, make_capture_command
+from series_plan import CONTROLLER_PORTS, ECHO, SERVER_PORT, Candidate, Fault, Plan, Run
+
+COMMAND_TIMEOUT_SECONDS = 600
+HEALTH_TIMEOUT_SECONDS = 60
+SAMPLE_LEAD_SECONDS = 0.25  # Before the end of a run, while the client processes still exist.
+# `bench replay` has written its history before it exits with one of these.
+REPLAY_EXIT_CODES = (0, 4, 5)
+
+
+@dataclass(frozen=True)
+class Directories:
+    data: Path  # On the disk that is measured.
+    scratch: Path  # In memory, so that captures and logs do not delay a sync.
+    workload: Path
+    output: Path
+
+
+class SeriesRun:
+    def __init__(self, plan: Plan, run: Run, group: MachineGroup, directories: Directories) -> None:
+        self.plan = plan
+        self.run = run
+        self.group = group
+        self.directories = directories
+        self.workload = str(directories.workload)
+        self.is_echo = run.candidate_name == ECHO
+        self.candidate = plan.candidates.get(run.candidate_name, Candidate(""))
+        self.client_configuration = directories.data / "administrator/administrator.toml"
+        self.probe = str(plan.tools / "canopy_probe")
+        self.host = plan.hosts[group.index]
+        self.is_server = group.index < len(plan.servers)
+        self.is_client = not self.is_server and not group.is_coordinator
+        self.part_index = group.index - len(plan.servers)
+        self.part = f"{self.part_index}/{len(plan.clients)}"
+        self.server_port = SERVER_PORT + plan.port_offset
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.mount_points: list[str] = []
+        self.start_us = 0  # Time 0 on this machine's clock.
+        self.drift = 0.0  # Against the coordinator's clock.
+        self.connections: dict[int, set[Flow]] = {}  # By process id, in the order of creation.
+        self.figures: Record = {"host": self.host}
+
+    def start_process(self, name: str, command: list[str], directory: Path | None = None) -> None:
+        environment = os.environ | self.candidate.environment
+        if name == "server" and self.run.is_traced:
+            environment["SPDLOG_LEVEL"] = "debug"
+        scratch = self.directories.scratch
+        prefix = scratch / name
+        with open(f"{prefix}.out", "wb") as output, open(f"{prefix}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(
+                command, cwd=directory or scratch, env=environment, stdout=output, stderr=log
+            )
+
+    def wait_for_process(self, name: str, exit_codes: tuple[int, ...] = (0,)) -> str:
+        """Returns its standard output."""
+        exit_code = self.processes[name].wait(COMMAND_TIMEOUT_SECONDS)
+        if exit_code not in exit_codes:
+            log = (self.directories.scratch / f"{name}.log").read_text(errors="replace")
+            raise RuntimeError(f"{name} exited with status {exit_code}: {log[-300:]}")
+        return (self.directories.scratch / f"{name}.out").read_text()
+
+    def require_running(self, name: str) -> None:
+        if name in self.processes and self.processes[name].poll() is not None:
+            self.wait_for_process(name, exit_codes=())
+
+    def run_command(self, name: str, command: list[str], exit_codes: tuple[int, ...] = (0,)) -> Any:
+        self.start_process(name, command)
+        return json.loads(self.wait_for_process(name, exit_codes))
+
+    def stop_process(self, name: str, signal_number: int = signal.SIGKILL) -> None:
+        if process := self.processes.pop(name, None):
+            process.send_signal(signal_number)
+            process.wait()
+
+    def stop_processes(self) -> None:
+        for name in reversed(list(self.processes)):
+            self.stop_process(name)
+        for mount_point in self.mount_points:
+            subprocess.run(["umount", "--lazy", mount_point], stderr=subprocess.DEVNULL)
+
+    def make_client_command(self, *arguments: str) -> list[str]:
+        configuration = str(self.client_configuration)
+        return [self.candidate.program, "--config", configuration, *arguments, "--json"]
+
+    def copy_configuration(self, name: str, settings: str = "") -> Path:
+        directory = shutil.copytree(self.plan.site / name, self.directories.data / name)
+        for path in directory.glob("*.toml"):
+            path.write_text(f"{settings}\n{path.read_text()}")
+        return Path(directory)
+
+    def start_server(self) -> None:
+        command = [self.candidate.program, "server", "run", "--config", "server.toml"]
+        self.start_process("server", command, self.directories.data / f"server-{self.group.index}")
+
+    def start_cluster(self) -> None:
+        self.copy_configuration("administrator", self.candidate.client_settings)
+        if self.is_server:
+            self.copy_configuration(f"server-{self.group.index}", self.candidate.server_settings)
+            self.start_server()
+        if self.group.is_coordinator:
+            command = ["etcd", "--config-file", "etcd.json"]
+            self.start_process("etcd", command, self.copy_configuration("etcd-0"))
+            command = [self.candidate.program, "controller", "run", "--config", "controller.toml"]
+            for index in range(len(CONTROLLER_PORTS)):
+                name = f"controller-{index}"
+                self.start_process(name, command, self.copy_configuration(name))
+        self.group.broadcast_value(self.wait_until_healthy)
+        if self.is_client:
+            command = self.make_client_command("bench", "setup", self.workload, "--part", self.part)
+            self.run_command("setup", command)
+            self.start_mounts()
+
+    def create_data_directory(self) -> Path:
+        """Each machine has a copy with the same id, because no workload reads a file's contents."""
+        ca_file = self.client_configuration.parent / "keys/ca.crt"
+        certificate: Record = ssl.create_default_context(cafile=ca_file).get_ca_certs()[0]
+        cluster_id = dict(row[0] for row in certificate["subject"])["organizationName"]
+        directory = self.directories.data / "objects" / f"canopy-{cluster_id}"
+        directory.mkdir(mode=0o700, parents=True)
+        (directory / "id").symlink_to("1")
+        return directory.parent
+
+    def start_mounts(self) -> None:
+        objects = self.create_data_directory()
+        for index in range(self.candidate.mounts):
+            self.mount_points.append(str(self.directories.scratch / f"mount-{index}"))
+            os.mkdir(self.mount_points[-1])
+            command = [self.candidate.program, "--config", str(self.client_configuration), "mount"]
+            command += [self.mount_points[-1], "--foreground", "--data-directory", str(objects)]
+            self.start_process(f"mount-{index}", command)
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        for index, mount_point in enumerate(self.mount_points):
+            while not os.path.ismount(mount_point):
+                self.require_running(f"mount-{index}")
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{mount_point} is not mounted")
+                time.sleep(0.1)
+
+    def wait_until_healthy(self) -> None:
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        while True:
+            try:
+                self.run_command("status", self.make_client_command("status"))
+                return
+            except RuntimeError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.3)
+
+    def start_replay(self) -> None:
+        options = ["--processes", str(self.plan.process_count)]
+        if self.is_echo:
+            servers = [self.plan.format_address(host, SERVER_PORT) for host in self.plan.servers]
+            command = [self.probe, "echo-client", self.workload, "--servers", *servers]
+            options += ["--part-index", str(self.part_index), "--part-count"]
+            options += [str(len(self.plan.clients)), "--start-at-ns", str(self.start_us * 1000)]
+        else:
+            command = self.make_client_command("bench", "replay", self.workload)
+            if self.mount_points:  # The candidate's own program may predate this option.
+                command[0] = str(self.plan.tools / "canopy")
+                options += ["--no-cluster", "--mount", *self.mount_points]
+            options += shlex.split(self.candidate.replay_options)
+            options += ["--part", self.part, "--history", "history.tsv", "--skip-setup"]
+            options += ["--skip-verify"]
+            options += ["--start-at", f"{self.start_us / 1e6:.6f}"]
+        self.start_process("replay", command + options)
+
+    def sleep_until(self, seconds: float) -> None:
+        time.sleep(max(0, (self.start_us - get_wall_us()) / 1e6 + seconds))
+
+    def inject_fault(self, fault: Fault) -> None:
+        def find_server() -> Any:
+            if not fault.owner_of:
+                return fault.server
+            self.sleep_until(fault.at_seconds - 1)
+            command = self.make_client_command("subtree", "owner", fault.owner_of)
+            return self.run_command("owner", command)["servers"][0]
+
+        if self.group.broadcast_value(find_server) != self.group.index or not self.is_server:
+            return
+        self.sleep_until(fault.at_seconds)
+        self.figures["fault"] = f"{fault.action} at {(get_wall_us() - self.start_us) / 1e6:.3f} s"
+        if fault.action == "kill":
+            self.stop_process("server")
+        else:
+            self.processes["server"].send_signal(signal.SIGSTOP)
+        if fault.seconds > 0:
+            self.sleep_until(fault.at_seconds + fault.seconds)
+            if fault.action == "kill":
+                self.start_server()
+            else:
+                self.processes["server"].send_signal(signal.SIGCONT)
+
+    def record_connections(self) -> None:
+        if self.is_client and self.run.is_traced:
+            for process_id, flows in list_child_connections(self.processes["replay"].pid).items():
+                self.connections.setdefault(process_id, set()).update(flows)
+
+    def measure_replay(self, duration_seconds: float) -> None:
+        offset_us = self.group.measure_clock_offset_us()
+        probe_us = get_wall_us()
+        delay_us = round(self.plan.start_delay_seconds * 1e6)
+        self.start_us = int(self.group.broadcast_value(get_wall_us)) + delay_us + offset_us
+        if self.is_client:
+            self.start_replay()
+        self.sleep_until(-1)
+        self.start_process("pauses", [self.probe, "pauses"])
+        if self.run.is_traced and not self.group.is_coordinator:
+            self.start_process("capture", make_capture_command(self.server_port, Path("capture")))
+        self.sleep_until(-0.2)
+        self.record_connections()
+        initial_counters = read_counters()
+        if self.run.fault:
+            self.inject_fault(self.run.fault)
+        self.sleep_until(duration_seconds - SAMPLE_LEAD_SECONDS)
+        self.figures["counters"] = dict(read_counters() - initial_counters)
+        if self.run.fault or "--cold-connections" in self.candidate.replay_options:
+            self.record_connections()
+        if self.is_client:
+            output = self.wait_for_process("replay", REPLAY_EXIT_CODES)
+            self.figures["replay"] = json.loads(output or "{}")
+        drift_us = self.group.measure_clock_offset_us() - offset_us
+        self.drift = drift_us / (get_wall_us() - probe_us)
+        self.figures |= {"clock_offset_us": offset_us, "clock_drift_us": drift_us}
+        self.figures["start_error_us"] = round(self.drift * (self.start_us - probe_us))
+        for name in ("pauses", "capture", "server"):
+            self.require_running(name)
+        self.stop_process("pauses")
+        self.stop_process("capture", signal.SIGINT)
+
+    def align_time(self, time_us: int) -> int:
+        """From the time since this machine's time 0 to that since the coordinator's."""
+        return time_us - round(self.drift * time_us) - int(self.figures["start_error_us"])
+
+    def convert_time(self, wall_us: int) -> int:
+        return self.align_time(wall_us - self.start_us)
+
+    def read_calls(self) -> list[call_tracer.Call]:
+        return [
+            call_tracer.Call(*call[:3], *map(self.align_time, call[3:]))
+            for call in call_tracer.read_calls(self.directories.scratch / "calls.tsv")
+        ]
+
+    def merge_summaries(self, summaries: list[str | None]) -> Record:
+        paths = []
+        for index, summary in enumerate(summaries):
+            if summary:
+                paths.append(self.directories.scratch / f"summary-{index}")
+                paths[-1].write_bytes(base64.b64decode(summary))
+        command = [str(self.plan.tools / "canopy"), "bench", "report", self.workload, "--json"]
+        command += ["--report", str(self.directories.output / "report.html"), "--slowest", "20"]
+        report: Record = self.run_command(
+            "report", [*command, "--summary", *map(str, paths)], REPLAY_EXIT_CODES
+        )
+        return report
+
+    def reduce_histories(self) -> Record:
+        summary = None
+        if self.is_client:
+            command = [self.probe, "summarize", self.workload]
+            self.figures["report"] = self.run_command("summarize", command)
+            summary = base64.b64encode((self.directories.scratch / "summary").read_bytes()).decode()
+        report: Record = self.group.exchange_values(
+            summary, lambda summaries: [self.merge_summaries(summaries)] * len(summaries)
+        )
+        return report
+
+    def record_pauses(self, calls: list[call_tracer.Call]) -> None:
+        pauses = call_tracer.read_pauses(self.directories.scratch / "pauses.out", self.convert_time)
+        self.figures |= call_tracer.count_slow_writes(calls, pauses)
+        self.figures["pauses_by_cpu"] = pauses
+        self.figures["incidents"] = {"pause": [pause for row in pauses for pause in row]}
+
+    def trace_operations(self, calls: list[call_tracer.Call], report: Record) -> list[Record]:
+        """Returns the traced operations of all machines on the coordinator."""
+        addresses = [resolve_host(host) for host in self.plan.servers]
+        scratch = self.directories.scratch
+        operations: list[Record] = []
+        if not self.group.is_coordinator:
+            capture = PacketCapture(scratch / "capture", resolve_host(self.host), self.convert_time)
+            self.figures["incidents"]["receive gap"] = capture.list_receive_gaps()
+            self.figures["samples"] = transit_times.sample_segments(capture)
+        if self.is_server:
+            links = call_tracer.describe_server_links(capture, addresses, self.server_port)
+            self.figures["backups"] = links["backups"]
+            self.figures["incidents"] |= links["incidents"]
+            self.figures["incidents"] |= call_tracer.read_slow_steps(
+                scratch / "server.log", self.convert_time
+            )
+            self.figures["packet_count"] = capture.packet_count
+        # A system call is any number of requests, so only the library's calls match packets.
+        connections = list(self.connections.values())
+        traceable_calls = [] if self.mount_points else calls
+        for name, chain in call_tracer.select_operations(traceable_calls, report):
+            process = chain[0].client // len(self.plan.clients) % self.plan.process_count
+            flows = [flow for flow in connections[process] if flow[3] == self.server_port]
+            rows = [call_tracer.match_segments(capture, flows, call) for call in chain]
+            operations.append({"class": name, "machine": self.group.index, "chain": rows})
+
+        operations = [row for rows in self.group.gather_values(operations) for row in rows]
+        calls_by_machine: list[list[Record]] = [[] for _ in self.plan.hosts]
+        for call in (call for row in operations for call in row["chain"] if "flow" in call):
+            call["server"] = addresses.index(call["flow"][2])
+            calls_by_machine[call["server"]].append(call)
+        own_calls = self.group.exchange_values(None, lambda _: calls_by_machine)
+        times = [call_tracer.add_server_times(capture, call) for call in own_calls]
+        for machine_calls, machine_times in zip(calls_by_machine, self.group.gather_values(times)):
+            for call, call_times in zip(machine_calls, machine_times):
+                call.update(call_times)
+        return operations
+
+    def start_verification(self) -> bool:
+        if self.is_echo or not (self.directories.workload / "final.tsv").exists():
+            return False
+        command = self.make_client_command("bench", "verify", self.workload)
+        self.start_process("verify", [*command, "--processes", str(os.cpu_count())])
+        return True
+
+    def perform_run(self, duration_seconds: float) -> Record:
+        """Returns the report, each machine's figures and the traces on the coordinator."""
+        if not self.is_echo:
+            self.start_cluster()
+        elif self.is_server:
+            address = self.plan.format_address(self.host, SERVER_PORT)
+            self.start_process("server", [self.probe, "echo-server", address])
+        self.measure_replay(duration_seconds)
+        is_verifying = self.group.is_coordinator and self.start_verification()
+        report = self.reduce_histories()
+        calls = self.read_calls() if self.is_client else []
+        self.record_pauses(calls)
+        operations = self.trace_operations(calls, report) if self.run.is_traced else []
+        self.figures["incidents"] = {
+            kind: call_tracer.merge_intervals(intervals)
+            for kind, intervals in self.figures["incidents"].items()
+            if intervals or kind == "pause"
+        }
+        if is_verifying:
+            report |= json.loads(self.wait_for_process("verify", (0, 5)))
+        machines = self.group.gather_values(self.figures)
+        transits = transit_times.join_samples([machine.pop("samples", {}) for machine in machines])
+        transit_times.add_transit_figures(machines, transits)
+        return {"report": report, "machines": machines, "operations": operations,
+                "transits": transits}

@@ -49,7 +49,24 @@ uint64_t RangeOwnership::find_segment_last_hash(std::string_view placement, uint
   }
 }
 
+bool RangeOwnership::may_import(const RangeRow& row) const {
+  bool is_new = true;
+  map_.visit_rows(row.range.begin, row.range.end, [&](const RangeRowView& known) {
+    return is_new = known.ownership.shard != context_.shard &&
+                    known.ownership.generation < row.ownership.generation;
+  });
+  return is_new;
+}
+
 void RangeOwnership::record_export(const RangeRow& row) {
+  const RangeRowView owned = map_.find_row(row.range.begin);
+  CHECK_INVARIANT(owned.ownership.shard == context_.shard && row.range.end <= owned.end &&
+                      row.ownership.shard != context_.shard &&
+                      row.ownership.generation == owned.ownership.generation + 1,
+                  "shard={} exports key={} to shard={} under generation={}, but its row has "
+                  "shard={} generation={}",
+                  context_.shard, format_key(row.range.begin), row.ownership.shard,
+                  row.ownership.generation, owned.ownership.shard, owned.ownership.generation);
   context_.output.record_ownership_change();
   assign_row(row);
 }

@@ -27,6 +27,10 @@ class RangeOwnership {
   uint64_t find_segment_last_hash(std::string_view placement, uint64_t first_hash,
                                   uint64_t last_hash) const;
 
+  // Whether no part of `row` is owned, or known under its generation or a later one.
+  bool may_import(const RangeRow& row) const;
+
+  // Requires that `row` lies in one owned row, and has the next generation.
   void record_export(const RangeRow& row);
   // Merges `row` with adjacent owned rows, under the highest of their generations.
   void record_import(RangeRow row);

@@ -63,8 +63,12 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
   const auto found = outboxes_.find(sender);
   if (found == outboxes_.end()) return;
   Outbox& outbox = found->second;
-  // Only a deposed primary can see an acknowledgement of its successor's batch.
-  if (ack.received_sequence > outbox.acknowledged_sequence + outbox.batch_sizes.size()) return;
+  if (const uint64_t sent_sequence = outbox.acknowledged_sequence + outbox.batch_sizes.size();
+      ack.received_sequence > sent_sequence) {
+    return context_.output.report_conflict(
+        fmt::format("shard={} acknowledges sequence={}, but shard={} has sent only {}", sender,
+                    ack.received_sequence, context_.shard, sent_sequence));
+  }
   for (; outbox.acknowledged_sequence < ack.received_sequence; ++outbox.acknowledged_sequence) {
     outbox.byte_count -= outbox.batch_sizes.front();
     outbox.batch_sizes.pop_front();
@@ -145,6 +149,8 @@ void RedoChannels::track_batch(ShardId destination, uint64_t sequence, size_t si
     outbox.acknowledged_sequence = sequence - 1;
     outbox.timer = timer;
   }
+  CHECK_INVARIANT(sequence == outbox.acknowledged_sequence + outbox.batch_sizes.size() + 1,
+                  "the outbox for shard={} has a gap before sequence={}", destination, sequence);
   outbox.batch_sizes.push_back(size);
   outbox.byte_count += size;
 }

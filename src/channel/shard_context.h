@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "channel/turn_budget.h"
 #include "model/admin_messages.h"
@@ -44,6 +45,10 @@ class ShardOutput {
   virtual void record_ownership_change() {}
   // Whether every such turn is known to be committed, so that no failover can undo a row.
   virtual bool is_ownership_committed() const { return false; }
+  // Another shard's message contradicts this primary's state. That is expected of a deposed
+  // primary, whose successor has changed the state, and is a bug otherwise. So the turn is undone,
+  // the shard stops, and the process aborts if a majority still confirms the epoch.
+  virtual void report_conflict(std::string details) { CHECK_INVARIANT(false, "{}", details); }
   // Whether so many bytes are waiting for `client` that it should get no further large reply.
   virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
 

@@ -45,6 +45,11 @@ void OutputQueue::send_to_client(const ClientRoute& route, std::string_view mess
   if (message.size() >= kLargeReplySize) large_reply_bytes_[route.client] += message.size();
 }
 
+void OutputQueue::report_conflict(std::string details) {
+  mark_trace_point("server.conflict");
+  if (!has_conflict()) conflict_ = std::move(details);
+}
+
 bool OutputQueue::has_reply_backlog(NodeId client) const {
   const uint64_t total_bytes = held_bytes_ + current_.bytes.size();
   if (total_bytes > kHardMaxTotalBacklogBytes) return true;
@@ -93,6 +98,7 @@ void OutputQueue::release_messages(const Primary& primary) {
   }
   while (!held_turns_.empty() && primary.has_passed(held_turns_.front().barrier)) {
     mark_trace_point("server.release_output");
+    CHECK_INVARIANT(!has_conflict() || held_turns_.size() > 1, "{}", conflict_);
     TurnOutput& turn = held_turns_.front();
     size_t offset = 0;
     for (const HeldMessage& message : turn.messages) {

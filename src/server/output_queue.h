@@ -35,6 +35,7 @@ class OutputQueue : public ShardOutput {
     ++held_ownership_change_count_;
   }
   bool is_ownership_committed() const override { return held_ownership_change_count_ == 0; }
+  void report_conflict(std::string details) override;
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
     return network_.get_client_address(client);
@@ -44,8 +45,9 @@ class OutputQueue : public ShardOutput {
   }
 
   bool has_turn_output() const {
-    return !current_.messages.empty() || current_.ownership_change_count > 0;
+    return !current_.messages.empty() || current_.ownership_change_count > 0 || has_conflict();
   }
+  bool has_conflict() const { return !conflict_.empty(); }
   // Of the finished turns.
   uint64_t get_held_bytes() const { return held_bytes_; }
   size_t get_held_reply_count() const { return held_reply_count_; }
@@ -82,6 +84,7 @@ class OutputQueue : public ShardOutput {
   std::deque<TurnOutput> held_turns_;
   bool are_replies_paused_ = false;
   std::vector<std::pair<ClientRoute, std::string>> paused_replies_;  // Committed.
+  std::string conflict_;  // Of the last turn, which no other follows.
   uint64_t held_bytes_ = 0;
   size_t held_reply_count_ = 0;
   uint64_t held_ownership_change_count_ = 0;

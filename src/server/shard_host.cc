@@ -177,8 +177,12 @@ Nanoseconds ShardHost::run_shard() {
   execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   const Nanoseconds deadline_ns = execution_->shard.finish_turn();
   max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, execution_->store.get_redo_size());
+  Changes changes = execution_->store.take_changes();
+  if (execution_->output.has_conflict()) {
+    apply_undo(replica_.get_state(), std::exchange(changes, {}).undo);
+  }
   const OutputBarrier barrier = replica_.find_primary()->append_turn(
-      execution_->store.take_changes(), execution_->output.has_turn_output());
+      std::move(changes), execution_->output.has_turn_output());
   execution_->output.finish_turn(barrier);
   if (const uint64_t work_bytes = execution_->shard.get_budget().get_finished_turn_bytes()) {
     execution_->uncommitted_turns.emplace_back(barrier, work_bytes);
@@ -217,8 +221,8 @@ Nanoseconds ShardHost::finish_turn() {
   const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
   const bool was_executing = std::exchange(
-      is_executing_,
-      primary->has_majority() && get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
+      is_executing_, primary->has_majority() && !execution_->output.has_conflict() &&
+                         get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
   if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
   return is_executing_ && (!was_executing || has_runnable_backlog) ? kImmediateDeadline
                                                                    : deadline_ns;

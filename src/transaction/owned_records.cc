@@ -28,9 +28,11 @@ void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder
 }
 
 void OwnedRecords::handle_unlock(std::string_view key, const Unlock& unlock) {
-  // Each lock gets exactly one Unlock, so only a deposed primary, which lacks the locks that its
-  // successor took, sees a mismatch. Nothing that it does can commit.
-  if (find_lock_holder(key) != unlock.holder) return;
+  if (find_lock_holder(key) != unlock.holder) {  // Each lock gets exactly one Unlock.
+    return context_.output.report_conflict(
+        fmt::format("shard={} got an unlock of key={} from a transaction that does not hold it",
+                    context_.shard, format_key(key)));
+  }
   mark_trace_point(unlock.write ? "transaction.applied_redo" : "transaction.released_lock");
   if (unlock.write) write_record(key, *unlock.write);
   context_.store.erase_record(Table::kLock, key);

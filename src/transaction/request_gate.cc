@@ -121,6 +121,11 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
 void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
   mark_trace_point("transaction.completed");
   const auto record = retries_.find_record(completion.request);
+  if (record && record->sequence == completion.request.sequence && !record->response.empty()) {
+    return transport_.context.output.report_conflict(fmt::format(
+        "shard={} got a second result for client={} lane={} sequence={}", transport_.context.shard,
+        completion.request.client, completion.request.lane, record->sequence));
+  }
   // The decider replies directly, so the lane's next request may have replaced the record.
   if (record && record->sequence == completion.request.sequence) {
     retries_.put_record(completion.request,

@@ -177,12 +177,16 @@ TEST_F(ClientLibraryTest, DestructorInForkedChildLeavesConnectionsOfParentOpen) 
   ASSERT_EQ(client.get_attributes("/left").error, 0);
   const pid_t child = fork();
   if (child == 0) {
+    const auto count_descriptors = [] {
+      return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+    };
+    const auto open_count = count_descriptors();
     connection.reset();
-    _exit(0);
+    _exit(static_cast<int>(open_count - count_descriptors()));
   }
   int status = -1;
   ASSERT_EQ(waitpid(child, &status, 0), child);
-  EXPECT_EQ(status, 0);
+  EXPECT_EQ(status, 0) << "the child closed " << WEXITSTATUS(status) << " descriptors";
   EXPECT_EQ(client.get_attributes("/left").error, 0);
   EXPECT_EQ(connection->get_last_network_error(), "");
 }

@@ -126,8 +126,10 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
     if (type == MessageType::kSubscribeClusterMap) {
       subscriptions.push_back(destination);
     } else if (type == MessageType::kClientRequest) {
-      requests.push_back(
-          {destination.index, decoder.read<Ownership>(), decoder.read<ClientRequest>()});
+      SentRequest& request = requests.emplace_back();
+      request.server = destination.index;
+      decoder.read_into(request.ownership);
+      decoder.read_into(request.message);
     } else {
       admin_messages.push_back({destination, std::string(decoder.get_remainder())});
     }

@@ -1,5 +1,6 @@
 // canopy bench setup, replay, verify and report
 #include "bench/driver/replayer.h"
+#include "bench/driver/system_calls.h"
 #include "bench/report/report_html.h"
 #include "cli/bench_commands.h"
 #include "cli/prefaulted_heap.h"
@@ -12,6 +13,7 @@ struct ReplayArguments {
   std::string workload_directory;
   // Thousands of location caches in one process would otherwise miss the TLB on each request.
   ReplayOptions replay{.prepare_process = install_prefaulted_heap};
+  bool has_cluster = true;  // Otherwise `replay.mounts` are of any file system.
   bool skips_setup = false;
   bool skips_verification = false;
   std::string history_file;
@@ -66,11 +68,14 @@ void write_html(TsvWriter& writer, const ReplayArguments& arguments, const Repor
   write_output(writer, format_report_html(title, report, summary));
 }
 
-Report run_setup(const ClusterAccess& access, const TreeListing& setup,
+// Without `access`, this and run_replay use the first mount.
+Report run_setup(const ClusterAccess* access, const TreeListing& setup,
                  const ReplayArguments& arguments, Partition part) {
   const Nanoseconds start_ns = SystemClock().get_monotonic_ns();
   const uint64_t existing_count =
-      create_entries(access, setup.entries, part, arguments.get_setup_process_count());
+      access != nullptr
+          ? create_entries(*access, setup.entries, part, arguments.get_setup_process_count())
+          : create_local_entries(arguments.replay.mounts.directories.front(), setup.entries);
   if (existing_count > 0) {
     fmt::print(stderr, "warning: {} files of setup.tsv already existed; was it replayed before?\n",
                existing_count);
@@ -81,7 +86,7 @@ Report run_setup(const ClusterAccess& access, const TreeListing& setup,
             {"duration_s", make_ratio(SystemClock().get_monotonic_ns() - start_ns, kSecond)}}}};
 }
 
-Report run_replay(const ClusterAccess& access, const Workload& workload,
+Report run_replay(const ClusterAccess* access, const Workload& workload,
                   const ReplayArguments& arguments) {
   const auto history_writer = open_output(arguments, arguments.history_file);
   const auto summary_writer = open_output(arguments, arguments.summary_file);
@@ -95,7 +100,11 @@ Report run_replay(const ClusterAccess& access, const Workload& workload,
   report.update(make_replay_report(summary, arguments.slowest_count));
   // After an unknown outcome the tree is not determined, and the replay has failed anyway.
   if (is_whole && !arguments.skips_verification && summary.get_unknown_count() == 0) {
-    verify_final_tree(access, workload, arguments.get_setup_process_count(), report);
+    if (access != nullptr) {
+      verify_final_tree(*access, workload, arguments.get_setup_process_count(), report);
+    } else {
+      verify_local_tree(arguments.replay.mounts.directories.front(), workload, report);
+    }
   }
   if (html_writer) write_html(*html_writer, arguments, report, summary);
   return report;
@@ -143,6 +152,23 @@ void add_report_options(CLI::App& command, ReplayArguments& arguments) {
                     "List the slowest operations");
 }
 
+void add_mount_options(CLI::App& command, ReplayArguments& arguments) {
+  MountTargets& mounts = arguments.replay.mounts;
+  CLI::Option* directories =
+      command.add_option("--mount", mounts.directories, "Make system calls on these mounts of /")
+          ->type_name("DIR")
+          ->check(CLI::ExistingDirectory.description(""))
+          ->excludes("--cold-connections");
+  add_number_option(command, "--file-bytes", mounts.file_size, 0, 1 << 30,
+                    "Bytes that each create on a mount writes")
+      ->needs(directories);
+  command
+      .add_flag("!--no-cluster", arguments.has_cluster,
+                "Use only the mounts, which may be of any file system")
+      ->needs(directories)
+      ->excludes("--live");
+}
+
 void add_replay_options(CLI::App& command, ReplayArguments& arguments) {
   command
       .add_option("--history", arguments.history_file, "Write each operation's times and result")
@@ -152,6 +178,7 @@ void add_replay_options(CLI::App& command, ReplayArguments& arguments) {
   command.add_flag("--live", arguments.replay.is_live, "Print each server's load during the run");
   command.add_flag("!--cold-connections", arguments.replay.opens_connections,
                    "Open no connection before time 0");
+  add_mount_options(command, arguments);
   command.add_flag("--skip-setup", arguments.skips_setup, "setup.tsv is already loaded");
   command.add_flag("--skip-verify", arguments.skips_verification, "Do not check final.tsv");
   add_part_option(command, arguments,
@@ -180,14 +207,17 @@ void add_replay_commands(CLI::App& program, const GlobalOptions& global_options)
   add_replay_options(replay, *arguments);
   set_report_callback(replay, [=] {
     const Workload workload(arguments->workload_directory);
-    return run_replay(load_access(), workload, *arguments);
+    if (!arguments->has_cluster) return run_replay(nullptr, workload, *arguments);
+    const ClusterAccess access = load_access();
+    return run_replay(&access, workload, *arguments);
   });
 
   CLI::App& setup = add_workload_command(program, "setup", "Only load setup.tsv", *arguments);
   add_processes_option(setup, arguments->replay.process_count);
   add_part_option(setup, *arguments, "Load only share I of N; the shares can run at the same time");
   set_report_callback(setup, [=] {
-    return run_setup(load_access(), read_setup_file(arguments->workload_directory + "/setup.tsv"),
+    const ClusterAccess access = load_access();
+    return run_setup(&access, read_setup_file(arguments->workload_directory + "/setup.tsv"),
                      *arguments, arguments->replay.part);
   });
 

@@ -151,9 +151,10 @@ void SimulatedNetwork::flush_output(Nanoseconds send_ns) {
     if (socket->state != Socket::State::kEstablished || socket->send_buffer.empty()) continue;
     departure_ns += send_ns;
     const Nanoseconds delay_ns = std::max(departure_ns, enqueue_segment(*socket));
+    bool is_first = true;
     for (std::string& message : socket->send_buffer) {
       fabric_.transmit_packet(socket, PacketKind::kMessage, std::move(message), delay_ns);
-      socket->in_flight.back().starts_segment = &message == socket->send_buffer.data();
+      socket->in_flight.back().starts_segment = std::exchange(is_first, false);
     }
     socket->send_buffer.clear();
   }

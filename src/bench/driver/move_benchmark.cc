@@ -86,7 +86,7 @@ Report run_move_benchmark(const ClusterAccess& access, const MoveOptions& option
     return encode(measure_move(client, get_burst_root(workload_options, 0), options, start_ns));
   };
   const ReplayResult result =
-      replay_trace(access, workload.trace,
+      replay_trace(&access, workload.trace,
                    {.process_count = options.process_count, .concurrent_task = run_move}, nullptr);
   unpin_subtree(BenchClient(access).get_blocking_client(), options.root);
 

@@ -80,9 +80,7 @@ class ListingComparison {
 
  private:
   void add_difference(std::string_view name, std::string_view problem) {
-    if (++differences_.count > kMaxExampleCount) return;
-    differences_.examples.push_back(
-        fmt::format("{}/{} {}", escape_text(directory_), escape_text(name), problem));
+    differences_.add_difference(fmt::format("{}/{}", directory_, name), problem);
   }
 
   std::string_view directory_;
@@ -92,6 +90,11 @@ class ListingComparison {
 };
 
 }  // namespace
+
+void TreeDifferences::add_difference(std::string_view path, std::string_view problem) {
+  if (++count <= kMaxExampleCount)
+    examples.push_back(fmt::format("{} {}", escape_text(path), problem));
+}
 
 uint64_t create_entries(const ClusterAccess& access, std::span<const TreeEntry> entries,
                         Partition part, uint32_t process_count) {

@@ -14,6 +14,8 @@ uint64_t create_entries(const ClusterAccess& access, std::span<const TreeEntry> 
 struct TreeDifferences {
   uint64_t count = 0;
   std::vector<std::string> examples;
+
+  void add_difference(std::string_view path, std::string_view problem);
 };
 CANOPY_FIELDS(TreeDifferences, count, examples)
 

@@ -1,72 +1,16 @@
 #include "bench/workload/generator.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <map>
 #include <set>
 #include <sstream>
 
-#include "bench/trace_format.h"
+#include "bench/driver/system_calls.h"
 #include "unit/bench/temporary_directory.h"
 
 namespace canopy {
 namespace {
-
-using Tree = std::set<std::pair<char, std::string>>;
-
-int open_and_close(const std::string& path, int flags) {
-  const int descriptor = open(path.c_str(), flags, 0644);
-  return descriptor < 0 ? -1 : close(descriptor);
-}
-
-// Runs `operation` on the local file system below `root`; negative with errno set on failure.
-ssize_t make_system_call(const std::string& root, const TraceOperation& operation) {
-  const Request request = make_trace_request(operation);
-  const std::string path = root + request.location.path;
-  const std::string destination = root + request.destination.path;
-  struct stat status {};
-  char target_byte = 0;
-  switch (operation.call) {
-    case TraceCall::kStat:
-      return lstat(path.c_str(), &status);
-    case TraceCall::kReadlink:
-      return readlink(path.c_str(), &target_byte, 1);
-    case TraceCall::kReaddir:
-      return open_and_close(path, O_DIRECTORY);
-    case TraceCall::kCreate:
-      return open_and_close(path, O_CREAT | O_EXCL | O_WRONLY);
-    case TraceCall::kMkdir:
-      return mkdir(path.c_str(), request.mode);
-    case TraceCall::kRmdir:
-      return rmdir(path.c_str());
-    case TraceCall::kUnlink:
-      return unlink(path.c_str());
-    case TraceCall::kRename:
-      return rename(path.c_str(), destination.c_str());
-    case TraceCall::kLink:
-      return link(path.c_str(), destination.c_str());
-    case TraceCall::kSymlink:
-      return symlink(request.value.c_str(), path.c_str());
-    case TraceCall::kTruncate:
-      return truncate(path.c_str(), request.size);
-    case TraceCall::kChmod:
-      return chmod(path.c_str(), request.mode);
-  }
-  return -1;
-}
-
-Tree list_local_tree(const std::string& root) {
-  Tree tree;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
-    struct stat status {};
-    lstat(entry.path().c_str(), &status);
-    tree.emplace(get_type_letter(status.st_mode), entry.path().string().substr(root.size()));
-  }
-  return tree;
-}
 
 WorkloadOptions make_small_options(std::string_view name) {
   WorkloadOptions options = find_workload_kind(name).defaults;
@@ -92,20 +36,17 @@ class GeneratorTest : public TemporaryDirectoryTest {
     std::filesystem::remove_all(root);
     std::filesystem::create_directory(root);
     const TreeListing setup = read_setup_file(get_directory() / "setup.tsv");
-    for (const TreeEntry& entry : setup.entries) {
-      const TraceCall call = entry.type == 'd' ? TraceCall::kMkdir : TraceCall::kCreate;
-      ASSERT_EQ(make_system_call(root, {.call = call, .path = entry.path}), 0) << entry.path;
-    }
+    ASSERT_EQ(create_local_entries(root, setup.entries), 0);
     for (const TraceOperation& operation : trace.operations) {
-      const int result = make_system_call(root, operation) < 0 ? errno : 0;
+      std::string value;
+      const int result = execute_system_call(root, operation, {}, value);
       ASSERT_TRUE(trace.is_expected(operation, result))
           << describe_operation(operation) << ": " << get_result_name(result);
     }
     if (!exists(get_directory() / "final.tsv")) return;
     const TreeListing final_listing = read_final_file(get_directory() / "final.tsv");
-    Tree expected;
-    for (const TreeEntry& entry : final_listing.entries) expected.emplace(entry.type, entry.path);
-    EXPECT_EQ(list_local_tree(root), expected);
+    EXPECT_THAT(compare_local_tree(root, final_listing.entries, setup.entries).examples,
+                testing::IsEmpty());
   }
 };
 

@@ -1,0 +1,116 @@
+"""Tests of scripts/series."""
+import gzip
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import call_tracer
+import pytest
+import run_series
+import transit_times
+from call_tracer import Call, Record
+from series_plan import Plan
+
+PLAN = """
+servers = "127.0.0.2 127.0.0.3 127.0.0.4"
+clients = "127.0.0.5 127.0.0.6"
+coordinator = "127.0.0.7"
+tools = "{tools}"
+processes = 2
+start_delay_seconds = 4
+workload_options = "--rate 1500 --clients 50 --files 500 --warmup-seconds 1 --bursts 1"
+[candidates]
+good = {{program = "{tools}/canopy"}}
+absent = {{program = "absent"}}
+"""
+RUNS = """
+[[runs]]
+workload = "creates --burst-rate 500 --burst-seconds 0.2"
+candidates = ["absent", "echo"]
+[[runs]]
+workload = "creates --burst-rate 500 --burst-seconds 0.2"
+candidates = ["good"]
+fault = {action = "pause", at_seconds = 1.05, seconds = 0.7, owner_of = "/projects/p063/job-1"}
+"""
+
+
+def write_plan(directory: Path, runs: str) -> Path:
+    path = directory / "plan.toml"
+    path.write_text(PLAN.format(tools=Path(os.environ["CANOPY_PROGRAM"]).parent) + runs)
+    return path
+
+
+def test_plan_alternates_candidates_and_overrides_common_options(tmp_path: Path) -> None:
+    runs = '[[runs]]\nworkload = "purge --rate 7"\ncandidates = ["echo", "good"]\nrepeat = 2'
+    plan = Plan(write_plan(tmp_path, runs))
+    assert [run.candidate_name for run in plan.runs] == ["echo", "good", "echo", "good"]
+    assert plan.runs[0].workload[:5] == ("purge", "--rate", "7", "--clients", "50")
+    with pytest.raises(ValueError, match="unknown candidate 'god'"):
+        Plan(write_plan(tmp_path, runs.replace("good", "god")))
+    with pytest.raises(ValueError, match="repaet"):
+        Plan(write_plan(tmp_path, runs.replace("repeat", "repaet")))
+
+
+def test_write_is_excused_only_by_a_pause_that_covers_its_excess() -> None:
+    calls = [Call(0, "create", True, 0, 0, end_us) for end_us in (300_000, 340_000, 360_000)]
+    calls.append(Call(0, "stat", False, 0, 0, 900_000))
+    pauses_by_cpu = [[(0, 20_000), (90_000, 120_000), (500_000, 700_000)], [(200_000, 230_000)]]
+    counts = call_tracer.count_slow_writes(calls, pauses_by_cpu)
+    assert counts == {"excused_writes": 1, "slow_writes": 1}
+
+
+def test_delay_is_attributed_to_the_incident_that_overlaps_its_hop() -> None:
+    call = Call(0, "create", True, 0, 0, 95_000)._asdict() | {
+        "server": 0,
+        "request_sends_us": [0, 50_000],
+        "request_arrivals_us": [51_000],
+        "reply_sends_us": [94_000],
+        "reply_arrival_us": 95_000,
+        "follows_unanswered_request": False,
+    }
+    machines: list[Record] = [
+        {"backups": [1], "incidents": {"pause": [(60_000, 62_000)]}},
+        {"incidents": {"slow disk-log": [(55_000, 90_000)]}},
+        {"incidents": {"pause": []}},
+    ]
+    assert call_tracer.explain_operation({"machine": 2, "chain": [call]}, machines) == {
+        ("request", "retransmission", 0): 51_000,
+        ("server", "backup slow disk-log", 1): 43_000,
+        ("reply", "network", 0): 1000,
+    }
+
+
+def test_transit_samples_reveal_a_congested_receiver() -> None:
+    sends = [(key, key * 1000) for key in range(100)]
+    arrivals = [(key, time_us + (9000 if 40 <= key < 60 else 1000)) for key, time_us in sends]
+    machines: list[Record] = [{"incidents": {}}, {"incidents": {}}]
+    transits = transit_times.join_samples([{"sent": sends}, {"received": arrivals}])
+    transit_times.add_transit_figures(machines, transits)
+    assert machines[1] == {"incidents": {"receive queue": [(40_000, 69_000)]}, "receive_ms": 1}
+
+
+def test_series_continues_after_a_failed_run_and_pauses_a_server(tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "--net", "chrt", "--fifo", "1", "true"]).returncode != 0:
+        pytest.skip("needs a network namespace and real-time scheduling")
+    command = [sys.executable, run_series.__file__, str(write_plan(tmp_path, RUNS))]
+    subprocess.run([*command, "--write-site"], check=True)
+    script = """ip link set lo up
+        for index in 0 1 2 3 4; do "$@" --index $index --output output-$index & done
+        "$@" --index 5 --output output; status=$?; wait; exit $status"""
+    command = ["unshare", "--net", "bash", "-c", script, "bash", *command, "--data", str(tmp_path)]
+    assert subprocess.run(command, cwd=tmp_path).returncode == 1
+
+    summary = (tmp_path / "output/summary.txt").read_text().splitlines()
+    assert ["FileNotFoundError" in line for line in summary[1:]] == [True, False, False]
+    echo, result = (
+        json.loads(gzip.decompress((tmp_path / "output" / name / "result.json.gz").read_bytes()))
+        for name in ("01-creates-echo", "02-creates-good")
+    )
+    assert echo["report"]["run"]["operations"] == result["report"]["run"]["operations"] > 3000
+    assert result["report"]["run"]["wrong_results"] == 0
+    assert result["report"]["final_tree"]["differences"] == 0
+    assert sum("fault" in machine for machine in result["machines"]) == 1
+    calls = [call for operation in result["operations"] for call in operation["chain"]]
+    assert any(call_tracer.list_hop_boundaries(call) for call in calls)

@@ -32,9 +32,12 @@ enum class MessageType : uint8_t {
   kClusterMapUpdate = 14,    // MapUpdate.
   kClockSample = 17,         // ClockSample. Between servers.
   kFragment = 24,            // Fragment; see src/replication/server_links.h. Between servers.
+  kLinkPing = 25,            // LinkPing, to a server or as its answer.
+  kRelayed = 26,             // RelayedMessage, to a server.
   // Optional (is_optional_type).
   kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
   kPushedHints = 65,     // Subscription id, PushedHints.
+  kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
 };
 
 CANOPY_FIELDS(Location, base, path)

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from call_tracer import Record
@@ -20,6 +21,8 @@ from machine_group import GroupDisconnected, MachineGroup, RunFailure
 from series_plan import CONTROLLER_PORTS, ETCD_PORT, GROUP_PORT, SERVER_PORT, Plan, Run
 from series_report import format_run_details, format_table, make_run_row
 from series_run import Directories, SeriesRun
+
+BATCH_SIZE = 3  # Workloads that are generated at the same time, and kept in memory.
 
 
 def write_site(plan: Plan) -> None:
@@ -42,22 +45,32 @@ class Series:
         self.plan = plan
         self.arguments = arguments
         self.workload_directory = workload_directory
-        self.workload: tuple[str, ...] = ()  # What `workload_directory` holds.
-        self.duration_seconds = 0.0
+        self.workloads: dict[tuple[str, ...], Future[tuple[Path, float]]] = {}
         address = (plan.coordinator, GROUP_PORT + plan.port_offset)
         self.group = MachineGroup(address, arguments.index, len(plan.hosts), plan.digest)
 
-    def generate_workload(self, workload: tuple[str, ...]) -> None:
-        if workload != self.workload and self.group.index >= len(self.plan.servers):
-            self.workload = ()
-            command = [str(self.plan.tools / "canopy"), "bench", "generate", workload[0]]
-            command += [str(self.workload_directory), *workload[1:], "--json"]
-            output = subprocess.run(command, capture_output=True, text=True)
-            if output.returncode != 0:
-                raise RuntimeError(output.stderr[-300:])
-            self.duration_seconds = json.loads(output.stdout)["workload"]["duration_s"]
-        self.workload = workload
-        self.duration_seconds = float(self.group.broadcast_value(lambda: self.duration_seconds))
+    def generate_workload(self, workload: tuple[str, ...]) -> tuple[Path, float]:
+        directory = Path(tempfile.mkdtemp(dir=self.workload_directory))
+        if self.group.index < len(self.plan.servers):
+            return directory, 0
+        command = [str(self.plan.tools / "canopy"), "bench", "generate", workload[0]]
+        command += [str(directory), *workload[1:], "--json"]
+        output = subprocess.run(command, capture_output=True, text=True)
+        if output.returncode != 0:
+            raise RuntimeError(output.stderr[-300:])
+        return directory, json.loads(output.stdout)["workload"]["duration_s"]
+
+    def prepare_workload(self, run: Run) -> tuple[Path, float]:
+        """Returns its directory and seconds. The next workloads are generated beside it."""
+        if run.workload not in self.workloads:
+            for directory in self.workload_directory.iterdir():
+                shutil.rmtree(directory)
+            remaining_runs = self.plan.runs[self.plan.runs.index(run):]
+            batch = list(dict.fromkeys(other.workload for other in remaining_runs))[:BATCH_SIZE]
+            with ThreadPoolExecutor(BATCH_SIZE) as pool:
+                self.workloads = {key: pool.submit(self.generate_workload, key) for key in batch}
+        directory, seconds = self.workloads[run.workload].result()
+        return directory, float(self.group.broadcast_value(lambda: seconds))
 
     def save_result(self, run: Run, result: Record, output: Path) -> Record:
         write_json(output / "transits.json.gz", result.pop("transits"))
@@ -71,11 +84,12 @@ class Series:
             tempfile.TemporaryDirectory(dir=self.arguments.data) as data,
             tempfile.TemporaryDirectory(dir=self.arguments.scratch) as scratch,
         ):
-            directories = Directories(Path(data), Path(scratch), self.workload_directory, output)
-            machine_run = SeriesRun(self.plan, run, self.group, directories)
+            machine_run = None
             try:
-                self.generate_workload(run.workload)
-                result = machine_run.perform_run(self.duration_seconds)
+                workload, duration_seconds = self.prepare_workload(run)
+                directories = Directories(Path(data), Path(scratch), workload, output)
+                machine_run = SeriesRun(self.plan, run, self.group, directories)
+                result = machine_run.perform_run(duration_seconds)
                 row = self.save_result(run, result, output) if self.group.is_coordinator else {}
                 self.group.wait_for_all()
                 return row
@@ -85,7 +99,8 @@ class Series:
                 self.group.gather_values(None, error=f"{type(error).__name__}: {error}")
                 raise
             finally:
-                machine_run.stop_processes()
+                if machine_run:
+                    machine_run.stop_processes()
                 for log in Path(scratch).glob("*.log"):
                     (output / f"{log.name}.gz").write_bytes(gzip.compress(log.read_bytes()))
 

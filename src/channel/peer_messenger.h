@@ -16,16 +16,17 @@ enum class PeerMessageType : uint8_t {
   kChannelBatch = 2,
   kChannelQuery = 3,
   kChannelAck = 4,
-  kRangeHints = 5,
   kGrantReply = 6,
   kRevocation = 7,
   kProbeReply = 8,
-  kBalancer = 9,
   kImportRefusal = 10,
-  kRangeHintsAck = 11,
-  kGrantPrefetch = 12,
   kHandoff = 13,
   kRetryRecordCopy = 14,
+  // Optional (is_optional_type).
+  kRangeHints = 64,
+  kRangeHintsAck = 65,
+  kGrantPrefetch = 66,
+  kBalancer = 67,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.

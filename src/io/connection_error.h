@@ -8,8 +8,8 @@
 namespace canopy {
 
 enum class FailureKind : uint8_t {
-  kTransient,
-  kRejection,  // A new connection would fail alike.
+  kTransient = 0,
+  kRejection = 1,  // A new connection would fail alike.
 };
 
 class ConnectionError : public std::runtime_error {

@@ -47,7 +47,7 @@ Status execute_operation(OperationContext& context) {
     case Operation::kMountCall:
       return execute_mount_call(context);
   }
-  return {ENOSYS};
+  return {kUnsupportedRequest};
 }
 
 }  // namespace
@@ -75,6 +75,7 @@ void Namespace::create_missing_root() {
 
 Status Namespace::execute_request(const Request& request, Execution& execution,
                                   Response& response) {
+  if ((request.flags & ~kKnownRequestFlags) != 0) return {kUnsupportedRequest};
   if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
   std::unique_ptr<Confinement> confinement;
   if (!execution.get_client_request().root.empty()) {

@@ -19,7 +19,8 @@ constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
 constexpr size_t kConnectionsPerHeartbeat = 4;
 
-[[noreturn]] void reject_message_type(MessageType type, std::string_view sender) {
+void handle_unexpected_type(MessageType type, std::string_view sender) {
+  if (is_optional_type(type)) return;
   throw DecodeError(fmt::format("a server does not accept message type {} from {}",
                                 static_cast<int>(type), sender));
 }
@@ -94,7 +95,7 @@ class Server::Components {
     } else if (type == MessageType::kControl) {
       handle_controller_message(decode<ControllerMessage>(decoder.get_remainder()));
     } else {
-      reject_message_type(type, "a controller");
+      handle_unexpected_type(type, "a controller");
     }
   }
 
@@ -168,7 +169,7 @@ class Server::Components {
     } else if (type == MessageType::kSubscribeClusterMap) {
       publisher_.add_subscriber(sender.node);
     } else {
-      reject_message_type(type, "a client");
+      handle_unexpected_type(type, "a client");
     }
   }
 
@@ -209,7 +210,7 @@ class Server::Components {
     } else if (type == MessageType::kClusterMapUpdate) {
       handle_controller_message(decoder.read<MapUpdate>());
     } else {
-      reject_message_type(type, "a server");
+      handle_unexpected_type(type, "a server");
     }
   }
 

@@ -5,6 +5,7 @@
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
 #include "shard/admin_service.h"
+#include "shard/channel_batch_check.h"
 #include "shard/message_prefetch.h"
 #include "shard/placement_announcer.h"
 #include "shard/restore_service.h"
@@ -79,7 +80,15 @@ class Shard::Components : public BalancerHost {
   void handle_admin_request(const ClientRoute& route, std::string_view payload) {
     Decoder decoder(payload);
     const auto call_id = decoder.read<uint64_t>();
-    const auto request = decode<AdminRequest>(decoder.get_remainder());
+    AdminRequest request;
+    try {
+      request = decode_strictly<AdminRequest>(decoder.get_remainder());
+    } catch (const UnsupportedError& error) {
+      const AdminReply reply =
+          AdminError{.message = fmt::format("{}; upgrade the servers", error.what())};
+      return transport_.context.output.send_to_client(
+          route, encode(MessageType::kAdminReply, call_id, reply));
+    }
     const AdminReply reply =
         std::visit([&](const auto& body) { return execute_admin_request(body); }, request);
     const std::string message = encode(MessageType::kAdminReply, call_id, reply);
@@ -91,7 +100,7 @@ class Shard::Components : public BalancerHost {
   }
 
   void handle_hint_subscription(const ClientRoute& route, std::string_view payload) {
-    transport_.hint_publisher.add_subscription(route, decode<uint32_t>(payload));
+    transport_.hint_publisher.add_subscription(route, Decoder(payload).read<uint32_t>());
   }
 
   void handle_shard_messages(std::string_view payload) {
@@ -246,8 +255,21 @@ class Shard::Components : public BalancerHost {
     }
   }
 
+  void handle_channel_batch(ShardId sender, const ChannelBatch& batch) {
+    check_channel_messages(batch.messages);
+    if (!transport_.channels.accept_batch(sender, batch)) return;
+    try {
+      handle_peer_messages(sender, batch.messages);
+    } catch (const DecodeError& error) {
+      // The turn must not commit: it would acknowledge the rest of the batch.
+      CHECK_INVARIANT(false, "shard={} cannot deliver sequence={} of sender={}: {}",
+                      transport_.context.shard, batch.sequence, sender, error.what());
+    }
+  }
+
   void handle_peer_message(ShardId sender, Decoder& decoder) {
-    switch (decoder.read<PeerMessageType>()) {
+    const auto type = decoder.read<PeerMessageType>();
+    switch (type) {
       case PeerMessageType::kKeyed:
         return dispatcher_.route_message(decoder.read<KeyedMessage>());
       case PeerMessageType::kHandoff: {
@@ -264,12 +286,8 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kImportRefusal:
         decoder.read<ImportRefusal>();
         return exporter_.cancel_exports_to(sender);
-      case PeerMessageType::kChannelBatch: {
-        const auto batch = decoder.read<ChannelBatch>();
-        if (transport_.channels.accept_batch(sender, batch))
-          handle_peer_messages(sender, batch.messages);
-        return;
-      }
+      case PeerMessageType::kChannelBatch:
+        return handle_channel_batch(sender, decoder.read<ChannelBatch>());
       case PeerMessageType::kChannelQuery:
         return transport_.channels.handle_query(sender, decoder.read<ChannelQuery>());
       case PeerMessageType::kChannelAck:
@@ -289,7 +307,10 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kBalancer:
         return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
-    throw DecodeError("unknown shard message type");
+    if (!is_optional_type(type)) {
+      throw UnsupportedError(fmt::format("unknown shard message type {}", static_cast<int>(type)));
+    }
+    decoder.read<std::monostate>();  // Skips an extensible struct.
   }
 
   const ShardSettings settings_;

@@ -22,6 +22,7 @@ void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
 }
 
 void TaskDispatcher::route_message(const KeyedMessage& message) {
+  if (is_optional_type(message.type)) return;  // This release has none.
   if (transport_.ownership.owns_key(message.key)) {
     if (!defer_query(message)) handle_message(message);
   } else {

@@ -1,0 +1,64 @@
+#include "shard/channel_batch_check.h"
+
+#include <fmt/core.h>
+
+#include "migration/handoff.h"
+#include "transaction/directory_removal.h"
+#include "transaction/request_gate.h"
+
+namespace canopy {
+namespace {
+
+void check_keyed_message(const KeyedMessage& message) {
+  switch (message.type) {
+    case KeyedType::kTransaction:
+      decode_strictly<Transaction>(message.body);
+      break;
+    case KeyedType::kUnlock:
+      decode_strictly<Unlock>(message.body);
+      break;
+    case KeyedType::kCompletion:
+      decode_strictly<Completion>(message.body);
+      break;
+    case KeyedType::kDirectoryRemoval:
+      decode_strictly<DirectoryRemoval>(message.body);
+      break;
+    default:
+      throw UnsupportedError(fmt::format("unknown keyed message type {} in a channel",
+                                         static_cast<int>(message.type)));
+  }
+}
+
+void check_retry_records(const std::vector<KeyValue>& records) {
+  for (const KeyValue& record : records) decode<RetryRecord>(record.value);
+}
+
+void check_handoff(const Handoff& handoff) {
+  for (MutationReader reader(handoff.records); reader.read_mutation();) continue;
+  check_retry_records(handoff.retry_records);
+}
+
+}  // namespace
+
+void check_channel_messages(std::string_view messages) {
+  Decoder decoder(messages);
+  while (!decoder.is_at_end()) {
+    switch (const auto type = decoder.read<PeerMessageType>()) {
+      case PeerMessageType::kKeyed:
+        check_keyed_message(decoder.read<KeyedMessage>());
+        break;
+      case PeerMessageType::kHandoff:
+        check_handoff(decoder.read<Handoff>());
+        break;
+      case PeerMessageType::kRetryRecordCopy:
+        check_retry_records(decoder.read<RetryRecordCopy>().records);
+        break;
+      default:
+        throw UnsupportedError(
+            fmt::format("unknown message type {} in a channel", static_cast<int>(type)));
+    }
+  }
+  decoder.require_known_fields();
+}
+
+}  // namespace canopy

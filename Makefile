@@ -23,8 +23,8 @@ endif
 # For the tests of the C API and the Python package.
 PACKAGES += python3-pytest
 # For metrics and the dashboard.
-PACKAGES += libcivetweb-dev prometheus-cpp-dev
-TEST_PACKAGES := chromium chromium-sandbox prometheus tcpdump
+PACKAGES += libcivetweb-dev prometheus-cpp-dev python3-selenium
+TEST_PACKAGES := chromium chromium-driver chromium-sandbox prometheus tcpdump
 LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')

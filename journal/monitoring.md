@@ -40,3 +40,15 @@ rejected: that would put them on the failover connection, even with no page open
   durable history records as cancelled.
 - Closing an evicted mount's session at once would release its locks while its lease still lets it write file contents. Eviction
   refuses the renewals instead, and the session expires.
+
+## Stale and unknown data on the dashboard
+
+A trial with paused and killed processes found that the page told failure from success only when a request ended. A paused controller left `healthy` in
+full color for the 15 s of the timeout, and a table without rows said "None" although no shard had answered.
+
+| Fault | Choice | Rejected |
+| --- | --- | --- |
+| Old data looks current | A timer compares the report's age with 2.6 s, on both the monotonic and the wall clock, since the first stops during sleep. | A short request timeout: a report takes 2 s while a server is silent, and would never arrive. |
+| A selection is lost each second | The table freezes, and says so. | Patching cells in place: rows are sorted by rate, so the selected text would change under the cursor. |
+| A renamed directory has no name | A rename stores the name in the directory's inode, which it rewrites anyway. | Listing the parent, as `getcwd` does: a million entries per poll. |
+| A blocked request is several rows, none older than 6 s | Rows are grouped by request id, and an expiring attempt passes its start on. | A map of transactions in flight: it would cost every cross-shard operation. |

@@ -70,6 +70,7 @@ ControllerSettings make_controller_settings(const ControllerConfiguration& confi
                                             uint64_t cluster_id) {
   ControllerSettings settings;
   settings.index = configuration.id;
+  if (configuration.dashboard) settings.dashboard_address = configuration.dashboard->address;
   settings.controller_count = configuration.controllers.size();
   settings.initial_server_count = configuration.server_count;
   settings.cluster_id = cluster_id;

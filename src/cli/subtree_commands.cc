@@ -74,12 +74,12 @@ void print_moves(ClientSession& session, const SubtreeArguments& arguments,
   std::vector<std::string> keys;
   keys.reserve(moves.size());
   for (const Move& move : moves) keys.push_back(move.state.range.begin);
-  const DirectoryNames names =
-      fetch_available_names(session.get_client(), sample, keys).value_or(DirectoryNames());
+  const DirectoryPaths paths =
+      fetch_available_paths(session.get_client(), sample, keys).value_or(DirectoryPaths());
   ReportJson report = {{"moves", ReportJson::array()},
                        {"unavailable_shards", sample.list_silent_shards()}};
   for (Move& move : moves) {
-    move.location = resolve_range(names, move.state.range);
+    move.location = resolve_range(paths, move.state.range);
     report["moves"].push_back(make_move_json(move));
   }
   arguments.is_json ? session.print_json(report) : session.print_text(format_moves(moves));

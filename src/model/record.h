@@ -49,8 +49,8 @@ struct Inode {
   Attributes attributes;  // Every change of the attributes raises ctime_ns.
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
-  // Non-directories only: the last name that a confined key gave the inode, if any. May be
-  // outdated. A vector, because an empty one is smaller than a std::optional.
+  // A renamed directory's name; otherwise the last name that a confined key gave the inode, if any,
+  // which may be outdated. A vector, because an empty one is smaller than a std::optional.
   std::vector<EntryAddress> entry_hint;
   // Directories only.
   std::string placement;

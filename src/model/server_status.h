@@ -39,7 +39,8 @@ struct ReplicaStatus {
 CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
                          namespace_digest, entry_count, problem, executed_digests)
 
-// A controller answers with one too, in which it sets only `problem` and `map_version`.
+// A controller answers with one too, in which it sets only `problem`, `map_version` and
+// `dashboard_address`.
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;
   Nanoseconds busy_ns = 0;  // Clock::get_busy_ns.
@@ -53,10 +54,12 @@ struct ServerStatus {
   uint64_t map_version = 0;
   Nanoseconds clock_offset_ns = 0;       // Of its wall clock from the median that it uses instead.
   bool has_unsaved_revocations = false;  // Some of those in its map are not on its disk yet.
-  uint64_t max_entry_bytes = 0;  // Of the log entries that the present replicas have executed.
+  uint64_t max_entry_bytes = 0;   // Of the log entries that the present replicas have executed.
+  std::string dashboard_address;  // Of a controller that serves the dashboard.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
-                         clock_offset_ns, has_unsaved_revocations, max_entry_bytes)
+                         clock_offset_ns, has_unsaved_revocations, max_entry_bytes,
+                         dashboard_address)
 
 }  // namespace canopy

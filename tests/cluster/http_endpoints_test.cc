@@ -1,4 +1,4 @@
-// Metrics, alerts and the dashboard, against a real Prometheus and a real browser.
+// Metrics and alerts, against a real Prometheus, and the dashboard's HTTP interface.
 #include <httplib.h>
 
 #include "cli/cluster/cluster_layout.h"
@@ -13,7 +13,6 @@ namespace {
 
 using nlohmann::json;
 using testing::HasSubstr;
-using testing::Not;
 
 // The status is -1 if there is no response.
 httplib::Response fetch_path(uint16_t port, const std::string& path,
@@ -31,28 +30,6 @@ class HttpEndpointsTest : public MonitoringTest {
   std::string get_dashboard_url() const {
     const std::string line = check_canopy({"cluster", "dashboard", get_cluster_directory()});
     return line.substr(0, line.find('\n'));
-  }
-
-  // The document, once the page's script has polled more than once.
-  std::string render_page(const std::string& url) const {
-    Arguments command = {"chromium",
-                         "--headless",
-                         "--disable-gpu",
-                         "--disable-quic",
-                         "--no-first-run",
-                         "--disable-background-networking",
-                         "--disable-component-update",
-                         "--disable-sync",
-                         "--no-proxy-server",
-                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                         "--user-data-dir=" + (get_scratch().get_path() / "browser").string(),
-                         "--virtual-time-budget=2500",
-                         "--dump-dom",
-                         url};
-    if (geteuid() == 0) command.emplace_back("--no-sandbox");
-    const CommandResult result = Subprocess(command).wait_for_exit();
-    EXPECT_EQ(result.exit_code, 0) << result;
-    return result.output;
   }
 };
 
@@ -145,29 +122,6 @@ TEST_F(HttpEndpointsTest, DashboardNeedsItsToken) {
       403);
   EXPECT_EQ(fetch_path(port, "/report", {{"Authorization", credential}}).status, 200);
   EXPECT_EQ(httplib::Client("127.0.0.1", port).Post("/report")->status, 405);
-
-  const std::string page = render_page(url + "0");
-  EXPECT_THAT(page, HasSubstr(R"(<form id="login">)"));
-  EXPECT_THAT(page, Not(HasSubstr("Server 0")));
-}
-
-TEST_F(HttpEndpointsTest, DashboardShowsNamesAsTextAndFailovers) {
-  start_cluster(3, {"--balancer", "off"});
-  const std::string path = "/<img src=x onerror=alert(1)>\xff";
-  check_canopy({"fs", "mkdir", path});
-  check_canopy({"subtree", "move", path, "--to", "1"});
-  send_signal("server-2", SIGKILL);
-  ASSERT_TRUE(wait_until([&] { return run_report({"status"})["health"] == "degraded"; }));
-
-  const std::string page = render_page(get_dashboard_url());
-  const std::string text = "/&lt;img src=x onerror=alert(1)&gt;\ufffd";
-  EXPECT_THAT(page, HasSubstr("<span>" + text + "</span>"));
-  EXPECT_THAT(page, HasSubstr("<td>operator</td><td>0 → 1</td><td>0</td><td>" + text));
-  EXPECT_THAT(page, HasSubstr("<td>failover</td><td>2</td>"));
-  EXPECT_THAT(page, HasSubstr("2 of 3 servers up"));
-  EXPECT_THAT(page, HasSubstr(R"(<p id="error" role="alert"></p>)"));
-  EXPECT_THAT(page, Not(HasSubstr("<img")));
-  EXPECT_THAT(page, Not(HasSubstr("//")));
 }
 
 TEST_F(HttpEndpointsTest, InitConfiguresTheEndpoints) {

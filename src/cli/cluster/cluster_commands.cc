@@ -138,8 +138,15 @@ void run_cluster_down(const ClusterOptions& options) {
 
 void run_cluster_dashboard(const ClusterOptions& options) {
   const ClusterLayout layout = ClusterLayout::load_from(options.get_directory());
-  fmt::print("http://{}/#token={}\n", format_loopback_address(layout.get_dashboard_port(0)),
-             load_dashboard_token(layout.directory / kDashboardTokenFile));
+  const std::string token = load_dashboard_token(layout.directory / kDashboardTokenFile);
+  for (uint32_t index = 0; index < ClusterLayout::kControllerCount; ++index) {
+    const uint16_t port = layout.get_dashboard_port(index);
+    if (!is_serving_http(port)) continue;
+    return fmt::print("http://{}/#token={}\n", format_loopback_address(port), token);
+  }
+  throw CommandError(ExitCode::kUnavailable,
+                     fmt::format("no controller serves the dashboard; run `canopy cluster up {}`",
+                                 layout.directory.string()));
 }
 
 void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_options*/) {

@@ -1,6 +1,7 @@
 #include "cli/cluster/ports.h"
 
 #include <fmt/core.h>
+#include <httplib.h>
 #include <netinet/in.h>
 
 #include <fstream>
@@ -11,6 +12,7 @@
 namespace canopy {
 namespace {
 
+constexpr std::chrono::seconds kHttpTimeout(2);
 constexpr uint32_t kMinPort = 10'000;
 constexpr uint32_t kPortLimit = 65'536;
 constexpr int kAttemptCount = 1000;
@@ -58,6 +60,14 @@ PortReservation reserve_ports(uint32_t port_count) {
 }
 
 bool is_port_listening(uint16_t port) { return open_socket(port, connect).is_open(); }
+
+bool is_serving_http(uint16_t port) {
+  httplib::Client client("127.0.0.1", port);
+  client.set_connection_timeout(kHttpTimeout);
+  client.set_read_timeout(kHttpTimeout);
+  const httplib::Result result = client.Get("/");
+  return result && result->status == 200;
+}
 
 std::string format_loopback_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
 

@@ -20,6 +20,8 @@ struct PortReservation {
 PortReservation reserve_ports(uint32_t port_count);
 
 bool is_port_listening(uint16_t port);
+// Whether a GET of "/" succeeds within two seconds. A paused process still listens.
+bool is_serving_http(uint16_t port);
 
 // Returns "127.0.0.1:<port>".
 std::string format_loopback_address(uint16_t port);

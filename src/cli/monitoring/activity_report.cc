@@ -143,12 +143,12 @@ std::vector<std::string> list_unnamed_placements(const ClusterSample& sample, do
   return placements;
 }
 
-ReportJson make_subtrees_json(const ClusterSample& sample, const DirectoryNames& names,
+ReportJson make_subtrees_json(const ClusterSample& sample, const DirectoryPaths& paths,
                               double min_rate) {
   std::vector<SubtreeLoad> directories;
   visit_requests(sample, [&](ShardId shard, const RequestSample& request, double rate) {
     directories.push_back({request.directory.empty()
-                               ? resolve_range(names, get_prefix_range(request.anchor)).path
+                               ? resolve_range(paths, get_prefix_range(request.anchor)).path
                                : normalize_path(request.directory),
                            rate,
                            {shard}});
@@ -193,7 +193,7 @@ std::vector<RangeLoad> list_hottest_ranges(const ClusterSample& sample) {
 }
 
 ReportJson make_shards_json(const ClusterSample& sample, const std::vector<RangeLoad>& ranges,
-                            const DirectoryNames& names) {
+                            const DirectoryPaths& paths) {
   ReportJson shards = ReportJson::array();
   for (ShardId shard = 0; shard < sample.shards.size(); ++shard) {
     const ShardSample& state = sample.shards[shard];
@@ -210,16 +210,28 @@ ReportJson make_shards_json(const ClusterSample& sample, const std::vector<Range
   }
   for (const auto& [shard, range, rate] : ranges) {
     shards[shard]["ranges"].push_back(
-        make_range_json(range, resolve_range(names, range), {{"request_rate", rate}}));
+        make_range_json(range, resolve_range(paths, range), {{"request_rate", rate}}));
   }
   return shards;
+}
+
+ReportJson make_dashboards_json(const ClusterSample& sample) {
+  ReportJson rows = ReportJson::array();
+  for (size_t index = 0; index < sample.controllers.size(); ++index) {
+    const std::optional<ServerStatus>& status = sample.controllers[index];
+    if (!status || status->dashboard_address.empty()) continue;
+    rows.push_back({{"controller", index}, {"address", status->dashboard_address}});
+  }
+  return rows;
 }
 
 std::string describe_cause(const BlockedRequest& request) {
   const std::string shards = fmt::to_string(fmt::join(request.awaited_shards, ", "));
   switch (request.cause) {
     case WaitCause::kEarlierAttempt:
-      return "its earlier attempt is still running";
+      return shards.empty()
+                 ? "its earlier attempt is still running"
+                 : "its earlier attempt waits for shard " + shards + ", which does not answer";
     case WaitCause::kLock:
       return "a transaction from shard " + shards + " has locked a record";
     case WaitCause::kRemoteRead:
@@ -240,7 +252,12 @@ std::string describe_cause(const BlockedRequest& request) {
 ReportJson make_blocked_json(const ClusterSample& sample) {
   std::vector<ReportJson> rows;
   for (ShardId shard = 0; shard < sample.shards.size(); ++shard) {
-    for (const BlockedRequest& request : sample.shards[shard].blocked_requests) {
+    for (BlockedRequest request : sample.shards[shard].blocked_requests) {
+      if (request.cause == WaitCause::kEarlierAttempt) {
+        std::erase_if(request.awaited_shards, [&](ShardId awaited) {
+          return awaited < sample.shards.size() && sample.shards[awaited].has_answered;
+        });
+      }
       rows.push_back({{"shard", shard},
                       {"client", format_client_id(request.client)},
                       {"operation", get_operation_name(request.operation)},
@@ -266,19 +283,21 @@ ReportJson ActivityReporter::make_report() {
   std::vector<std::string> keys = list_unnamed_placements(sample, kMinNamedShare * total_rate);
   for (const RangeLoad& load : ranges) keys.push_back(load.range.begin);
   for (const Move& move : moves) keys.push_back(move.state.range.begin);
-  if (auto names = fetch_available_names(client_, sample, keys)) names_ = std::move(*names);
+  if (auto paths = fetch_available_paths(client_, sample, keys)) paths_ = std::move(*paths);
 
   ReportJson report =
       make_health_json(assess_health(sample.map, sample.servers, sample.controllers));
   report["request_rate"] = total_rate;
+  report["unavailable_shards"] = sample.list_silent_shards();
+  report["dashboards"] = make_dashboards_json(sample);
   add_servers(report, previous_, sample);
-  report["shards"] = make_shards_json(sample, ranges, names_);
-  report["subtrees"] = make_subtrees_json(sample, names_, kMinSubtreeShare * total_rate);
+  report["shards"] = make_shards_json(sample, ranges, paths_);
+  report["subtrees"] = make_subtrees_json(sample, paths_, kMinSubtreeShare * total_rate);
   report["clients"] = make_clients_json(sample);
   report["blocked"] = make_blocked_json(sample);
   report["moves"] = ReportJson::array();
   for (Move& move : moves) {
-    move.location = resolve_range(names_, move.state.range);
+    move.location = resolve_range(paths_, move.state.range);
     report["moves"].push_back(make_move_json(move));
   }
   previous_ = std::move(sample);

@@ -20,7 +20,7 @@ class ActivityReporter {
  private:
   BlockingClient& client_;
   ClusterSample previous_;
-  DirectoryNames names_;  // Kept while a shard is unavailable.
+  DirectoryPaths paths_;  // Kept while a shard is unavailable.
 };
 
 ReportJson make_health_json(const std::vector<HealthFinding>& findings);

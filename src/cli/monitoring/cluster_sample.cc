@@ -64,11 +64,11 @@ void warn_of_silent_shards(const ClusterSample& sample) {
   }
 }
 
-std::optional<DirectoryNames> fetch_available_names(BlockingClient& client,
+std::optional<DirectoryPaths> fetch_available_paths(BlockingClient& client,
                                                     const ClusterSample& sample,
                                                     const std::vector<std::string>& keys) {
   if (!sample.list_silent_shards().empty()) return std::nullopt;
-  return fetch_enclosing_names(client, keys);
+  return fetch_enclosing_paths(client, keys);
 }
 
 }  // namespace canopy

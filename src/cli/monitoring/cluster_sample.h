@@ -34,7 +34,7 @@ ClusterSample take_cluster_sample(BlockingClient& client,
 void warn_of_silent_shards(const ClusterSample& sample);
 
 // Names the directories that enclose `keys`, unless a shard of `sample` is unavailable.
-std::optional<DirectoryNames> fetch_available_names(BlockingClient& client,
+std::optional<DirectoryPaths> fetch_available_paths(BlockingClient& client,
                                                     const ClusterSample& sample,
                                                     const std::vector<std::string>& keys);
 

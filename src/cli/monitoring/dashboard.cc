@@ -6,6 +6,7 @@
 #include "cli/monitoring/dashboard_token.h"
 #include "client/client_runtime.h"
 #include "dashboard_assets.h"
+#include "io/system_clock.h"
 
 namespace canopy {
 namespace {
@@ -19,23 +20,30 @@ class ReportCache {
       : runtime_(configuration, context, kPollTimeout) {}
 
   ReportJson get_report() {
+    const Nanoseconds request_ns = clock_.get_monotonic_ns();
     const std::lock_guard lock(mutex_);
-    if (client_.get_monotonic_ns() >= expiry_ns_) {
+    // A report that was finished while this request waited is recent enough, however long it took.
+    if (request_ns >= std::max(started_ns_ + kReportLifetimeNs, finished_ns_)) {
+      const Nanoseconds start_ns = clock_.get_monotonic_ns();
       runtime_.wait_for_cluster_map(kPollTimeout);
       report_ = reporter_.make_report();
-      expiry_ns_ = client_.get_monotonic_ns() + kReportLifetimeNs;
+      started_ns_ = start_ns;
+      finished_ns_ = clock_.get_monotonic_ns();
     }
+    report_["age_ms"] = (clock_.get_monotonic_ns() - finished_ns_) / kMillisecond;
     return report_;
   }
 
  private:
+  const SystemClock clock_;
   std::mutex mutex_;
   ClientRuntime runtime_;
   BlockingClient client_{runtime_.get_core(), runtime_.get_clock(),
                          std::bind_front(&ClientRuntime::run_until, &runtime_)};
   ActivityReporter reporter_{client_};
   ReportJson report_;
-  Nanoseconds expiry_ns_ = 0;
+  Nanoseconds started_ns_ = -kReportLifetimeNs;
+  Nanoseconds finished_ns_ = 0;
 };
 
 ReportJson make_changes_json(const ControllerStatus& status) {
@@ -64,12 +72,16 @@ std::unique_ptr<HttpServer> serve_dashboard(const ControllerConfiguration& confi
       "Bearer " + load_dashboard_token(configuration.dashboard->token_file);
   const auto cache = std::make_shared<ReportCache>(
       ClientConfiguration{configuration.tls, configuration.controllers}, context);
-  const auto serve_report = [expected, cache, &loop, &controller](const std::string& credential) {
+  const ReportJson source = {{"id", configuration.id},
+                             {"started_ms", SystemClock().get_wall_ns() / kMillisecond}};
+  const auto serve_report = [expected, cache, source, &loop,
+                             &controller](const std::string& credential) {
     if (credential.size() != expected.size() ||
         CRYPTO_memcmp(credential.data(), expected.data(), expected.size()) != 0) {
       return HttpResponse{403, "the dashboard token is missing or wrong\n"};
     }
     ReportJson report = cache->get_report();
+    report["controller"] = source;
     report["primary_changes"] =
         make_changes_json(read_from_loop(loop, [&controller] { return controller.get_status(); }));
     return HttpResponse{200, format_json(report), "application/json"};

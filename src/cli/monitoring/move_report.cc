@@ -18,6 +18,7 @@ const char* get_state_name(ExportState state) {
 ReportJson make_range_json(const KeyRange& range, const RangePath& location, ReportJson fields) {
   set_bytes_field(fields, "path", location.path);
   fields.update({{"is_whole_subtree", location.is_whole_subtree},
+                 {"is_in_unknown_directory", location.is_in_unknown_directory},
                  {"begin", format_key(range.begin)},
                  {"end", format_key(range.end)}});
   return fields;
@@ -25,6 +26,9 @@ ReportJson make_range_json(const KeyRange& range, const RangePath& location, Rep
 
 std::string format_range(const KeyRange& range, const RangePath& location) {
   if (location.is_whole_subtree) return format_name(location.path);
+  if (location.is_in_unknown_directory) {
+    return format_name(location.path) + " (an unknown directory below)";
+  }
   return fmt::format("{} [{:08x}, {:08x})", format_name(location.path),
                      find_first_slot(location.placement, range.begin),
                      find_first_slot(location.placement, range.end));

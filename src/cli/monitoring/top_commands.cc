@@ -31,11 +31,15 @@ std::string format_servers(const ReportJson& servers) {
                                  "P99 ms", "WAITING", "MEMORY MiB", "SHARDS");
   for (const ReportJson& row : servers) {
     const ReportJson& latency = row.at("commit_latency");
+    if (!row.at("is_up")) {
+      text += fmt::format(kRow, format_number(row.at("id")), "down", "-", "-", "-", "-", "-", "-",
+                          format_ids(row.at("shards")));
+      continue;
+    }
     text +=
-        fmt::format(kRow, format_number(row.at("id")), row.at("is_up") ? "up" : "down",
-                    format_number(row.at("request_rate")), format_number(row.at("busy_percent")),
-                    format_number(latency.at("p50_ms"), 1), format_number(latency.at("p99_ms"), 1),
-                    format_number(row.at("waiting_count")),
+        fmt::format(kRow, format_number(row.at("id")), "up", format_number(row.at("request_rate")),
+                    format_number(row.at("busy_percent")), format_number(latency.at("p50_ms"), 1),
+                    format_number(latency.at("p99_ms"), 1), format_number(row.at("waiting_count")),
                     row.at("resident_bytes").get<uint64_t>() >> 20, format_ids(row.at("shards")));
   }
   return text;
@@ -62,9 +66,13 @@ std::string format_clients(const ReportJson& clients) {
 }
 
 std::string format_report(const ReportJson& report) {
-  return fmt::format("health: {}, {} requests/s\n\n{}\n{}\n{}", format_text(report.at("health")),
-                     format_number(report.at("request_rate")), format_servers(report.at("servers")),
-                     format_subtrees(report.at("subtrees")), format_clients(report.at("clients")));
+  const ReportJson& silent_shards = report.at("unavailable_shards");
+  return fmt::format(
+      "health: {}, {} requests/s{}\n\n{}\n{}\n{}", format_text(report.at("health")),
+      format_number(report.at("request_rate")),
+      silent_shards.empty() ? "" : " without the unavailable shards " + format_ids(silent_shards),
+      format_servers(report.at("servers")), format_subtrees(report.at("subtrees")),
+      format_clients(report.at("clients")));
 }
 
 void run_top(ClientSession& session, const TopArguments& arguments) {

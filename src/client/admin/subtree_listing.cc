@@ -1,54 +1,64 @@
 #include "client/admin/subtree_listing.h"
 
+#include <fmt/core.h>
+
 #include <map>
 #include <set>
 
 #include "client/admin/key_range_set.h"
 #include "client/admin/record_scanner.h"
-#include "client/path.h"
 #include "model/record.h"
 
 namespace canopy {
-
-// A directory that was never renamed is inline, in the slot of its placement's last step.
-DirectoryNames fetch_enclosing_names(BlockingClient& client, const std::vector<std::string>& keys) {
-  std::set<std::string> slots;
-  for (const std::string& key : keys) {
-    auto parents = list_enclosing_placements(key);
-    parents.pop_back();
-    for (const std::string_view parent : parents) {
-      slots.insert(make_slot(parent, load_big_endian32(&key[parent.size()])));
-    }
-  }
-  std::vector<DumpRecords> queries;
-  queries.reserve(slots.size());
-  for (const std::string& slot : slots) queries.push_back({Table::kEntry, get_prefix_range(slot)});
-  DirectoryNames names;
-  scan_records(client, std::move(queries), [&](Table, const KeyValue& entry) {
-    const Record record = decode_record(entry.value);
-    const auto* inode = std::get_if<Inode>(&record);
-    if (inode && inode->is_directory())
-      names[inode->placement] = split_record_key(entry.key).suffix;
-  });
-  return names;
-}
-
-RangePath resolve_range(const DirectoryNames& names, const KeyRange& range) {
-  RangePath location{"/"};
-  for (const std::string_view placement : list_enclosing_placements(range.begin)) {
-    const KeyRange subtree = get_prefix_range(placement);
-    if (!placement.empty()) {
-      const auto name = names.find(placement);
-      if (subtree.end < range.end || name == names.end()) break;
-      location.path = join_path(location.path, name->second);
-    }
-    location.placement = placement;
-    location.is_whole_subtree = subtree == range;
-  }
-  return location;
-}
-
 namespace {
+
+struct DirectoryLink {
+  std::string placement;
+  InodeAddress parent;
+  std::string name;
+};
+using DirectoryLinks = std::map<uint64_t, DirectoryLink>;  // By inode number.
+
+std::string get_directory_name(Table table, std::string_view key, const Inode& inode) {
+  if (table == Table::kEntry) return std::string(split_record_key(key).suffix);
+  if (!inode.entry_hint.empty()) return inode.entry_hint.front().name;
+  return fmt::format("<inode {}>", inode.attributes.inode_number);  // Renamed in disk format 1.
+}
+
+// Reads the directories that `queries` find, and their ancestors.
+DirectoryLinks fetch_directory_links(BlockingClient& client, std::vector<DumpRecords> queries) {
+  DirectoryLinks links;
+  std::set<uint64_t> requested_numbers{kRootInodeNumber};
+  while (!queries.empty()) {
+    scan_records(client, std::exchange(queries, {}), [&](Table table, const KeyValue& entry) {
+      const Record record = decode_record(entry.value);
+      const auto* inode = std::get_if<Inode>(&record);
+      if (inode == nullptr || !inode->is_directory()) return;
+      links[inode->attributes.inode_number] = {inode->placement, inode->parent,
+                                               get_directory_name(table, entry.key, *inode)};
+    });
+    for (const auto& [number, link] : links) {
+      const auto& [parent_number, key] = link.parent;
+      if (links.contains(parent_number) || !requested_numbers.insert(parent_number).second)
+        continue;
+      queries.push_back({get_record_table(key), get_prefix_range(key)});
+      queries.push_back({Table::kInode, get_prefix_range(make_inode_key(key, parent_number))});
+    }
+  }
+  return links;
+}
+
+// The links are no snapshot, so a concurrent rename can leave a gap or a cycle.
+std::optional<std::string> find_directory_path(const DirectoryLinks& links, uint64_t number) {
+  std::string path;
+  for (size_t depth = 0; number != kRootInodeNumber; ++depth) {
+    const auto link = links.find(number);
+    if (link == links.end() || depth == links.size()) return std::nullopt;
+    path.insert(0, "/" + link->second.name);
+    number = link->second.parent.inode_number;
+  }
+  return path.empty() ? "/" : path;
+}
 
 std::vector<SubtreeListing::OwnedRange> join_owned_rows(const RangeMap& owners) {
   std::vector<SubtreeListing::OwnedRange> ranges;
@@ -65,6 +75,44 @@ std::vector<SubtreeListing::OwnedRange> join_owned_rows(const RangeMap& owners) 
 }
 
 }  // namespace
+
+// A directory's inode stays in the slot of its placement's last step, inline until it is renamed.
+DirectoryPaths fetch_enclosing_paths(BlockingClient& client, const std::vector<std::string>& keys) {
+  std::set<std::string> slots;
+  for (const std::string& key : keys) {
+    auto parents = list_enclosing_placements(key);
+    parents.pop_back();
+    for (const std::string_view parent : parents) {
+      slots.insert(make_slot(parent, load_big_endian32(&key[parent.size()])));
+    }
+  }
+  std::vector<DumpRecords> queries;
+  for (const std::string& slot : slots) {
+    queries.push_back({Table::kEntry, get_prefix_range(slot)});
+    queries.push_back({Table::kInode, get_prefix_range(slot), /*only_renamed_directories=*/true});
+  }
+  const DirectoryLinks links = fetch_directory_links(client, std::move(queries));
+  DirectoryPaths paths;
+  for (const auto& [number, link] : links) {
+    if (auto path = find_directory_path(links, number)) paths[link.placement] = std::move(*path);
+  }
+  return paths;
+}
+
+RangePath resolve_range(const DirectoryPaths& paths, const KeyRange& range) {
+  RangePath location{"/"};
+  for (const std::string_view placement : list_enclosing_placements(range.begin)) {
+    const KeyRange subtree = get_prefix_range(placement);
+    if (subtree.end < range.end) break;
+    const auto path = paths.find(placement);
+    location.is_in_unknown_directory = path == paths.end() && !placement.empty();
+    if (location.is_in_unknown_directory) continue;
+    if (!placement.empty()) location.path = path->second;
+    location.placement = placement;
+    location.is_whole_subtree = subtree == range;
+  }
+  return location;
+}
 
 SubtreeListing list_subtrees(BlockingClient& client) {
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
@@ -86,9 +134,9 @@ SubtreeListing list_subtrees(BlockingClient& client) {
   std::vector<std::string> keys;
   for (const auto& range : listing.ranges) keys.push_back(range.row.range.begin);
   for (const auto& move : listing.moves) keys.push_back(move.state.range.begin);
-  const DirectoryNames names = fetch_enclosing_names(client, keys);
-  for (auto& range : listing.ranges) range.location = resolve_range(names, range.row.range);
-  for (auto& move : listing.moves) move.location = resolve_range(names, move.state.range);
+  const DirectoryPaths paths = fetch_enclosing_paths(client, keys);
+  for (auto& range : listing.ranges) range.location = resolve_range(paths, range.row.range);
+  for (auto& move : listing.moves) move.location = resolve_range(paths, move.state.range);
   return listing;
 }
 

@@ -11,17 +11,19 @@ namespace canopy {
 
 // Where a key range is in the tree.
 struct RangePath {
-  // The deepest directory whose keys include the range and that has never been renamed.
+  // The deepest directory whose keys include the range and whose path is known.
   std::string path;
   std::string placement;
   bool is_whole_subtree = false;  // The range is exactly that directory's.
+  // The range lies in a deeper directory, which has been removed or could not be read.
+  bool is_in_unknown_directory = false;
 };
 
-using DirectoryNames = std::map<std::string, std::string, std::less<>>;  // By placement.
+using DirectoryPaths = std::map<std::string, std::string, std::less<>>;  // By placement.
 
-// The names of the directories that enclose `keys`. Throws UnavailableError.
-DirectoryNames fetch_enclosing_names(BlockingClient& client, const std::vector<std::string>& keys);
-RangePath resolve_range(const DirectoryNames& names, const KeyRange& range);
+// The current paths of the directories that enclose `keys`. Throws UnavailableError.
+DirectoryPaths fetch_enclosing_paths(BlockingClient& client, const std::vector<std::string>& keys);
+RangePath resolve_range(const DirectoryPaths& paths, const KeyRange& range);
 
 struct SubtreeListing {
   struct OwnedRange {

@@ -74,7 +74,11 @@ void move_node(Execution& execution, Node node, const Side& destination) {
     return;
   }
   node.key = make_inode_key(node.key, inode_number);
-  if (node.inode.is_directory()) node.inode.parent = destination.get_directory().get_address();
+  if (node.inode.is_directory()) {
+    node.inode.parent = destination.get_directory().get_address();
+    node.inode.entry_hint.resize(1);
+    node.inode.entry_hint.front().name = destination.parent.name;
+  }
   update_node(execution, node);
   write_entry(execution, destination.get_directory(), entry_key, make_reference(node));
 }

@@ -1,15 +1,50 @@
 // Polls /report and draws it. Strings reach the page only as text nodes.
 const POLL_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 15_000;
-const CHART = {durationMs: 120_000, left: 60, right: 598, top: 8, bottom: 94};
+const STALE_AGE_MS = 2600;  // A report takes 2 s while a server is silent.
+const FRESHNESS_CHECK_INTERVAL_MS = 200;
+const CHART = {durationMs: 120_000, maxGapMs: 3000, left: 60, top: 8, bottom: 94};
 const MIN_HOT_RATE = 100;  // Keeps the map of an almost idle cluster pale.
 
+let lastReport = null;
+// When `lastReport` was made. The monotonic clock stops while the computer sleeps.
+let reportTime = {monotonicMs: 0, wallMs: 0};
+let pollFailure = '';
 let chartPoints = [];
 
 const findElement = (id) => document.getElementById(id);
 const formatCount = (value) => Math.round(value).toLocaleString('en-US');
-const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString('en-GB');
-const formatRange = (range) => range.path + (range.is_whole_subtree ? '' : ' (part)');
+const formatTime = (timeMs) => new Date(timeMs).toISOString().slice(0, 19).replace('T', ' ');
+const formatByte = (byte) => `\\x${byte.toString(16).padStart(2, '0')}`;
+const listSilentShards = (report) => report.shards.filter((shard) => !shard.is_serving);
+
+// Distinct paths yield distinct, visible text on one line.
+function formatPath({path, path_hex: hex}) {
+  const escapeCharacter = (character) => character === '\\' ? '\\\\' :
+    [...new TextEncoder().encode(character)].map(formatByte).join('');
+  const escapeText = (text) => text.replace(/[\\\p{C}\p{Zl}\p{Zp}]/gu, escapeCharacter);
+  if (hex === undefined) return escapeText(path);
+  return hex.match(/../g).map((digits) => parseInt(digits, 16))
+    .map((byte) => byte < 0x80 ? escapeText(String.fromCharCode(byte)) : formatByte(byte)).join('');
+}
+
+function formatRange(range) {
+  if (range.is_in_unknown_directory) return `${formatPath(range)} (an unknown directory below)`;
+  return formatPath(range) + (range.is_whole_subtree ? '' : ' (part)');
+}
+
+function describeSilentShards(report) {
+  const ids = listSilentShards(report).map((shard) => shard.id);
+  if (ids.length === 0) return '';
+  if (ids.length === report.shards.length) return 'no shard answers';
+  return ids.length === 1 ? `shard ${ids[0]} does not answer` : `shards ${ids.join(', ')} do not answer`;
+}
+
+function formatTotalRate(rate, shards) {
+  const servingCount = shards.filter((shard) => shard.is_serving).length;
+  if (servingCount === shards.length) return `${formatCount(rate)} requests/s`;
+  return servingCount === 0 ? 'unknown load' : `at least ${formatCount(rate)} requests/s`;
+}
 
 function makeElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -18,6 +53,8 @@ function makeElement(tag, className, ...children) {
   return element;
 }
 
+const makeWrappedText = (text) => makeElement('span', 'text', text);
+
 function makeShape(tag, attributes, text = '') {
   const shape = document.createElementNS(findElement('rate-chart').namespaceURI, tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
@@ -25,126 +62,196 @@ function makeShape(tag, attributes, text = '') {
   return shape;
 }
 
-// `columns` maps each heading to the function that formats a row's cell.
-function drawTable(id, rows, columns) {
+// Keeps equal contents, and with them the selection and the focus.
+function updateChildren(parent, ...children) {
+  const nodes = [...makeElement('div', '', ...children).childNodes];
+  const isEqual = nodes.length === parent.childNodes.length &&
+    nodes.every((node, index) => node.isEqualNode(parent.childNodes[index]));
+  if (!isEqual) parent.replaceChildren(...nodes);
+}
+
+// Also keeps, and marks, outdated contents in which the user has selected text.
+function updateUnlessSelected(parent, ...children) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(parent, true);
+  parent.classList.toggle('frozen', isSelected);
+  if (!isSelected) updateChildren(parent, ...children);
+}
+
+// `columns` maps each heading to the function that formats a row's cell. `gap` says why rows may be
+// missing.
+function drawTable(id, rows, columns, {gap = '', emptyText = 'None'}) {
   const makeRow = (tag, cells) =>
     makeElement('tr', '', ...cells.map((cell) => makeElement(tag, '', cell)));
-  const table = makeElement('table', '', makeRow('th', Object.keys(columns)),
-    ...rows.map((row) => makeRow('td', Object.values(columns).map((format) => format(row)))));
-  findElement(id).replaceChildren(rows.length ? table : makeElement('div', 'note', 'None'));
+  const children = [];
+  if (gap) {
+    children.push(makeElement('div', 'note incomplete', `${rows.length ? 'Incomplete' : 'Unknown'}: ${gap}`));
+  }
+  if (rows.length) {
+    children.push(makeElement('table', '', makeRow('th', Object.keys(columns)),
+      ...rows.map((row) => makeRow('td', Object.values(columns).map((format) => format(row))))));
+  } else if (!gap) {
+    children.push(makeElement('div', 'note', emptyText));
+  }
+  updateUnlessSelected(findElement(id), ...children);
 }
 
 function drawChart(id, fields) {
+  const chart = findElement(id);
+  const right = chart.getBoundingClientRect().width - 2;
   const peak = Math.max(1, ...chartPoints.flatMap((point) => fields.map((field) => point[field])));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / magnitude) * magnitude;
   const endMs = chartPoints.at(-1).timeMs;
-  const scaleX = (timeMs) =>
-    CHART.right - (CHART.right - CHART.left) * (endMs - timeMs) / CHART.durationMs;
+  const scaleX = (timeMs) => right - (right - CHART.left) * (endMs - timeMs) / CHART.durationMs;
   const scaleY = (value) => CHART.bottom - (CHART.bottom - CHART.top) * value / maximum;
   const axis = [0, maximum / 2, maximum].flatMap((value) => [
-    makeShape('line', {x1: CHART.left, x2: CHART.right, y1: scaleY(value), y2: scaleY(value)}),
+    makeShape('line', {x1: CHART.left, x2: right, y1: scaleY(value), y2: scaleY(value)}),
     makeShape('text', {x: CHART.left - 6, y: scaleY(value) + 4}, value.toLocaleString('en-US')),
   ]);
-  const lines = fields.map((field) => makeShape('polyline', {
+  // A point that follows a missing value or a missing report starts a new line.
+  const formatStep = (field, point, previous) => {
+    if (point[field] === null) return '';
+    const position = `${scaleX(point.timeMs)},${scaleY(point[field])}`;
+    const isContinued = previous !== undefined && previous[field] !== null &&
+      point.timeMs - previous.timeMs <= CHART.maxGapMs;
+    return isContinued ? `L${position}` : `M${position}h0`;
+  };
+  chart.replaceChildren(...axis, ...fields.map((field) => makeShape('path', {
     class: field,
-    points: chartPoints.filter((point) => point[field] !== null)
-      .map((point) => `${scaleX(point.timeMs)},${scaleY(point[field])}`).join(' '),
-  }));
-  findElement(id).replaceChildren(...axis, ...lines);
+    d: chartPoints.map((point, index) => formatStep(field, point, chartPoints[index - 1])).join(''),
+  })));
 }
 
-function drawCharts({request_rate: rate, commit_latency: latency}) {
-  const timeMs = performance.now();
-  chartPoints = chartPoints.filter((point) => timeMs - point.timeMs <= CHART.durationMs);
-  chartPoints.push({timeMs, rate, p50: latency.p50_ms, p99: latency.p99_ms});
+function drawCharts(report) {
+  const timeMs = reportTime.wallMs;
+  const {p50_ms: p50, p99_ms: p99} = report.commit_latency;
+  const rate = listSilentShards(report).length < report.shards.length ? report.request_rate : null;
+  chartPoints = chartPoints.filter(
+    (point) => point.timeMs <= timeMs && timeMs - point.timeMs <= CHART.durationMs);
+  chartPoints.push({timeMs, rate, p50, p99});
   drawChart('rate-chart', ['rate']);
   drawChart('latency-chart', ['p50', 'p99']);
 }
 
-// Maps each label to the request rate of the shard's ranges that have it.
-function sumRangeRates(shard) {
+// One tile for the ranges of `shards` that have the same label, hottest first.
+function makeRangeTiles(shards, maxRate) {
   const rates = new Map();
-  for (const range of shard.ranges) {
+  for (const range of shards.flatMap((shard) => shard.ranges)) {
     const label = formatRange(range);
     rates.set(label, (rates.get(label) ?? 0) + range.request_rate);
   }
-  return rates;
+  return [...rates].sort((left, right) => right[1] - left[1]).map(([label, rate]) => {
+    const tile = makeElement('div', 'range', makeWrappedText(label),
+      makeElement('span', '', formatCount(rate)));
+    tile.style.setProperty('--heat', Math.min(1, rate / maxRate));
+    return tile;
+  });
 }
 
-function makeRangeTile(label, rate, maxRate) {
-  const tile = makeElement('div', 'range', makeElement('span', '', label),
-    makeElement('span', '', formatCount(rate)));
-  tile.style.setProperty('--heat', rate / maxRate);
-  return tile;
+function makeShardNote(shard) {
+  if (!shard.is_serving) return makeElement('div', 'note incomplete', `Shard ${shard.id} does not answer`);
+  return makeElement('div', 'note',
+    `Shard ${shard.id}, entries: ${formatCount(shard.entry_count)}, ranges: ${formatCount(shard.range_count)}`);
 }
 
-function makeShardElements(shard, maxRate) {
-  const state = shard.is_serving ?
-    `entries: ${formatCount(shard.entry_count)}, ranges: ${formatCount(shard.range_count)}` :
-    'unavailable';
-  return [makeElement('div', 'note', `Shard ${shard.id}, ${state}`),
-    ...[...sumRangeRates(shard)].map(([label, rate]) => makeRangeTile(label, rate, maxRate))];
-}
-
-function describeServer(server) {
-  if (!server.is_up) return 'down';
+function describeServer(server, shards) {
+  if (!server.is_up) return 'does not answer';
   const utilization = server.busy_percent === null ? '' : `, ${formatCount(server.busy_percent)}% busy`;
-  return `${formatCount(server.request_rate)}/s${utilization}`;
+  return formatTotalRate(server.request_rate, shards) + utilization;
 }
 
 // Reuses each server's element, which keeps its scroll position.
-function drawMap({servers, shards}) {
-  const maxRate = Math.max(MIN_HOT_RATE, ...shards.map((shard) => shard.request_rate));
+function drawMap(report) {
+  const maxRate = Math.max(MIN_HOT_RATE, ...report.shards.map((shard) => shard.request_rate));
   const map = findElement('map');
-  for (const server of servers) {
-    const column = map.children[server.id] ??
-      map.appendChild(makeElement('div', '', makeElement('h3', ''), makeElement('div', 'ranges')));
+  for (const server of report.servers) {
+    const column = map.children[server.id] ?? map.appendChild(
+      makeElement('div', '', makeElement('h3', ''), makeElement('div', ''), makeElement('div', 'ranges')));
+    const [heading, notes, tiles] = column.children;
+    const shards = report.shards.filter((shard) => shard.server === server.id);
     column.classList.toggle('down', !server.is_up);
-    column.firstChild.replaceChildren(`Server ${server.id} `, makeElement('small', '', describeServer(server)));
-    column.lastChild.replaceChildren(...shards.filter((shard) => shard.server === server.id)
-      .flatMap((shard) => makeShardElements(shard, maxRate)));
+    updateChildren(heading, `Server ${server.id} `, makeElement('small', '', describeServer(server, shards)));
+    updateChildren(notes, ...shards.map(makeShardNote));
+    updateUnlessSelected(tiles, ...makeRangeTiles(shards, maxRate));
   }
 }
 
-function drawHealth(report) {
-  Object.assign(findElement('health'), {textContent: report.health, className: report.health});
-  findElement('summary').textContent = [
+function drawSummary(report) {
+  updateChildren(findElement('summary'), [
     `${report.servers.filter((server) => server.is_up).length} of ${report.servers.length} servers up`,
-    `${formatCount(report.request_rate)} requests/s`,
+    formatTotalRate(report.request_rate, report.shards),
     ...(report.shards.some((shard) => shard.is_balancer_paused) ? ['balancer paused'] : []),
-  ].join(' · ');
-  findElement('findings').replaceChildren(...report.findings.map((finding) =>
+  ].join(' · '));
+  updateChildren(findElement('source'), `from controller ${report.controller.id}`);
+  updateChildren(findElement('findings'), ...report.findings.map((finding) =>
     makeElement('li', '', `${finding.cause}. Next step: ${finding.next_step}`)));
 }
 
 function drawTables(report) {
   const formatRate = (row) => formatCount(row.request_rate);
-  drawTable('subtrees', report.subtrees,
-    {'Requests/s': formatRate, Shards: (row) => row.shards.join(', '), Subtree: (row) => row.path});
-  drawTable('clients', report.clients,
-    {'Requests/s': formatRate, Client: (row) => row.id, UID: (row) => row.uid, Host: (row) => row.host});
+  const gap = describeSilentShards(report);
+  drawTable('subtrees', report.subtrees, {
+    'Requests/s': formatRate,
+    Shards: (row) => row.shards.join(', '),
+    Subtree: (row) => makeWrappedText(formatPath(row)),
+  }, {gap});
+  drawTable('clients', report.clients, {
+    'Requests/s': formatRate,
+    Client: (row) => row.id,
+    UID: (row) => row.uid,
+    Host: (row) => row.host || 'unknown',
+  }, {gap});
   drawTable('moves', report.moves, {
-    Started: (move) => formatTime(move.started_ms),
+    'Started (UTC)': (move) => formatTime(move.started_ms),
     State: (move) => move.state,
     Reason: (move) => move.reason,
     Shards: (move) => `${move.exporter} → ${move.importer}`,
     Records: (move) => formatCount(move.record_count),
-    Subtree: formatRange,
-  });
+    Subtree: (move) => makeWrappedText(formatRange(move)),
+  }, {gap});
   drawTable('changes', report.primary_changes, {
-    Time: (change) => formatTime(change.time_ms),
+    'Time (UTC)': (change) => formatTime(change.time_ms),
     Kind: (change) => change.is_failover ? 'failover' : 'handover',
     Shard: (change) => change.shard,
     Servers: (change) => `${change.previous_primary} → ${change.primary}`,
-  });
+  }, {emptyText: `None seen since this controller started at ${formatTime(report.controller.started_ms)} UTC`});
   drawTable('blocked', report.blocked, {
     'Wait, ms': (request) => formatCount(request.wait_ms),
     Shard: (request) => request.shard,
     Client: (request) => request.client,
-    Cause: (request) => request.cause,
-    Request: (request) => `${request.operation} ${request.path}`,
+    Cause: (request) => makeWrappedText(request.cause),
+    Request: (request) => makeWrappedText(`${request.operation} ${formatPath(request)}`),
+  }, {gap});
+}
+
+function makeOtherControllerLinks(report) {
+  const others = report.dashboards.filter(({controller}) => controller !== report.controller.id);
+  return others.flatMap(({controller, address}) => {
+    const link = makeElement('a', '', address);
+    link.href = `http://${address}/`;
+    return [` Controller ${controller} serves this page at `, link, ' on its host.'];
   });
+}
+
+// Runs on a timer, so that it does not depend on the end of a request.
+function drawFreshness() {
+  const ageMs = Math.max(performance.now() - reportTime.monotonicMs, Date.now() - reportTime.wallMs);
+  const isStale = lastReport !== null && (pollFailure !== '' || ageMs > STALE_AGE_MS);
+  document.body.classList.toggle('stale', isStale);
+  if (lastReport === null) return updateChildren(findElement('error'), ...(pollFailure ? [`No data: ${pollFailure}.`] : []));
+  const health = isStale ? 'unknown' : lastReport.health;
+  findElement('health').className = health;
+  updateChildren(findElement('health'), health);
+  if (!isStale) return updateChildren(findElement('error'));
+
+  if (findElement('age') === null) {
+    findElement('error').append(Object.assign(makeElement('span', ''), {id: 'age'}),
+      ...makeOtherControllerLinks(lastReport));
+  }
+  updateChildren(findElement('age'),
+    `Controller ${lastReport.controller.id} at ${location.host}: ${pollFailure || 'its report is late'}. ` +
+    `The data below is ${Math.floor(ageMs / 1000)} s old.`);
 }
 
 // Moves a token from the address to the tab's storage, so that a copied address does not have it.
@@ -161,23 +268,28 @@ async function refreshReport() {
   const response = await fetch('report', {
     headers: {Authorization: `Bearer ${encodeURIComponent(readToken())}`},
     signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
-  });
+  }).catch(() => Promise.reject(new Error('the controller does not answer')));
   findElement('login').hidden = response.status !== 403;
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new Error((await response.text()).trim() || `HTTP status ${response.status}`);
   const report = await response.json();
-  for (const draw of [drawHealth, drawMap, drawCharts, drawTables]) draw(report);
+  reportTime = {monotonicMs: performance.now() - report.age_ms, wallMs: Date.now() - report.age_ms};
   findElement('report').hidden = false;
+  for (const draw of [drawSummary, drawMap, drawCharts, drawTables]) draw(report);
+  lastReport = report;
 }
 
 async function pollReports() {
-  const failure = await refreshReport().then(() => '', (error) => `Cannot update: ${error.message}`);
-  findElement('error').textContent = failure;
-  document.body.classList.toggle('stale', failure !== '');
-  setTimeout(pollReports, POLL_INTERVAL_MS);
+  const startMs = performance.now();
+  pollFailure = await refreshReport().then(() => '', (error) => error.message);
+  drawFreshness();
+  setTimeout(pollReports, POLL_INTERVAL_MS - (performance.now() - startMs));
 }
 
 findElement('login').addEventListener('submit', (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', findElement('token').value.trim());
 });
+// A background tab's timers are throttled.
+document.addEventListener('visibilitychange', drawFreshness);
+setInterval(drawFreshness, FRESHNESS_CHECK_INTERVAL_MS);
 pollReports();

@@ -1,0 +1,184 @@
+"""The dashboard's page, on reports that the test prepares."""
+
+import json
+import mimetypes
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from browser import Page, start_browser, wait_until
+
+ASSET_DIRECTORY = Path(__file__).parents[2] / "src/cli/monitoring/assets"
+SHARD_TABLES = ["#subtrees", "#clients", "#moves", "#blocked"]
+Json = dict[str, Any]
+
+
+def make_range(path: str, request_rate: int = 0, **fields: object) -> Json:
+    return {"path": path, "is_whole_subtree": True, "request_rate": request_rate, **fields}
+
+
+def make_report() -> Json:
+    return {
+        "health": "healthy", "findings": [], "request_rate": 0, "age_ms": 0,
+        "commit_latency": {"p50_ms": 1, "p99_ms": 2},
+        "controller": {"id": 0, "started_ms": 0},
+        "dashboards": [{"controller": index, "address": f"127.0.0.1:730{index}"}
+                       for index in range(2)],
+        "servers": [{"id": index, "is_up": True, "request_rate": 0, "busy_percent": 1}
+                    for index in range(3)],
+        "shards": [{"id": index, "server": index, "is_serving": True, "request_rate": 0,
+                    "entry_count": 0, "range_count": 0, "ranges": []} for index in range(3)],
+        "subtrees": [], "clients": [], "moves": [], "blocked": [], "primary_changes": []}
+
+
+class MockController(ThreadingHTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), RequestHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}/"
+        self.report = make_report()
+        self.request_count = 0
+        self.is_resumed = threading.Event()
+        self.is_resumed.set()
+
+    def wait_for_drawn_report(self) -> None:
+        """The page requests a report only after it has drawn the previous one."""
+        expected_count = self.request_count + 2
+        wait_until(lambda: self.request_count >= expected_count)
+
+
+class RequestHandler(BaseHTTPRequestHandler):
+    server: MockController
+
+    def do_GET(self) -> None:
+        asset = ASSET_DIRECTORY / (self.path[1:] or "dashboard.html")
+        if self.path == "/report":
+            self.server.request_count += 1
+            self.server.is_resumed.wait()
+            body = json.dumps(self.server.report).encode()
+        elif asset.is_file():
+            body = asset.read_bytes()
+        else:
+            return self.send_error(404)
+        self.send_response(200)
+        self.send_header("Content-Type", mimetypes.guess_type(asset)[0] or "application/json")
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture(name="page", scope="module")
+def open_browser() -> Iterator[Page]:
+    with start_browser() as page:
+        yield page
+
+
+@pytest.fixture(name="controller")
+def run_controller() -> Iterator[MockController]:
+    with MockController() as controller:
+        threading.Thread(target=controller.serve_forever, args=[0.01]).start()
+        yield controller
+        controller.is_resumed.set()
+        controller.shutdown()
+
+
+def test_pending_request_makes_the_data_stale(page: Page, controller: MockController) -> None:
+    page.open_url(controller.url)
+    controller.is_resumed.clear()
+    page.wait_for_text("#error", "its report is late")  # The request has not timed out.
+    assert page.get_text("#health") == "unknown"
+    assert "Controller 0 at 127.0.0.1" in page.get_text("#error")
+    assert page.list_texts("#error a") == ["127.0.0.1:7301"]
+    controller.is_resumed.set()
+    page.wait_for_text("#health", "healthy")
+    assert page.get_text("#error") == ""
+
+
+def test_old_report_is_stale_on_arrival(page: Page, controller: MockController) -> None:
+    controller.report["age_ms"] = 3_600_000
+    page.open_url(controller.url)
+    assert page.get_text("#health") == "unknown"
+    assert "The data below is 36" in page.get_text("#error")
+
+
+def test_silent_shards_are_not_reported_as_empty(page: Page, controller: MockController) -> None:
+    page.open_url(controller.url)
+    assert [page.get_text(table) for table in SHARD_TABLES] == ["None"] * 4
+    assert "since this controller started at 1970-01-01 00:00:00 UTC" in page.get_text("#changes")
+
+    controller.report["shards"][1]["is_serving"] = False
+    controller.report["subtrees"] = [{"path": "/a", "request_rate": 5, "shards": [0]}]
+    controller.wait_for_drawn_report()
+    assert page.get_text("#blocked") == "Unknown: shard 1 does not answer"
+    assert page.get_text("#subtrees").startswith("Incomplete: shard 1 does not answer")
+    assert "at least 0 requests/s" in page.get_text("#summary")
+
+    controller.report["subtrees"] = []
+    for shard in controller.report["shards"]:
+        shard["is_serving"] = False
+    controller.wait_for_drawn_report()
+    assert [page.get_text(table) for table in SHARD_TABLES] == ["Unknown: no shard answers"] * 4
+    assert "requests/s" not in page.get_text("#summary, #map")
+
+
+def test_latency_chart_has_a_gap_while_idle(page: Page, controller: MockController) -> None:
+    page.open_url(controller.url)
+    for latency_ms in [None, 1]:
+        controller.report["commit_latency"] = {"p50_ms": latency_ms, "p99_ms": latency_ms}
+        controller.wait_for_drawn_report()
+    assert page.evaluate_each("path.p50", "element.getAttribute('d')")[0].count("M") >= 2
+
+
+def test_hottest_range_of_a_server_is_first(page: Page, controller: MockController) -> None:
+    shards = controller.report["shards"]
+    shards[0].update(server=1, ranges=[make_range(f"/cold{index}") for index in range(12)])
+    shards[1].update(ranges=[make_range("/hot", 900)])
+    page.open_url(controller.url)
+    assert page.list_texts(".range .text")[0] == "/hot"
+
+
+def test_selection_survives_reports(page: Page, controller: MockController) -> None:
+    controller.report["subtrees"] = [{"path": "/first", "request_rate": 5, "shards": [0]}]
+    page.open_url(controller.url)
+    page.evaluate_each("#subtrees .text", "getSelection().selectAllChildren(element)")
+    controller.report["subtrees"] = [{"path": "/second", "request_rate": 6, "shards": [0]}]
+    controller.wait_for_drawn_report()
+    assert page.evaluate_each("body", "getSelection().toString()") == ["/first"]
+    assert "Not updated" in page.evaluate_each(
+        "section:has(#subtrees) h2", "getComputedStyle(element, '::after').content")[0]
+    page.evaluate_each("body", "getSelection().removeAllRanges()")
+    page.wait_for_text("#subtrees", "/second")
+
+
+def test_distinct_names_have_distinct_single_lines(page: Page, controller: MockController) -> None:
+    controller.report["shards"][0]["ranges"] = [
+        make_range("/caf\ufffd", path_hex=b"/caf\xe9".hex()),
+        make_range("/caf\ufffd", path_hex=b"/caf\xe8".hex()),
+        make_range("/caf\\xe9"), make_range("/café"), make_range("/a\nb\u202e")]
+    page.open_url(controller.url)
+    assert page.list_texts(".range .text") == [
+        r"/caf\xe9", r"/caf\xe8", r"/caf\\xe9", "/café", r"/a\x0ab\xe2\x80\xae"]
+
+
+def test_narrow_dark_window_is_readable(page: Page, controller: MockController) -> None:
+    path = "/" + "x" * 200
+    controller.report["shards"][0]["ranges"] = [make_range(path)]
+    controller.report["subtrees"] = [{"path": path, "request_rate": 5, "shards": [0]}]
+    page.open_url(controller.url, width=360, color_scheme="dark")
+    assert page.evaluate_each("html, .text", "element.scrollWidth <= element.clientWidth") == [
+        True] * 3
+    assert min(page.evaluate_each("svg text", "element.getBoundingClientRect().height")) >= 12
+    background = page.evaluate_each("body", "getComputedStyle(element).backgroundColor")[0]
+    assert max(json.loads("[" + background[4:-1] + "]")) < 64
+
+
+def test_times_are_in_utc_with_a_date(page: Page, controller: MockController) -> None:
+    page.driver.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Asia/Tokyo"})
+    controller.report["primary_changes"] = [{
+        "time_ms": 86_400_000, "is_failover": True, "shard": 1, "previous_primary": 1,
+        "primary": 2}]
+    page.open_url(controller.url)
+    assert page.list_texts("#changes :is(th, td):first-child") == [
+        "Time (UTC)", "1970-01-02 00:00:00"]

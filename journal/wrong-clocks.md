@@ -44,10 +44,13 @@ The hybrid clock had been doing five other jobs, and each needed its own rule on
 | Transaction ids are unique | They include the number of steps back in this epoch. |
 
 What remains needs at least two wrong clocks, or 0.1: if one shard's part of a directory's time is in the future, a create on another
-shard does not change that directory's mtime. Fixing it would need a message per create.
+shard does not change that directory's mtime. Fixing it would need a message per create. And the erasure of a removed directory's parts
+is asynchronous, so a directory that is made again under the same name while it is in flight can briefly show the old one's future time, or lose its own. That follows
+from the code; no simulation has hit it. A marker in the slot, which would force a unique placement, would close it at the cost of a read in every `rmdir`.
 
 ## Checks
 
 `ClockTest` shifts one clock by 30 s and by a year in both directions, with a restart and with a peer down. Every random simulation
-requires that no ctime falls, and that none is more than 300 ms ahead of the second fastest server's clock. In 400 seeds with 115 clock jumps, shards stepped back 45 times.
+requires that no ctime falls, and that none is more than 300 ms ahead of the second fastest server's clock. In 4,000 seeds with 1,049 clock jumps, shards stepped back 362 times.
+On real processes, a cluster that 0.1 had advanced by a year gave new files the right time after the upgrade, also on a server whose clock was a year ahead.
 A monotonic clock that runs fast carries its server's median along until the next sample, so the check allows what such clocks gained.

@@ -1,6 +1,5 @@
 // The part of TransactionDriver that explains why requests wait.
 #include <algorithm>
-#include <ranges>
 
 #include "transaction/driver.h"
 
@@ -34,7 +33,9 @@ std::vector<ShardId> TransactionDriver::list_awaited_shards(const Task& task) co
 
 std::map<RequestId, const Task*> TransactionDriver::find_oldest_attempts() const {
   std::map<RequestId, const Task*> attempts;
-  for (const auto& [wait_id, task] : waiting_tasks_ | std::views::take(kMaxVisitedTaskCount)) {
+  size_t visited_count = 0;
+  for (const auto& [wait_id, task] : waiting_tasks_) {
+    if (visited_count++ == kMaxVisitedTaskCount) break;
     const Task*& oldest = attempts[task->transaction.client_request.id.request];
     if (oldest == nullptr || task->first_wait_ns < oldest->first_wait_ns) oldest = task.get();
   }

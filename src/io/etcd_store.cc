@@ -28,6 +28,7 @@ constexpr std::chrono::seconds kTimeout(1);
 constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
 constexpr std::chrono::milliseconds kRepeatInterval(50);
 constexpr size_t kMaxAttemptCount = kTimeout / kRepeatInterval;
+constexpr size_t kMaxIdleClientCount = 8;  // Per endpoint.
 
 struct EtcdClient : httplib::SSLClient {
   using SSLClient::SSLClient;
@@ -73,9 +74,17 @@ std::string describe_error(httplib::Error error) {
   }
 }
 
-Json send_request(EtcdClient& client, const char* path, const Json& request) {
+// Calls `on_connected` before it sends the body.
+Json send_request(
+    EtcdClient& client, const char* path, const Json& request,
+    const std::function<void()>& on_connected = [] {}) {
   if (client.expiry.has_passed()) client.stop();  // etcd would keep the connection.
-  const auto result = client.Post(path, request.dump(), "application/json");
+  const std::string body = request.dump();
+  const auto send_body = [&](size_t offset, size_t size, httplib::DataSink& sink) {
+    on_connected();
+    return sink.write(&body[offset], size);
+  };
+  const auto result = client.Post(path, body.size(), send_body, "application/json");
   if (!result && client.expiry.has_passed()) throw std::runtime_error(format_expiry(client.expiry));
   if (!result) throw std::runtime_error(describe_error(result.error()));
   Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
@@ -125,7 +134,8 @@ class EtcdStore::Worker {
   Worker(EventLoop& loop, const EtcdConfiguration& configuration)
       : loop_(loop), tls_(configuration.tls) {
     for (const std::string& address : configuration.endpoints) {
-      endpoints_.push_back({address, make_client(address, tls_)});
+      make_client(address, tls_);  // Checks the configuration.
+      endpoints_.push_back({address});
     }
   }
 
@@ -155,7 +165,8 @@ class EtcdStore::Worker {
  private:
   struct Endpoint {
     std::string address;
-    std::unique_ptr<EtcdClient> idle_client;
+    std::vector<std::shared_ptr<EtcdClient>> idle_clients;  // Connected.
+    bool is_connecting = false;
     // By path, because an etcd that has exceeded its quota fails only writes.
     std::map<std::string_view, std::string> last_failures;
   };
@@ -175,13 +186,10 @@ class EtcdStore::Worker {
     for (size_t attempt = 0; call->failures.size() < endpoints_.size() &&
                              std::chrono::steady_clock::now() < start_time + kTimeout;
          ++attempt) {
-      ++call->running_count;
-      asio::post(attempt_threads_,
-                 [this, call, index = (first_index + attempt) % endpoints_.size()] {
-                   run_attempt(*call, index);
-                 });
-      attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : kRepeatInterval,
-                              [&] { return call->response || call->running_count == 0; });
+      const bool has_started = start_attempt(call, (first_index + attempt) % endpoints_.size());
+      attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : kRepeatInterval, [&] {
+        return call->response || (has_started && call->running_count == 0);
+      });
       if (call->response) return *call->response;
     }
     // An attempt that is slow may outlast those that failed.
@@ -197,27 +205,50 @@ class EtcdStore::Worker {
     throw std::runtime_error(fmt::to_string(fmt::join(causes, ". ")));
   }
 
-  void run_attempt(Call& call, size_t index) {
+  // Handshakes could take all the time of a slow member, so each has at most one. The only member
+  // has no leader to lose, and gets no repetition.
+  bool start_attempt(const std::shared_ptr<Call>& call, size_t index) {
     Endpoint& endpoint = endpoints_[index];
-    std::unique_lock lock(mutex_);
-    // The call has ended while this attempt waited for a thread.
-    if (call.response || call.failures.size() == endpoints_.size()) {
-      --call.running_count;
-      return attempt_ended_.notify_one();
+    if ((endpoint.idle_clients.empty() && endpoint.is_connecting) ||
+        (endpoints_.size() == 1 && call->running_count > 0)) {
+      return false;
     }
-    std::unique_ptr<EtcdClient> client = std::move(endpoint.idle_client);
-    lock.unlock();
+    std::shared_ptr<EtcdClient> client;
+    if (endpoint.idle_clients.empty()) {
+      endpoint.is_connecting = true;
+    } else {
+      client = std::move(endpoint.idle_clients.back());
+      endpoint.idle_clients.pop_back();
+    }
+    ++call->running_count;
+    asio::post(attempt_threads_,
+               [this, call, index, client] { run_attempt(*call, index, client); });
+    return true;
+  }
+
+  // Connects if `client` is null.
+  void run_attempt(Call& call, size_t index, std::shared_ptr<EtcdClient> client) {
+    Endpoint& endpoint = endpoints_[index];
+    bool is_connecting = client == nullptr;
+    const auto end_connecting = [&] {
+      const std::scoped_lock lock(mutex_);
+      if (std::exchange(is_connecting, false)) endpoint.is_connecting = false;
+    };
     block_sigpipe();
     Json response;
     std::string failure;
     try {
       if (client == nullptr) client = make_client(endpoint.address, tls_);
-      response = send_request(*client, call.path, call.request);
+      response = send_request(*client, call.path, call.request, end_connecting);
     } catch (const std::exception& error) {
       failure = error.what();
     }
-    lock.lock();
-    if (endpoint.idle_client == nullptr) endpoint.idle_client = std::move(client);
+    end_connecting();
+    const std::scoped_lock lock(mutex_);
+    if (client != nullptr && client->is_socket_open() != 0 &&
+        endpoint.idle_clients.size() < kMaxIdleClientCount) {
+      endpoint.idle_clients.push_back(client);
+    }
     --call.running_count;
     if (call.response) return;
     if (failure.empty()) {

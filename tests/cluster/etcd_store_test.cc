@@ -4,6 +4,8 @@
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
+#include <asio/ip/tcp.hpp>
+
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
 #include "cluster/cluster_fixture.h"
@@ -123,6 +125,24 @@ TEST_F(EtcdStoreTest, RepeatsRequestAtNextEndpointAfterRefusalOrSilence) {
   const int silent_port = silent_endpoint.bind_to_any_port("127.0.0.1");
   open_store({format_loopback_address(silent_port), address_}, controller_keys_);
   EXPECT_TRUE(swap_value(0, "value").is_swapped);
+}
+
+TEST_F(EtcdStoreTest, StartsOneHandshakeAtATimeWithSlowMembers) {
+  asio::io_context context;
+  std::vector<asio::ip::tcp::acceptor> members;
+  std::vector<std::string> endpoints;
+  for (int index = 0; index < 3; ++index) {
+    members.emplace_back(context, asio::ip::tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+    endpoints.push_back(format_loopback_address(members.back().local_endpoint().port()));
+  }
+  open_store(endpoints, controller_keys_);
+  EXPECT_FALSE(try_read());
+  for (asio::ip::tcp::acceptor& member : members) {
+    member.non_blocking(true);
+    int connection_count = 0;
+    for (asio::error_code error; member.accept(error), !error;) ++connection_count;
+    EXPECT_LE(connection_count, 2);  // The first one may have timed out.
+  }
 }
 
 TEST_F(EtcdStoreTest, ReportsSuccessOfSwapThatAnEarlierAttemptHasApplied) {

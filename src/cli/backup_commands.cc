@@ -1,6 +1,7 @@
 // canopy backup.
 #include <fmt/chrono.h>
 
+#include "bench/tsv_file.h"
 #include "cli/client_session.h"
 #include "client/admin/backup.h"
 
@@ -10,6 +11,7 @@ namespace {
 struct BackupArguments {
   std::string file;
   bool is_json = false;
+  std::set<ShardId> skipped_shards;
 };
 
 std::string format_summary(std::string_view verb, const BackupSummary& summary, bool is_json) {
@@ -21,8 +23,18 @@ std::string format_summary(std::string_view verb, const BackupSummary& summary, 
 }
 
 void run_create(ClientSession& session, const BackupArguments& arguments) {
-  const BackupSummary summary = create_backup(session.get_client(), arguments.file);
-  session.print_line(format_summary("saved", summary, arguments.is_json));
+  if (arguments.skipped_shards.empty()) {
+    const BackupSummary summary = create_backup(session.get_client(), arguments.file);
+    return session.print_line(format_summary("saved", summary, arguments.is_json));
+  }
+  const PartialBackup backup =
+      create_partial_backup(session.get_client(), arguments.file, arguments.skipped_shards);
+  for (const FsckProblem& problem : backup.problems) {
+    fmt::print(stderr, "canopy: in the backup, {}\n", escape_text(problem.description));
+  }
+  fmt::print(stderr, "canopy: the backup lacks everything on shard {}\n",
+             fmt::join(arguments.skipped_shards, ", "));
+  session.print_line(format_summary("saved", backup.summary, arguments.is_json));
 }
 
 void run_restore(ClientSession& session, const BackupArguments& arguments) {
@@ -52,6 +64,11 @@ void add_backup_commands(CLI::App& program, const GlobalOptions& global_options)
       "backup", "Save and restore the whole namespace");
   CLI::App* create = group.add_report(
       "create", "Write a consistent copy of the running cluster to a new file", run_create);
+  create
+      ->add_option("--skip-shards", group.arguments->skipped_shards,
+                   "Leave out these shards, such as unavailable ones")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   CLI::App* restore =
       group.add_report("restore", "Load a backup into an empty cluster", run_restore);
   group.add_command("abort-restore", "Erase what an unfinished restore has loaded", run_abort);

@@ -3,6 +3,7 @@
 
 #include "bench/tsv_file.h"
 #include "cli/client_session.h"
+#include "cli/salvage_command.h"
 #include "client/admin/fsck.h"
 #include "fuse/object_checker.h"
 
@@ -13,6 +14,7 @@ struct FsckArguments {
   bool is_json = false;
   std::filesystem::path data_directory;
   bool settles_sizes = false;
+  bool repairs = false;
 };
 
 ReportJson make_fsck_json(const FsckReport& report) {
@@ -56,6 +58,7 @@ FsckReport check_cluster(ClientSession& session, const FsckArguments& arguments)
 }
 
 void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
+  if (arguments.repairs) run_repair(session, arguments.is_json);
   const FsckReport report = check_cluster(session, arguments);
   arguments.is_json ? session.print_json(make_fsck_json(report)) : print_fsck_text(session, report);
   if (report.problems.empty()) return;
@@ -65,9 +68,12 @@ void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
 
 void add_fsck_command(CLI::App& program, const GlobalOptions& global_options) {
   const SessionCommands<FsckArguments> commands{&program, &global_options};
-  CLI::App* command = commands.add_report(
-      "fsck", "Check the ownership, the tree and the replicas; changes nothing without --settle",
-      run_fsck_command);
+  CLI::App* command = commands.add_report("fsck",
+                                          "Check the ownership, the tree and the replicas; changes "
+                                          "nothing without --settle or --repair",
+                                          run_fsck_command);
+  command->add_flag("--repair", commands.arguments->repairs,
+                    "First stop all shards and repair them; ends all file locks");
   CLI::Option* data_directory = command->add_option(
       "--data-directory", commands.arguments->data_directory,
       "Also compare the files with their objects in the mounts' data directory");

@@ -27,11 +27,14 @@ class ControllerCaller {
   bool is_pending() const { return is_pending_; }
   // Returns std::nullopt once the attempt has succeeded.
   const std::optional<AdminError>& get_error() const { return error_; }
+  // After a success, a description of each change.
+  const std::vector<std::string>& get_events() const { return events_; }
 
   // `decoder` is positioned after the MessageType.
   void handle_reply(Decoder& decoder) {
     if (decoder.read<uint64_t>() != call_id_) return;
     error_ = decoder.read<std::optional<AdminError>>();
+    events_ = decoder.read<std::vector<std::string>>();
     is_pending_ = false;
   }
   void handle_disconnect(NodeId node, std::string_view cause) {
@@ -48,6 +51,7 @@ class ControllerCaller {
   uint64_t call_id_ = 0;
   bool is_pending_ = false;
   std::optional<AdminError> error_;
+  std::vector<std::string> events_;
 };
 
 }  // namespace canopy

@@ -146,9 +146,10 @@ class Controller::Components {
     }
   }
 
-  void send_reply(const Call& call, const std::optional<AdminError>& error) {
+  void send_reply(const Call& call, const std::optional<AdminError>& error,
+                  const std::vector<std::string>& events = {}) {
     network_.send(call.client.node, TrafficClass::kClient,
-                  encode(MessageType::kControllerReply, call.id, error));
+                  encode(MessageType::kControllerReply, call.id, error, events));
   }
 
   void handle_call(Call call, std::string_view request) {
@@ -160,7 +161,8 @@ class Controller::Components {
     }
     if (call.client.role == Role::kClient) {
       send_reply(call, AdminError{false, "this request needs an administrator key"});
-    } else if (call_ || (std::holds_alternative<RebuildMap>(call.request) &&
+    } else if (call_ || ((std::holds_alternative<RebuildMap>(call.request) ||
+                          std::holds_alternative<SalvageShards>(call.request)) &&
                          !monitor_.has_waited_for_reports())) {
       send_reply(call, AdminError{true, "the controller is starting or busy"});
     } else {
@@ -172,6 +174,9 @@ class Controller::Components {
     if (const auto* rebuild = std::get_if<RebuildMap>(&request)) {
       return plan_map_rebuild(*rebuild, map_, monitor_, clock_.get_wall_ns());
     }
+    if (const auto* salvage = std::get_if<SalvageShards>(&request))
+      return plan_salvage(*salvage, map_, monitor_);
+    if (const auto* freeze = std::get_if<SetFrozen>(&request)) return plan_freeze(*freeze, map_);
     if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
       return plan_key_revocation(*revocation, map_);
     }
@@ -194,9 +199,13 @@ class Controller::Components {
         if (absl::c_binary_search(plan.map.revoked_key_ids, call.client.key_id) && is_rebuild) {
           throw RequestRefusal("this key has been revoked");
         }
+        const std::vector<std::string> events = plan.events;
+        if (plan.is_preview) return send_reply(call, std::nullopt, events);
         write_map(std::move(plan), [=, this](bool is_written) {
-          is_written ? send_reply(call, std::nullopt) : request_retry();
+          is_written ? send_reply(call, std::nullopt, events) : request_retry();
         });
+      } catch (const TemporaryRefusal& refusal) {
+        send_reply(call, AdminError{true, refusal.what()});
       } catch (const RequestRefusal& refusal) {
         send_reply(call, AdminError{false, refusal.what()});
       }

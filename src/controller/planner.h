@@ -14,6 +14,7 @@ struct Plan {
   std::vector<std::string> events;  // One line per change, with its reason.
   // False if controllers may disagree on all of its changes, as on ServerEntry::is_up.
   bool justifies_takeover = false;
+  bool is_preview = false;  // The request asks only for `events`.
 };
 
 // Returns std::nullopt if `map` needs no change. Reports may be stale or missing: only the

@@ -14,9 +14,18 @@ class RequestRefusal : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The same request may succeed in a few seconds.
+class TemporaryRefusal : public RequestRefusal {
+ public:
+  using RequestRefusal::RequestRefusal;
+};
+
 // All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);
+Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
+                  const ServerMonitor& monitor);
+Plan plan_freeze(const SetFrozen& request, const ClusterMap& map);
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns);
 

@@ -35,7 +35,8 @@ ShardEntry make_new_shard(const ClusterMap& map, std::vector<ServerId> preferred
           .primary = primary,
           .primary_incarnation = map.servers[primary].incarnation,
           .preferred_members = std::move(preferred_members),
-          .changed_version = map.version};
+          .changed_version = map.version,
+          .is_frozen = !map.shards.empty() && map.shards.front().is_frozen};
 }
 
 ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "model/range_map.h"
+#include "model/repair_messages.h"
 #include "model/shard_activity.h"
 #include "model/snapshot_messages.h"
 #include "model/table.h"
@@ -116,16 +117,15 @@ struct DumpOwnedRecords {
 };
 CANOPY_EXTENSIBLE_FIELDS(DumpOwnedRecords, query)
 
-using AdminRequest =
-    NumberedVariant<Alternative<0, GetShardStatus>, Alternative<1, MoveRange>,
-                    Alternative<2, SetPin>, Alternative<3, DumpRecords>,
-                    Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
-                    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>,
-                    Alternative<8, RestoreRecords>, Alternative<9, CancelMoves>,
-                    Alternative<10, GetExportHistory>, Alternative<11, GetShardActivity>,
-                    Alternative<12, GetBlockedRequests>, Alternative<13, SetBalancerPaused>,
-                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>,
-                    Alternative<20, RestoreRecordsPart>, Alternative<21, EraseRestoredRecords>>;
+using AdminRequest = NumberedVariant<
+    Alternative<0, GetShardStatus>, Alternative<1, MoveRange>, Alternative<2, SetPin>,
+    Alternative<3, DumpRecords>, Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
+    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>, Alternative<8, RestoreRecords>,
+    Alternative<9, CancelMoves>, Alternative<10, GetExportHistory>,
+    Alternative<11, GetShardActivity>, Alternative<12, GetBlockedRequests>,
+    Alternative<13, SetBalancerPaused>, Alternative<14, EvictClient>,
+    Alternative<15, DumpOwnedRecords>, Alternative<20, RestoreRecordsPart>,
+    Alternative<21, EraseRestoredRecords>, Alternative<30, RepairShard>>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.
@@ -175,6 +175,7 @@ using AdminReply =
                     Alternative<4, SnapshotLost>, Alternative<5, RestoreState>,
                     Alternative<6, RestoreRecords>, Alternative<7, std::vector<Export>>,
                     Alternative<8, ShardActivity>, Alternative<9, std::vector<BlockedRequest>>,
-                    Alternative<10, OwnedRecordPage>, Alternative<20, RestoreProgress>>;
+                    Alternative<10, OwnedRecordPage>, Alternative<20, RestoreProgress>,
+                    Alternative<30, RepairStatus>>;
 
 }  // namespace canopy

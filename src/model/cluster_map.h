@@ -62,12 +62,14 @@ struct ShardEntry {
   // two advance without `changed_version`, so they are current only in the map that sets that.
   Epoch committed_epoch = 0;
   uint64_t committed_index = 0;
+  bool is_frozen = false;    // The shard answers only the requests of a repair.
+  Epoch salvaged_epoch = 0;  // In it, the only member's log counts as complete.
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
                          preferred_members, change, changed_version, failover_count,
-                         committed_epoch, committed_index)
+                         committed_epoch, committed_index, is_frozen, salvaged_epoch)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {

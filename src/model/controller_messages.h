@@ -26,7 +26,21 @@ struct RevokeKey {
 };
 CANOPY_EXTENSIBLE_FIELDS(RevokeKey, key_id)
 
+// Continues each shard that cannot recover from its most recent log, and freezes all shards.
+struct SalvageShards {
+  std::vector<ServerId> absent_servers;  // Permanently stopped.
+  bool accepts_loss = false;             // Otherwise the reply only describes the change.
+};
+CANOPY_EXTENSIBLE_FIELDS(SalvageShards, absent_servers, accepts_loss)
+
+// Sets ShardEntry::is_frozen of all shards.
+struct SetFrozen {
+  bool is_frozen = false;
+};
+CANOPY_EXTENSIBLE_FIELDS(SetFrozen, is_frozen)
+
 using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
-                                          Alternative<2, RevokeKey>>;
+                                          Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,
+                                          Alternative<4, SetFrozen>>;
 
 }  // namespace canopy

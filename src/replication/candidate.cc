@@ -83,7 +83,8 @@ Nanoseconds Candidate::finish_turn() {
 }
 
 void Candidate::fill_report(ReplicaReport& report) const {
-  LogPosition most_recent = context_.store.get_log().get_last_position();
+  report.last = context_.store.get_log().get_last_position();
+  LogPosition most_recent = report.last;
   for (const auto& [member, promise] : promises_) {
     if (promise.last <= most_recent) continue;
     most_recent = promise.last;
@@ -112,7 +113,8 @@ std::string Candidate::describe_problem() const {
   if (members_.size() - damaged.size() < quorum) {
     return fmt::format(
         "recovery needs {} intact of {} replicas, but the data of server {} is empty or damaged, "
-        "so acknowledged writes may be missing; restore the original data directory of one of them",
+        "so acknowledged writes may be missing; restore the original data directory of one of "
+        "them, or see `canopy shard salvage`",
         quorum, members_.size(), fmt::join(damaged, " and server "));
   }
   if (!missing.empty()) {
@@ -126,7 +128,7 @@ std::string Candidate::describe_problem() const {
         "the data directories of servers {} are old copies: their logs end at entry {} of epoch "
         "{}, but entry {} of epoch {} was committed, so acknowledged writes may be missing; "
         "restore "
-        "the current data directories",
+        "the current data directories, or see `canopy shard salvage`",
         fmt::join(members_, ", "), last.index, last.epoch, recorded_commit_.index,
         recorded_commit_.epoch);
   }

@@ -19,7 +19,7 @@ struct ReplicaReport {
   uint64_t entry_version = 0;  // The last ShardEntry::changed_version that the replica has seen.
   bool is_eligible = false;
   bool is_intact = false;
-  // Set only while `epoch` is 0 or the primary is suspected, so that writes change no report.
+  // Set only while `epoch` is 0 or the shard seems not to serve, so that writes change no report.
   LogPosition last;
 
   // From a backup.

@@ -201,6 +201,7 @@ Nanoseconds Primary::finish_turn() {
 void Primary::fill_report(ReplicaReport& report) const {
   report.is_marker_durable = is_marker_durable_;
   report.is_serving = is_serving_ && has_majority_;
+  if (!report.is_serving) report.last = context_.store.get_log().get_last_position();
   const bool is_marker_overdue =
       !is_marker_durable_ && context_.process.detector_clock.read_ns() - marker_ns_ >=
                                  context_.process.settings.disk_timeout_ns;

@@ -55,7 +55,7 @@ void Replica::apply_entry(const ShardEntry& entry) {
   ProcessContext& process = context_.process;
   process.is_report_stale = true;
   // A shard that has never served has nothing that an empty disk could have lost.
-  if (entry.members.empty()) context_.store.mark_intact();
+  if (entry.members.empty() || entry.salvaged_epoch == entry.epoch) context_.store.mark_intact();
 
   if (entry.epoch == context_.epoch) {
     if (primary_ != nullptr) primary_->set_members(entry);

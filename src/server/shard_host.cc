@@ -84,6 +84,12 @@ void ShardHost::execute_input(const ShardInput& input) {
 }
 
 void ShardHost::handle_input(const ShardInput& input) {
+  if (frozen_) {
+    if (input.type != MessageType::kAdminRequest || !is_primary_with_majority())
+      return refuse_input(input, context_.process.network);
+    return frozen_->service.handle_admin_request({input.sender.node, context_.settings.server},
+                                                 input.payload);
+  }
   if (is_executing_ && held_inputs_.empty() && !is_entry_full()) {
     execute_input(input);
     return;
@@ -140,6 +146,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
 
 void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) {
   if (!execution_) return;
+  if (context_.map.shards[shard_].is_frozen) return stop_execution();
   execution_->shard.handle_cluster_map(context_.map);
   for (const ShardId shard : new_epoch_shards) execution_->shard.handle_epoch_change(shard);
 }
@@ -163,8 +170,9 @@ void ShardHost::stop_execution() {
   if (replica_.is_candidate() || replica_.find_primary() != nullptr) {
     for (HeldInput& held : held_inputs_) held.deadline_ns = kImmediateDeadline;
   }
-  if (!execution_) return;
-  const Changes unlogged = execution_->store.take_changes();
+  if (!execution_ && !frozen_) return;
+  const Changes unlogged = (frozen_ ? frozen_->store : execution_->store).take_changes();
+  frozen_.reset();
   execution_.reset();
   is_executing_ = false;
   if (unlogged.redo.empty()) return;
@@ -201,12 +209,32 @@ bool ShardHost::refill_budget(const Primary& primary) {
   return !budget.is_spent() && execution_->shard.has_backlog();
 }
 
+void ShardHost::log_frozen_turn() {
+  if (!frozen_) return;
+  frozen_->output.finish_turn(replica_.find_primary()->append_turn(
+      frozen_->store.take_changes(), frozen_->output.has_turn_output()));
+}
+
+void ShardHost::continue_frozen(const Primary& primary) {
+  if (!frozen_) {
+    frozen_ = std::make_unique<FrozenShard>(shard_, replica_.get_state(), context_.clock,
+                                            context_.process.network, context_.router,
+                                            context_.commit_latency);
+  }
+  frozen_->output.release_messages(primary);
+}
+
 Nanoseconds ShardHost::finish_turn() {
+  log_frozen_turn();
   Nanoseconds deadline_ns = drain_held_inputs();
   deadline_ns = std::min(deadline_ns, run_shard());
   deadline_ns = std::min(deadline_ns, replica_.finish_turn());
   const Primary* primary = replica_.find_primary();
   if (primary == nullptr || !primary->is_serving()) return deadline_ns;
+  if (context_.map.shards[shard_].is_frozen) {
+    continue_frozen(*primary);
+    return deadline_ns;
+  }
 
   if (!execution_) {
     // The local clock alone could be wrong. A voter that gave this primary its majority answers.

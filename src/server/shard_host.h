@@ -7,6 +7,7 @@
 
 #include "replication/replica.h"
 #include "server/cluster_clock.h"
+#include "server/frozen_shard.h"
 #include "server/message_router.h"
 #include "server/server.h"
 #include "server/shard_input.h"
@@ -69,11 +70,14 @@ class ShardHost {
   // Each returns a deadline, as finish_turn does.
   Nanoseconds drain_held_inputs();
   Nanoseconds run_shard();
+  void log_frozen_turn();
+  void continue_frozen(const Primary& primary);
 
   HostContext context_;
   ShardId shard_;
   Replica replica_;
   std::unique_ptr<Execution> execution_;
+  std::unique_ptr<FrozenShard> frozen_;  // Instead of `execution_`.
   // False also while an Execution is suspended, because its output could only accumulate. Only
   // finish_turn sets it, so no suspension divides a turn.
   bool is_executing_ = false;

@@ -85,6 +85,10 @@ AdminReply AdminService::execute_request(const SetPin& request) {
 }
 
 AdminReply AdminService::execute_request(const DumpRecords& request) const {
+  return dump_records(context_.get_state(), request);
+}
+
+AdminReply dump_records(const StateStore& state, const DumpRecords& request) {
   const Table table = request.table;
   if (static_cast<size_t>(table) >= kTableCount || table == Table::kRetry ||
       (request.only_renamed_directories && table != Table::kEntry && table != Table::kInode)) {
@@ -97,19 +101,18 @@ AdminReply AdminService::execute_request(const DumpRecords& request) const {
   RecordPage page;
   size_t visited_count = 0;
   size_t byte_count = 0;
-  context_.get_state().scan_range(
-      table, request.range.begin, request.range.end,
-      [&](std::string_view key, std::string_view value) {
-        if (visited_count++ == kDumpRecordCount || byte_count >= kDumpByteCount) {
-          page.next_key = key;
-          return false;
-        }
-        byte_count += value.size();
-        if (!request.only_renamed_directories || is_renamed_directory(table, value)) {
-          page.records.push_back({std::string(key), std::string(value)});
-        }
-        return true;
-      });
+  state.scan_range(table, request.range.begin, request.range.end,
+                   [&](std::string_view key, std::string_view value) {
+                     if (visited_count++ == kDumpRecordCount || byte_count >= kDumpByteCount) {
+                       page.next_key = key;
+                       return false;
+                     }
+                     byte_count += value.size();
+                     if (!request.only_renamed_directories || is_renamed_directory(table, value)) {
+                       page.records.push_back({std::string(key), std::string(value)});
+                     }
+                     return true;
+                   });
   return page;
 }
 

@@ -11,6 +11,8 @@
 
 namespace canopy {
 
+AdminReply dump_records(const StateStore& state, const DumpRecords& request);
+
 class AdminService {
  public:
   AdminService(ShardTransport& transport, const Scheduler& scheduler, const GrantCache& grant_cache,
@@ -37,6 +39,9 @@ class AdminService {
   AdminReply execute_request(const GetBlockedRequests& request) const;
   AdminReply execute_request(const SetBalancerPaused& request);
   AdminReply execute_request(const EvictClient& request);
+  static AdminReply execute_request(const RepairShard& /*request*/) {
+    return AdminError{true, "the shard is not frozen"};
+  }
 
   ShardMetrics get_metrics() const;
 

@@ -170,5 +170,60 @@ TEST_F(ControlPlaneTest, ConcurrentMovesOfOnePathEndWithOneOwner) {
   check_canopy({"fsck"});
 }
 
+TEST_F(ControlPlaneTest, SalvagesShardsAfterLossOfTwoDisks) {
+  start_cluster(6, {"--balancer", "off"});
+  check_canopy({"fs", "mkdir", "/a", "/b"});
+  check_canopy({"subtree", "move", "/b", "--to", "3"});
+  check_canopy({"fs", "create", "/a/file", "/b/file"});
+  check_canopy({"fsck"});  // Waits until server 5 has every entry.
+  const std::vector<Daemon> servers = get_layout().get_servers();
+  for (const char* name : {"server-3", "server-4"}) send_signal(name, SIGSTOP);
+  for (const char* name : {"server-3", "server-4"}) send_signal(name, SIGKILL);
+  Daemon::stop_all(std::span(servers).subspan(3, 2));
+  for (const ServerId server : {3, 4}) remove_all(servers[server].get_directory() / "data");
+  start_processes("server", {3, 4});
+  wait_for_status("see `canopy shard salvage`");
+
+  const std::string backup = get_scratch().get_path() / "backup";
+  EXPECT_THAT(check_canopy({"backup", "create", "--skip-shards", "3", backup}),
+              HasSubstr("saved 3 paths"));
+  check_canopy({"backup", "verify", backup});
+  const CommandResult preview = run_canopy({"shard", "salvage"});
+  EXPECT_THAT(preview, fails_with(2, "nothing was changed"));
+  EXPECT_THAT(preview.output, HasSubstr("shard 3 continues from server 5"));
+  EXPECT_THAT(check_canopy({"shard", "salvage", "--accept-data-loss"}),
+              HasSubstr("clean: 4 paths"));
+  check_canopy({"fs", "mv", "/b/file", "/a/other"});
+  EXPECT_THAT(check_canopy({"fsck", "--repair"}), testing::StartsWith("clean: 4 paths"));
+  wait_until_healthy();
+}
+
+TEST_F(ControlPlaneTest, RefusesOldDisksUntilTheLossIsAccepted) {
+  start_cluster(3);
+  check_canopy({"fs", "create", "/old"});
+  stop_cluster();
+  const auto get_path = [&](ServerId server, const char* name) {
+    return get_cluster_directory() / fmt::format("server-{}", server) / name;
+  };
+  for (const ServerId server : {0, 1, 2}) copy(get_path(server, "data"), get_path(server, "copy"));
+  start_cluster(3);
+  check_canopy({"fs", "create", "/new"});
+  wait_until_healthy();
+  stop_cluster();
+  for (const ServerId server : {0, 1, 2}) {
+    remove_all(get_path(server, "data"));
+    rename(get_path(server, "copy"), get_path(server, "data"));
+  }
+  get_layout().get_etcd().start();
+  start_processes("controller", {0, 1, 2});
+  start_processes("server", {0, 1, 2});
+  EXPECT_THAT(wait_for_status("are old copies"), HasSubstr("health: unavailable"));
+
+  EXPECT_THAT(check_canopy({"shard", "salvage", "--accept-data-loss"}),
+              HasSubstr("later writes are lost"));
+  EXPECT_EQ(check_canopy({"fs", "ls", "/"}), "old\n");
+  wait_until_healthy();
+}
+
 }  // namespace
 }  // namespace canopy

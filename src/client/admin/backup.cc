@@ -1,13 +1,18 @@
 #include "client/admin/backup.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "client/admin/snapshot_reader.h"
+#include "client/admin/tree_repair.h"
 #include "model/record.h"
 
 namespace canopy {
 
-BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file) {
+namespace {
+
+BackupSummary write_snapshot(BlockingClient& client, const std::filesystem::path& file,
+                             const std::set<ShardId>& skipped_shards) {
   std::optional<BackupWriter> writer;
   const SnapshotResult snapshot = read_snapshot(
       client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
@@ -16,8 +21,40 @@ BackupSummary create_backup(BlockingClient& client, const std::filesystem::path&
         if (table == Table::kInode && std::holds_alternative<Forwarding>(decode_record(value)))
           return;
         writer->add_record(table, key, value);
-      });
+      },
+      skipped_shards);
   return writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count);
+}
+
+}  // namespace
+
+BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file) {
+  return write_snapshot(client, file, {});
+}
+
+PartialBackup create_partial_backup(BlockingClient& client, const std::filesystem::path& file,
+                                    const std::set<ShardId>& skipped_shards) {
+  const size_t shard_count = client.wait_for_cluster_map().shards.size();
+  if (skipped_shards.size() >= shard_count ||
+      skipped_shards.lower_bound(shard_count) != skipped_shards.end()) {
+    throw std::runtime_error(
+        fmt::format("expected to skip some, but not all, of the shards 0 to {}", shard_count - 1));
+  }
+  BackupWriter writer(file);
+  const std::filesystem::path unrepaired_file = file.string() + ".unrepaired";
+  const BackupSummary snapshot = write_snapshot(client, unrepaired_file, skipped_shards);
+  const absl::Cleanup remove_unrepaired_file = [&] { unlink(unrepaired_file.c_str()); };
+  const auto scan = [&](NamespaceVisitor visit) { read_backup_file(unrepaired_file, visit); };
+  TreeRepair repair = plan_tree_repair(scan);
+  scan([&](Table table, std::string_view key, std::string_view value) {
+    if (table == Table::kDirectoryTime || !repair.writes.contains(key))
+      writer.add_record(table, key, value);
+  });
+  for (const auto& [key, value] : repair.writes) {
+    if (!value.empty()) writer.add_record(get_record_table(key), key, value);
+  }
+  return {writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count),
+          std::move(repair.problems)};
 }
 
 BackupSummary verify_backup(const std::filesystem::path& file, NamespaceVisitor visit) {

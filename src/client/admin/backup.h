@@ -13,6 +13,16 @@ BackupSummary create_backup(BlockingClient& client, const std::filesystem::path&
 // Checks every record of `file` as a restore does, and then visits it.
 BackupSummary verify_backup(const std::filesystem::path& file, NamespaceVisitor visit);
 
+struct PartialBackup {
+  BackupSummary summary;
+  std::vector<FsckProblem> problems;  // Each says how the backup differs from the cluster.
+};
+
+// The same without the records of `skipped_shards`, and with the repairs that make the rest one
+// tree. Needs the space for a second copy beside `file`.
+PartialBackup create_partial_backup(BlockingClient& client, const std::filesystem::path& file,
+                                    const std::set<ShardId>& skipped_shards);
+
 // Loads `file` into an empty cluster, or resumes an interrupted restore of the same file. Changes
 // nothing unless the whole file is intact.
 BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path& file);

@@ -167,6 +167,10 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
                                          const Statuses& controllers) {
   std::vector<HealthFinding> findings;
   if (map.shards.empty()) findings.push_back(describe_missing_map(statuses, controllers));
+  if (!map.shards.empty() && map.shards.front().is_frozen) {
+    findings.push_back({Health::kUnavailable, "all shards are frozen for a repair",
+                        "wait for it, or run `canopy fsck --repair` if it was interrupted"});
+  }
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     assess_shard(shard, map.shards[shard], statuses, findings);
   }

@@ -21,6 +21,7 @@ void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& recor
     add_parked_record(shard, record);
   } else if (table == Table::kLock) {
     locks_.emplace(key, value);
+    lock_shards_.emplace(std::pair(key, value), shard);
   } else {
     range_maps_[shard].assign_row({{key, std::string(kKeySpaceEnd)}, decode<Ownership>(value)});
   }
@@ -47,13 +48,16 @@ void ProtocolState::add_handoff(const Handoff& handoff) {
     const auto [kind, table, key, value] = *record;
     if (table == Table::kLock) {
       locks_.emplace(key, value);
+      lock_shards_.emplace(std::pair(key, value), handoff.row.ownership.shard);
     } else if (table == Table::kEntry || table == Table::kInode) {
-      handoff_records_.push_back({table, {std::string(key), std::string(value)}});
+      handoff_records_.push_back(
+          {table, {std::string(key), std::string(value)}, handoff.row.ownership});
     }
   }
   for (const auto& [placement, time_ns] : handoff.directory_times) {
-    handoff_records_.push_back(
-        {Table::kDirectoryTime, {placement, encode_directory_time(time_ns)}});
+    handoff_records_.push_back({Table::kDirectoryTime,
+                                {placement, encode_directory_time(time_ns)},
+                                handoff.row.ownership});
   }
 }
 
@@ -63,7 +67,9 @@ void ProtocolState::add_keyed_message(const KeyedMessage& message) {
   } else if (message.type == KeyedType::kUnlock) {
     const auto unlock = decode<Unlock>(message.body);
     claims_.emplace(message.key, encode(unlock.holder));
-    if (unlock.write) redo_.emplace(message.key, *unlock.write);
+    if (!unlock.write) return;
+    redo_.emplace(message.key, *unlock.write);
+    unlock_writes_.emplace(std::pair(message.key, encode(unlock.holder)), *unlock.write);
   }
 }
 
@@ -87,8 +93,53 @@ std::vector<RangeRow> ProtocolState::list_owned_rows(ShardId shard) const {
 
 bool ProtocolState::has_redo(std::string_view key) const { return redo_.contains(key); }
 
+std::vector<std::string> ProtocolState::list_erased_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, write] : redo_) {
+    if (write.value.empty()) keys.push_back(key);
+  }
+  return keys;
+}
+
+ResolvedOwners ProtocolState::resolve_conflicts() {
+  const auto merge_row = [](RangeMap& map, const RangeRow& row) {
+    for (const RangeRow& part : map.find_newer_parts(make_row_view(row))) map.assign_row(part);
+  };
+  ResolvedOwners resolved;
+  RangeMap hints;
+  for (ShardId shard = 0; shard < range_maps_.size(); ++shard) {
+    for (const RangeRow& row : list_clipped_rows(range_maps_[shard], get_prefix_range(""))) {
+      merge_row(row.ownership.shard == shard ? resolved.owners : hints, row);
+      resolved.highest_generation = std::max(resolved.highest_generation, row.ownership.generation);
+    }
+  }
+  for (const RangeRow& row : handoff_rows_) merge_row(resolved.owners, row);
+  for (const RangeRow& row : handoff_rows_) {
+    for (RangeRow& part : list_clipped_rows(resolved.owners, row.range)) {
+      if (part.ownership == row.ownership) resolved.handoff_rows.push_back(std::move(part));
+    }
+  }
+  std::erase_if(handoff_records_, [&](const HandoffRecord& stored) {
+    return stored.table != Table::kDirectoryTime &&
+           resolved.owners.find_owner(stored.record.key) != stored.ownership;
+  });
+  redo_.clear();
+  for (const auto& [lock, shard] : lock_shards_) {
+    const auto write = unlock_writes_.find(lock);
+    if (write != unlock_writes_.end() && resolved.owners.find_owner(lock.first).shard == shard) {
+      redo_.emplace(lock.first, write->second);
+    }
+  }
+  for (const RangeRow& row : list_clipped_rows(resolved.owners, get_prefix_range(""))) {
+    if (row.ownership.generation != 0) continue;
+    for (const RangeRow& hint : list_clipped_rows(hints, row.range))
+      resolved.owners.assign_row(hint);
+  }
+  return resolved;
+}
+
 void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) const {
-  for (const auto& [table, record] : handoff_records_) {
+  for (const auto& [table, record, ownership] : handoff_records_) {
     if (!has_redo(record.key)) visit(table, record.key, record.value);
   }
   for (const auto& [key, write] : redo_) {

@@ -17,6 +17,12 @@ namespace canopy {
 using NamespaceVisitor =
     absl::FunctionRef<void(Table table, std::string_view key, std::string_view value)>;
 
+struct ResolvedOwners {
+  RangeMap owners;
+  std::vector<RangeRow> handoff_rows;  // The parts of `owners` whose records are in flight.
+  uint64_t highest_generation = 0;     // Of any row or hint.
+};
+
 // A snapshot's namespace is what the shards would hold if every handoff and every redo in flight
 // were delivered. A transaction that is not decided has written nothing.
 class ProtocolState {
@@ -32,12 +38,24 @@ class ProtocolState {
   std::vector<RangeRow> list_owned_rows(ShardId shard) const;
   // Whether redo in flight replaces the stored record of `key`.
   bool has_redo(std::string_view key) const;
+  // The keys whose records redo in flight erases.
+  std::vector<std::string> list_erased_keys() const;
   // Visits the namespace records that exist only in messages.
   void visit_records_in_flight(NamespaceVisitor visit) const;
   // Checks the ownership, and that each lock, transaction and held message has its counterpart.
   std::vector<FsckProblem> find_problems() const;
+  // For shards whose states have different ages. Gives each key to its claim with the highest
+  // generation, or else to its last known owner. Forgets the records in flight of the other claims,
+  // and the redo whose lock the owner lacks.
+  ResolvedOwners resolve_conflicts();
 
  private:
+  struct HandoffRecord {
+    Table table = Table::kEntry;
+    KeyValue record;
+    Ownership ownership;
+  };
+
   void add_channel_messages(std::string_view messages);
   void add_handoff(const Handoff& handoff);
   void add_keyed_message(const KeyedMessage& message);
@@ -48,8 +66,11 @@ class ProtocolState {
   std::vector<RangeMap> range_maps_;                                    // By shard.
   std::map<std::pair<ShardId, ShardId>, uint64_t> received_sequences_;  // By sender and receiver.
   std::vector<RangeRow> handoff_rows_;
-  std::vector<std::pair<Table, KeyValue>> handoff_records_;
+  std::vector<HandoffRecord> handoff_records_;
   std::map<std::string, RecordWrite, std::less<>> redo_;
+  // Both are keyed like `locks_`.
+  std::map<std::pair<std::string, std::string>, RecordWrite> unlock_writes_;
+  std::multimap<std::pair<std::string, std::string>, ShardId> lock_shards_;
   // Both hold record keys with encoded TransactionIds. A claim is a transaction's lock or an
   // Unlock.
   std::set<std::pair<std::string, std::string>> locks_;

@@ -95,7 +95,7 @@ void hand_over_shards(BlockingClient& client, ServerId server) {
 
 }  // namespace
 
-void call_controller(BlockingClient& client, const ControllerRequest& request) {
+std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request) {
   ControllerCaller& caller = client.get_core().get_controller_caller();
   const Nanoseconds start_ns = client.get_monotonic_ns();
   while (true) {
@@ -103,7 +103,7 @@ void call_controller(BlockingClient& client, const ControllerRequest& request) {
     client.wait_until([&] { return !caller.is_pending(); },
                       client.get_monotonic_ns() + kControllerTimeout);
     const std::optional<AdminError>& error = caller.get_error();
-    if (!error) return;
+    if (!error) return caller.get_events();
     if (!error->is_retryable) throw std::runtime_error(error->message);
     if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
       throw UnavailableError("no controller completed the request: " + error->message);

@@ -7,7 +7,8 @@
 namespace canopy {
 
 // Returns once a controller has written the change to etcd. Throws std::runtime_error on a refusal.
-void call_controller(BlockingClient& client, const ControllerRequest& request);
+// Returns a description of each change.
+std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request);
 
 // Returns once the other servers have taken over all replicas of `server`.
 void drain_server(BlockingClient& client, ServerId server);

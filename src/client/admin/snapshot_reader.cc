@@ -21,10 +21,15 @@ class SnapshotLostError : public UnavailableError {
 
 class SnapshotAttempt {
  public:
-  SnapshotAttempt(BlockingClient& client, SnapshotOrder order)
+  SnapshotAttempt(BlockingClient& client, SnapshotOrder order,
+                  const std::set<ShardId>& skipped_shards)
       : client_(client),
         holds_replies_(order == SnapshotOrder::kRealTime),
-        epochs_(client.wait_for_cluster_map().shards.size()) {}
+        epochs_(client.wait_for_cluster_map().shards.size()) {
+    for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
+      if (!skipped_shards.contains(shard)) shards_.push_back(shard);
+    }
+  }
 
   // Throws SnapshotLostError.
   SnapshotResult read_namespace(NamespaceVisitor visit) {
@@ -34,6 +39,8 @@ class SnapshotAttempt {
     read_tables(0, 1, add_protocol_record);
     read_tables(1, kProtocolTableCount, add_protocol_record);
     result.problems = protocol.find_problems();
+    // A message to a skipped shard seems to be in flight even if it has arrived.
+    if (shards_.size() < epochs_.size()) protocol.resolve_conflicts();
     protocol.visit_records_in_flight(visit);
 
     std::vector<KeyRangeSet> owned_keys;
@@ -55,16 +62,17 @@ class SnapshotAttempt {
 
  private:
   std::vector<SnapshotStatus> call_all_shards(const AdminRequest& request) {
-    std::vector<ShardCall> calls(epochs_.size());
-    for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
+    std::vector<ShardCall> calls;
+    calls.reserve(shards_.size());
+    for (const ShardId shard : shards_) calls.push_back({shard, request});
     return client_.call_shards_for<SnapshotStatus>(calls);
   }
 
   SnapshotResult open_cuts() {
     const std::vector<SnapshotStatus> statuses = call_all_shards(OpenSnapshot{0});
-    for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
-      epochs_[shard] = statuses[shard].epoch;
-      number_ = std::max(number_, statuses[shard].highest_number);
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      epochs_[shards_[index]] = statuses[index].epoch;
+      number_ = std::max(number_, statuses[index].highest_number);
     }
     number_ += 1 + client_.get_monotonic_ns() % kNumberJitter;
     // Two readers may share a cut only if both hold replies, or neither does.
@@ -82,9 +90,10 @@ class SnapshotAttempt {
   // Reads the tables [first_index, end_index) of kSnapshotTables, from all shards in parallel.
   void read_tables(uint32_t first_index, uint32_t end_index,
                    absl::FunctionRef<void(ShardId, Table, const KeyValue&)> visit) {
-    std::vector<ShardCall> calls(epochs_.size());
-    for (ShardId shard = 0; shard < calls.size(); ++shard) {
-      calls[shard] = {shard, ReadSnapshot{number_, epochs_[shard], {first_index}}};
+    std::vector<ShardCall> calls;
+    calls.reserve(shards_.size());
+    for (const ShardId shard : shards_) {
+      calls.push_back({shard, ReadSnapshot{number_, epochs_[shard], {first_index}}});
     }
     while (!calls.empty()) {
       const std::vector<AdminReply> replies = client_.call_shards(calls);
@@ -109,7 +118,8 @@ class SnapshotAttempt {
 
   BlockingClient& client_;
   bool holds_replies_;
-  std::vector<Epoch> epochs_;  // By shard.
+  std::vector<Epoch> epochs_;    // By shard.
+  std::vector<ShardId> shards_;  // Those that are read.
   uint64_t number_ = 0;
   uint64_t record_count_ = 0;
 };
@@ -117,11 +127,12 @@ class SnapshotAttempt {
 }  // namespace
 
 SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
-                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit) {
+                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit,
+                             const std::set<ShardId>& skipped_shards) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   for (int attempt_count = 1;; ++attempt_count) {
     begin_attempt();
-    SnapshotAttempt attempt(client, order);
+    SnapshotAttempt attempt(client, order, skipped_shards);
     try {
       SnapshotResult result = attempt.read_namespace(visit);
       attempt.close_cuts();

@@ -23,8 +23,9 @@ enum class SnapshotOrder : uint8_t {
 // Visits, in no particular order, each entry and inode once, and the parts of each directory's
 // time. They reflect every operation that returned before the call, and each other one fully or not
 // at all. Calls `begin_attempt` first, and again whenever a failover voids the records visited so
-// far. Throws UnavailableError.
+// far. Leaves out what only `skipped_shards` hold. Throws UnavailableError.
 SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
-                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit);
+                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit,
+                             const std::set<ShardId>& skipped_shards = {});
 
 }  // namespace canopy

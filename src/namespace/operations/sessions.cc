@@ -1,4 +1,6 @@
 // The session table: a header record, and buckets so that a renewal logs only a small part of it.
+#include "namespace/operations/sessions.h"
+
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -59,6 +61,18 @@ Result<Session> make_renewed_session(Execution& execution, const Header& header,
 }
 
 }  // namespace
+
+void end_all_sessions(LoggedStore& store) {
+  constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
+  for (uint64_t index = 1; index <= kBucketCount; ++index)
+    store.erase_record(Table::kInode, make_session_table_key(index));
+  const std::string key = make_session_table_key(kHeaderIndex);
+  const auto value = store.get_state().find_value(Table::kInode, key);
+  if (!value) return;
+  auto header = decode<Header>(std::get<SessionRecord>(decode_record(*value)).payload);
+  header.sequence += kSkippedSequenceCount;
+  store.put_record(Table::kInode, key, encode_record(SessionRecord{encode(header)}));
+}
 
 Result<bool> is_session_open(Execution& execution, SessionId session) {
   ASSIGN_OR_RETURN(bucket, read_table_record<Bucket>(execution, get_bucket_index(session)));

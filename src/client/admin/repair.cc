@@ -1,0 +1,196 @@
+#include "client/admin/repair.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include "channel/redo_channels.h"
+#include "client/admin/server_lifecycle.h"
+#include "client/admin/tree_repair.h"
+
+namespace canopy {
+namespace {
+
+// These exceed what the lost writes can have used, and what peers and clients may have cached.
+constexpr uint64_t kSkippedGenerationCount = 1 << 20;
+constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
+constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
+// Expires the forwarding records, and exceeds the time of every request that has executed.
+constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
+// With one more record, a request stays within kMaxClientMessageSize.
+constexpr size_t kBatchBytes = 32 << 10;
+
+// Each step leaves a state from which a new repair reaches the same result.
+class ClusterRepair {
+ public:
+  explicit ClusterRepair(BlockingClient& client)
+      : client_(client),
+        repair_id_(client.get_core().get_settings().random_seed + client.get_monotonic_ns()),
+        shards_(client.wait_for_cluster_map().shards.size()) {}
+
+  std::vector<FsckProblem> repair_shards() {
+    RepairCounters counters;
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      const RepairCounters stored = send_request(shard).counters;
+      counters.logical_time_ms =
+          std::max(counters.logical_time_ms, stored.logical_time_ms + kSkippedLogicalTimeMs);
+      counters.allocated_inode_count = std::max(counters.allocated_inode_count,
+                                                stored.allocated_inode_count + kSkippedInodeCount);
+    }
+    std::vector<FsckProblem> problems = repair_ownership();
+    reset_protocols(counters);
+    TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this));
+    for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
+    send_batches();
+    absl::c_move(tree.problems, std::back_inserter(problems));
+    return problems;
+  }
+
+ private:
+  struct ShardWriter {
+    uint64_t next_sequence = 0;
+    MutationBatch batch;
+  };
+
+  RepairStatus send_request(ShardId shard, const std::optional<RepairCounters>& reset = {}) {
+    ShardWriter& writer = shards_[shard];
+    const RepairShard request{repair_id_, writer.next_sequence++, writer.batch.take_bytes(), reset};
+    return client_.call_shards_for<RepairStatus>({{shard, request}}).front();
+  }
+
+  MutationBatch& get_batch(ShardId shard) {
+    if (shards_[shard].batch.get_size() >= kBatchBytes) send_request(shard);
+    return shards_[shard].batch;
+  }
+
+  void send_batches() {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (shards_[shard].batch.get_size() > 0) send_request(shard);
+    }
+  }
+
+  void write_record(Table table, std::string_view key, std::string_view value) {
+    MutationBatch& batch = get_batch(owners_.find_owner(key).shard);
+    value.empty() ? batch.add_erase(table, key) : batch.add_put(table, key, value);
+  }
+
+  // Reads all shards in parallel, and each one in key order.
+  void scan_table(Table table, absl::FunctionRef<void(ShardId, const KeyValue&)> visit) {
+    std::vector<ShardCall> calls(shards_.size());
+    for (ShardId shard = 0; shard < calls.size(); ++shard) {
+      calls[shard] = {shard, DumpRecords{table, get_prefix_range("")}};
+    }
+    while (!calls.empty()) {
+      const std::vector<RecordPage> pages = client_.call_shards_for<RecordPage>(calls);
+      auto page = pages.begin();
+      for (ShardCall& call : std::exchange(calls, {})) {
+        for (const KeyValue& record : page->records) visit(call.shard, record);
+        record_count_ += page->records.size();
+        std::get<DumpRecords>(call.request).range.begin = page->next_key;
+        if (!page++->next_key.empty()) calls.push_back(std::move(call));
+      }
+      client_.report_progress(fmt::format("repairing: read {} records", record_count_));
+    }
+  }
+
+  // Delivers the handoffs and the redo in flight, and then gives all shards one range map.
+  std::vector<FsckProblem> repair_ownership() {
+    ProtocolState protocol(shards_.size());
+    for (const Table table :
+         {Table::kChannel, Table::kOutbox, Table::kParked, Table::kLock, Table::kRange}) {
+      scan_table(table, [&](ShardId shard, const KeyValue& record) {
+        protocol.add_record(shard, table, record);
+      });
+    }
+    std::vector<FsckProblem> problems = protocol.find_problems();
+    const ResolvedOwners resolved = protocol.resolve_conflicts();
+    owners_ = resolved.owners;
+    for (const RangeRow& row : resolved.handoff_rows) {
+      for (const Table table : {Table::kEntry, Table::kInode}) {
+        get_batch(row.ownership.shard).add_erase_range(table, row.range.begin, row.range.end);
+      }
+    }
+    protocol.visit_records_in_flight(std::bind_front(&ClusterRepair::write_record, this));
+    for (const std::string& key : protocol.list_erased_keys())
+      write_record(get_record_table(key), key, "");
+    send_batches();
+
+    RangeMap merged;
+    for (const RangeRow& row : list_clipped_rows(owners_, get_prefix_range(""))) {
+      merged.assign_row(
+          {row.range,
+           {row.ownership.shard, resolved.highest_generation + kSkippedGenerationCount}});
+    }
+    // A stored row extends to the next one, so the last row goes first.
+    std::vector<RangeRow> rows = list_clipped_rows(merged, get_prefix_range(""));
+    absl::c_reverse(rows);
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      for (const RangeRow& row : rows) {
+        MutationBatch& batch = get_batch(shard);
+        batch.add_erase_range(Table::kRange, row.range.begin, row.range.end);
+        batch.add_put(Table::kRange, row.range.begin, encode(row.ownership));
+      }
+    }
+    send_batches();
+    return problems;
+  }
+
+  // Messages from before the freeze may still arrive, and must count as duplicates.
+  void reset_protocols(const RepairCounters& counters) {
+    std::set<std::pair<ShardId, ShardId>> channels;
+    uint64_t highest_sequence = 0;
+    scan_table(Table::kChannel, [&](ShardId shard, const KeyValue& record) {
+      const auto sequences = decode<ChannelSequences>(record.value);
+      highest_sequence = std::max({highest_sequence, sequences.sent, sequences.received});
+      const ShardId peer = load_big_endian32(record.key.data());
+      channels.insert({{shard, peer}, {peer, shard}});
+    });
+    const uint64_t sequence = highest_sequence + kSkippedSequenceCount;
+    for (const auto& [shard, peer] : channels) {
+      std::string key;
+      append_big_endian32(key, peer);
+      get_batch(shard).add_put(Table::kChannel, key, encode(ChannelSequences{sequence, sequence}));
+    }
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      while (send_request(shard, counters).has_protocol_records) {
+      }
+    }
+  }
+
+  // Also erases the copies that a shard holds of the ranges that it has lost.
+  void scan_namespace(NamespaceVisitor visit) {
+    for (const Table table : {Table::kEntry, Table::kInode}) {
+      scan_table(table, [&](ShardId shard, const KeyValue& record) {
+        if (owners_.find_owner(record.key).shard == shard)
+          return visit(table, record.key, record.value);
+        get_batch(shard).add_erase(table, record.key);
+      });
+    }
+    send_batches();
+  }
+
+  BlockingClient& client_;
+  const uint64_t repair_id_;
+  std::vector<ShardWriter> shards_;
+  RangeMap owners_;
+  uint64_t record_count_ = 0;
+};
+
+void set_frozen(BlockingClient& client, bool is_frozen) {
+  call_controller(client, SetFrozen{is_frozen});
+  const ClusterMap& map = client.wait_for_cluster_map();
+  const auto is_applied = [&] { return map.shards.front().is_frozen == is_frozen; };
+  client.wait_until(is_applied, client.get_monotonic_ns() + BlockingClient::kProgressTimeout);
+  if (!is_applied())
+    throw UnavailableError("the new cluster map has not arrived; run `canopy status`");
+}
+
+}  // namespace
+
+std::vector<FsckProblem> repair_cluster(BlockingClient& client) {
+  set_frozen(client, true);
+  std::vector<FsckProblem> problems = ClusterRepair(client).repair_shards();
+  set_frozen(client, false);
+  return problems;
+}
+
+}  // namespace canopy

@@ -1,0 +1,13 @@
+// Makes the shards consistent with each other after some have lost writes. See docs/salvage.md.
+#pragma once
+
+#include "client/admin/fsck_problem.h"
+#include "client/blocking_client.h"
+
+namespace canopy {
+
+// Freezes all shards, repairs them and lets them serve again. Returns the problems, each with what
+// was done about it. If it throws, the shards stay frozen, and another call completes the repair.
+std::vector<FsckProblem> repair_cluster(BlockingClient& client);
+
+}  // namespace canopy

@@ -1,0 +1,20 @@
+// Turns records of different ages into one directory tree. Performs no I/O.
+#pragma once
+
+#include <map>
+
+#include "client/admin/protocol_state.h"
+
+namespace canopy {
+
+struct TreeRepair {
+  std::map<std::string, std::string, std::less<>> writes;  // By record key. Empty erases.
+  std::vector<FsckProblem> problems;                       // Each says what the writes do about it.
+};
+
+// Calls `scan` twice, which must visit the same records both times. Erases only names that lead
+// nowhere and older copies of an inode; what has no path is linked into a new lost+found directory.
+// After any subset of the writes, another call completes the repair. Throws DecodeError.
+TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan);
+
+}  // namespace canopy

@@ -1,0 +1,123 @@
+// plan_salvage and plan_freeze of request_planner.h.
+#include <fmt/format.h>
+
+#include "controller/request_planner.h"
+#include "replication/membership.h"
+
+namespace canopy {
+namespace {
+
+struct Survivor {
+  ServerId server = 0;
+  LogPosition last;
+};
+
+// Returns std::nullopt if the shard serves, or is about to.
+std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
+                                        const SalvageShards& request,
+                                        const ServerMonitor& monitor) {
+  const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
+  if (entry.members.empty() || (primary != nullptr && primary->is_serving)) return std::nullopt;
+  std::optional<Survivor> survivor;
+  size_t eligible_count = 0;
+  size_t intact_count = 0;
+  bool has_absent_member = false;
+  for (const ServerId member : entry.members) {
+    if (contains_server(request.absent_servers, member)) {
+      has_absent_member = true;
+      continue;
+    }
+    const ReplicaReport* replica = monitor.find_replica(member, shard);
+    if (replica == nullptr) {
+      throw RequestRefusal(
+          fmt::format("server {} of shard {} is not running; start it, with an empty data "
+                      "directory if its disk is "
+                      "lost, or list it as absent",
+                      member, shard));
+    }
+    if (member != entry.primary && !replica->suspects_primary) {
+      throw TemporaryRefusal(fmt::format("shard {} may still be recovering", shard));
+    }
+    eligible_count += replica->is_eligible;
+    intact_count += replica->is_intact;
+    if (!survivor || replica->last > survivor->last) survivor = {member, replica->last};
+  }
+  if (!survivor) {
+    throw RequestRefusal(
+        fmt::format("no member of shard {} is running; start server {}, with an empty data "
+                    "directory if its disk is lost",
+                    shard, fmt::join(entry.members, " or ")));
+  }
+  const size_t quorum = get_seal_quorum(entry.members.size());
+  if (intact_count < quorum ||
+      survivor->last < LogPosition{entry.committed_epoch, entry.committed_index})
+    return survivor;
+  if (!has_absent_member || eligible_count >= quorum) return std::nullopt;
+  throw RequestRefusal(fmt::format(
+      "shard {} recovers without loss if you start its absent server with an empty data directory",
+      shard));
+}
+
+void freeze_shards(ClusterMap& map) {
+  for (ShardEntry& entry : map.shards) {
+    entry.is_frozen = true;
+    entry.changed_version = map.version;
+  }
+}
+
+}  // namespace
+
+// The other members rejoin as after any loss of a replica, and discard what they hold.
+Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
+                  const ServerMonitor& monitor) {
+  for (const ServerId server : request.absent_servers) {
+    if (server < map.servers.size() && !monitor.is_up(server)) continue;
+    throw RequestRefusal(
+        fmt::format("server {} is listed as absent, but is running or does not exist", server));
+  }
+  Plan plan{map};
+  ++plan.map.version;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    ShardEntry& entry = plan.map.shards[shard];
+    const std::optional<Survivor> survivor = choose_survivor(shard, entry, request, monitor);
+    if (!survivor) continue;
+    const LogPosition committed = std::max(monitor.get_committed_position(shard),
+                                           {entry.committed_epoch, entry.committed_index});
+    plan.events.push_back(fmt::format(
+        "shard {} continues from server {}, whose log ends at entry {} of epoch {}; {}", shard,
+        survivor->server, survivor->last.index, survivor->last.epoch,
+        survivor->last < committed
+            ? fmt::format("later writes are lost, at least through entry {} of epoch {}",
+                          committed.index, committed.epoch)
+            : "any later write is lost, but none is known"));
+    entry.salvaged_epoch = ++entry.epoch;
+    entry.primary = survivor->server;
+    entry.primary_incarnation = map.servers[entry.primary].incarnation;
+    entry.members = {entry.primary};
+    entry.change.reset();
+    entry.committed_epoch = entry.committed_index = 0;
+  }
+  if (plan.events.empty())
+    throw RequestRefusal("every shard serves, or recovers by itself without loss");
+  freeze_shards(plan.map);
+  plan.is_preview = !request.accepts_loss;
+  return plan;
+}
+
+// A shard's transaction ids and grant tickets are unique only within one run in an epoch.
+Plan plan_freeze(const SetFrozen& request, const ClusterMap& map) {
+  if (map.version == 0) throw RequestRefusal("etcd has no cluster map; see `canopy status`");
+  Plan plan{map,
+            {request.is_frozen ? "all shards are frozen for a repair" : "the repair has ended"}};
+  ++plan.map.version;
+  if (request.is_frozen) freeze_shards(plan.map);
+  for (ShardEntry& entry : plan.map.shards) {
+    if (request.is_frozen || !std::exchange(entry.is_frozen, false)) continue;
+    ++entry.epoch;
+    if (entry.change) entry.change->is_voting = false;
+    entry.changed_version = plan.map.version;
+  }
+  return plan;
+}
+
+}  // namespace canopy

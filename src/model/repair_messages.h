@@ -1,0 +1,37 @@
+// The administration request of a frozen shard, which also answers DumpRecords. See
+// docs/salvage.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+
+namespace canopy {
+
+struct RepairCounters {
+  uint64_t logical_time_ms = 0;
+  uint64_t allocated_inode_count = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(RepairCounters, logical_time_ms, allocated_inode_count)
+
+// Takes effect once, and only after the previous `sequence` of the same `repair_id`. The sequence 0
+// ends any other repair. Returns RepairStatus.
+struct RepairShard {
+  uint64_t repair_id = 0;
+  uint64_t sequence = 0;
+  std::string records;  // A MutationBatch. It never lowers a directory's time.
+  // Raises the counters, expires all earlier requests, ends all mount sessions, and erases a
+  // bounded number of locks, sharer sets, retry records, outbox batches, parked records and
+  // exports.
+  std::optional<RepairCounters> reset;
+};
+CANOPY_EXTENSIBLE_FIELDS(RepairShard, repair_id, sequence, records, reset)
+
+struct RepairStatus {
+  RepairCounters counters;
+  bool has_protocol_records = false;  // Of those that RepairShard::reset erases.
+};
+CANOPY_EXTENSIBLE_FIELDS(RepairStatus, counters, has_protocol_records)
+
+}  // namespace canopy

@@ -1,0 +1,94 @@
+#include "shard/repair_service.h"
+
+#include <absl/algorithm/container.h>
+
+#include "namespace/operations/sessions.h"
+#include "runtime/trace_point.h"
+#include "shard/admin_service.h"
+#include "transaction/directory_time.h"
+
+namespace canopy {
+namespace {
+
+constexpr std::string_view kProgressKey = "repair";
+constexpr std::array kProtocolTables = {Table::kLock,   Table::kSharers, Table::kRetry,
+                                        Table::kOutbox, Table::kParked,  Table::kExport};
+constexpr size_t kErasedRecordCount = 4096;  // Per table and request, as is the next limit.
+constexpr size_t kErasedByteCount = 1 << 20;
+
+struct RepairProgress {
+  uint64_t repair_id = 0;
+  uint64_t sequence = 0;
+};
+CANOPY_RECORD_FIELDS(RepairProgress, repair_id, sequence)
+
+}  // namespace
+
+void RepairService::handle_admin_request(const ClientRoute& route, std::string_view payload) {
+  Decoder decoder(payload);
+  const auto call_id = decoder.read<uint64_t>();
+  const auto request = decode<AdminRequest>(decoder.get_remainder());
+  AdminReply reply = AdminError{false, "the cluster is frozen for a repair; see `canopy status`"};
+  if (const auto* dump = std::get_if<DumpRecords>(&request)) {
+    reply = dump_records(context_.get_state(), *dump);
+  } else if (const auto* repair = std::get_if<RepairShard>(&request)) {
+    reply = execute_request(*repair);
+  }
+  context_.output.send_to_client(route, encode(MessageType::kAdminReply, call_id, reply));
+}
+
+AdminReply RepairService::execute_request(const RepairShard& request) {
+  const StateStore& state = context_.get_state();
+  const auto stored = state.find_value(Table::kAdministration, kProgressKey);
+  const RepairProgress progress = stored ? decode<RepairProgress>(*stored) : RepairProgress{};
+  const bool is_current = progress.repair_id == request.repair_id;
+  if (request.sequence > (is_current ? progress.sequence + 1 : 0)) {
+    return AdminError{false, "another `canopy fsck --repair` has taken over"};
+  }
+  if (!is_current || request.sequence > progress.sequence) {
+    mark_trace_point("repair.applied");
+    apply_records(request.records);
+    if (request.reset) reset_protocols(*request.reset);
+    context_.store.put_record(Table::kAdministration, kProgressKey,
+                              encode(RepairProgress{request.repair_id, request.sequence}));
+    clocks_.log_values(context_.clock.get_monotonic_ns());
+  }
+  return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count()},
+                      absl::c_any_of(kProtocolTables, [&](Table table) {
+                        return state.get_record_count(table) > 0;
+                      })};
+}
+
+void RepairService::apply_records(std::string_view records) {
+  for (MutationReader reader(records); const auto mutation = reader.read_mutation();) {
+    const auto [kind, table, key, operand] = *mutation;
+    if (table == Table::kDirectoryTime && operand.size() == sizeof(Nanoseconds)) {
+      raise_directory_time(context_.store, key, decode_directory_time(operand));
+    } else if (kind == StoreMutationKind::kPut) {
+      context_.store.put_record(table, key, operand);
+    } else if (kind == StoreMutationKind::kEraseRange) {
+      context_.store.erase_range(table, key, operand);
+    } else {
+      context_.store.erase_record(table, key);
+    }
+  }
+}
+
+void RepairService::reset_protocols(const RepairCounters& counters) {
+  for (const Table table : kProtocolTables) {
+    std::vector<std::string> keys;
+    size_t byte_count = 0;
+    context_.get_state().scan_table(table, {}, [&](std::string_view key, std::string_view value) {
+      keys.emplace_back(key);
+      byte_count += value.size();
+      return keys.size() < kErasedRecordCount && byte_count < kErasedByteCount;
+    });
+    for (const std::string& key : keys) context_.store.erase_record(table, key);
+  }
+  end_all_sessions(context_.store);
+  clocks_.observe_peer_times(0, counters.logical_time_ms);
+  clocks_.raise_retry_watermark(counters.logical_time_ms);
+  clocks_.raise_allocated_inode_count(counters.allocated_inode_count);
+}
+
+}  // namespace canopy

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <asio/connect.hpp>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -29,6 +28,14 @@ constexpr int kUserTimeoutMs = 5000;
 // Keepalive only frees the idle connections of dead hosts.
 constexpr int kMinKeepaliveIdleSeconds = 300;
 constexpr std::chrono::milliseconds kAcceptRetryInterval(5);
+
+// Reno, which every kernel allows, gave shorter onsets than BBR; see journal/tail-latency.md. Call
+// it before connect or accept. A sandbox's network stack may lack the option, so errors are
+// ignored.
+void select_congestion_control(int descriptor) {
+  constexpr std::string_view kName = "reno";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+}
 
 void configure_socket(tcp::socket& socket) {
   const int descriptor = socket.native_handle();
@@ -157,14 +164,31 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   template <typename Endpoints>
   void connect_to(const Endpoints& endpoints) {
     set_timeout(kConnectTimeoutNs, "connect timed out");
-    asio::async_connect(socket_, endpoints, make_handler([this](const tcp::endpoint& endpoint) {
-                          // TCP connects a socket to itself if the kernel picks the unused target
-                          // port as the source.
-                          if (socket_.local_endpoint() == endpoint)
-                            throw ConnectionError("Connection refused");
-                          begin_session(TlsSession::Side::kInitiator);
-                          process_input();
-                        }));
+    endpoints_.assign(endpoints.begin(), endpoints.end());
+    connect_to_next_endpoint();
+  }
+
+  // asio::async_connect would leave no time to set an option before the connect call.
+  void connect_to_next_endpoint() {
+    const tcp::endpoint endpoint = endpoints_.front();
+    endpoints_.erase(endpoints_.begin());
+    std::error_code open_error;
+    socket_.close(open_error);
+    // async_connect tries to open it again, and reports the error.
+    if (!socket_.open(endpoint.protocol(), open_error))
+      select_congestion_control(socket_.native_handle());
+    socket_.async_connect(
+        endpoint, [this, self = shared_from_this(), endpoint](const std::error_code& error) {
+          run_step([&] {
+            if (error && !endpoints_.empty()) return connect_to_next_endpoint();
+            if (error) throw ConnectionError(error.message());
+            // TCP connects a socket to itself if the kernel picks the unused target port as the
+            // source.
+            if (socket_.local_endpoint() == endpoint) throw ConnectionError("Connection refused");
+            begin_session(TlsSession::Side::kInitiator);
+            process_input();
+          });
+        });
   }
 
   void begin_session(TlsSession::Side side) {
@@ -224,7 +248,8 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   tcp::socket socket_;
   asio::steady_timer timer_;
   std::string peer_address_;
-  Callback callback_;  // Empty once the attempt has finished.
+  std::vector<tcp::endpoint> endpoints_;  // Of `peer_address_`, and not yet tried.
+  Callback callback_;                     // Empty once the attempt has finished.
   std::optional<TlsSession> session_;
   std::array<char, 2048> buffer_{};
   std::string_view input_;  // Points into `buffer_`.
@@ -281,6 +306,7 @@ uint16_t HandshakeWorker::listen_on(const std::string& address, size_t max_hands
   }
   check_system_call(fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC), "fcntl");
   lower_retransmit_timeout(state_->acceptor.native_handle());
+  select_congestion_control(state_->acceptor.native_handle());
   const uint16_t bound_port = state_->acceptor.local_endpoint().port();
   state_->max_handshake_count = max_handshake_count;
   state_->accept_callback = std::move(callback);

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "io/file_descriptor.h"
+#include "unit/io/network_fixture.h"
 
 namespace canopy {
 namespace {
@@ -19,6 +21,20 @@ TEST(TcpOptionsTest, EnlargedReceiveBufferStillReportsASingleByteAsReadable) {
   enlarge_receive_buffer(descriptor.get());
   EXPECT_GE(get_option(SO_RCVBUF), 1 << 20);
   EXPECT_EQ(get_option(SO_RCVLOWAT), 1);
+}
+
+TEST_F(NetworkTest, UsesRenoAtListenerAndBothEnds) {
+  const auto client = connect_node(Role::kClient);
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::array<char, 32> name{};
+    socklen_t size = name.size() - 1;
+    if (getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CONGESTION, name.data(),
+                   &size) == 0) {
+      names.emplace_back(name.data());
+    }
+  }
+  EXPECT_GE(std::ranges::count(names, "reno"), 3) << testing::PrintToString(names);
 }
 
 }  // namespace

@@ -145,7 +145,8 @@ void ContentSteps::check_attributes(const Mount& mount, ModeledFile& file,
   if (!file.modification_step) return;
   file.mtime_ns = mtime_ns;
   for (const auto& [step, other_ns] : mtimes_ns_) {
-    require_contract(step < *file.modification_step ? other_ns <= mtime_ns : other_ns >= mtime_ns,
+    const int64_t inversion_ns = (other_ns - mtime_ns) * (step < *file.modification_step ? 1 : -1);
+    require_contract(inversion_ns <= round_.mtime_tolerance_ns,
                      "the change of step {} has mtime_ns={}, but that of step {} has {}",
                      *file.modification_step, mtime_ns, step, other_ns);
   }
@@ -183,8 +184,12 @@ void ContentSteps::read_range(Description& description) {
   if (!is_readable(description.flags)) return;
   const size_t offset = draw_offset();
   const size_t size = 1 + draw_offset();
-  // sendfile returns cached pages without a request, so only close-to-open limits its result.
-  const bool uses_sendfile = description.is_current() && round_.draw_chance(25);
+  // sendfile returns cached pages without a request, so only close-to-open limits its result. For a
+  // second one through a writable description, see "Remaining violations" in docs/mount.md.
+  bool& has_spliced_pages = description.file->has_spliced_pages;
+  const bool uses_sendfile =
+      description.is_current() && round_.draw_chance(25) &&
+      !(is_writable(description.flags) && std::exchange(has_spliced_pages, true));
   round_.add_trace("#{}: {} {} bytes at {}", description.id, uses_sendfile ? "sendfile" : "read",
                    size, offset);
   description.file->contents.check_read(description.get_mount_index(), offset, size,

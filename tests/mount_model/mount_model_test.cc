@@ -19,7 +19,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr uint32_t kServerCount = 3;
 constexpr size_t kMaxViolationCount = 20;
-constexpr size_t kPrintedTraceSize = 60;
 constexpr std::chrono::minutes kRoundTimeout{10};
 
 struct Options {
@@ -27,6 +26,8 @@ struct Options {
   uint64_t seconds = 4;
   uint64_t session_timeout_s = 5;
   uint64_t fault_interval_ms = 1000;
+  int64_t mtime_tolerance_ms = 0;
+  std::vector<std::string> mount_options;
   std::vector<std::string> storage;
   std::vector<std::string> workloads;
   std::optional<uint64_t> round;
@@ -78,6 +79,8 @@ class MountModelTest : public ClusterTest {
                          fs::path(options.storage[index]) / name,
                          "--session-timeout",
                          std::to_string(options.session_timeout_s)};
+      for (const std::string& option : options.mount_options)
+        commands[index].insert(commands[index].end(), {"-o", option});
     }
     mounts_.emplace(get_scratch().get_path(), commands);
     for (const Workload& workload : workloads_)
@@ -121,7 +124,8 @@ class MountModelTest : public ClusterTest {
     for (uint64_t index = options.round.value_or(0);
          violation_count_ < kMaxViolationCount && !is_stopping_; ++index) {
       Round round{*mounts_, fs::path(workload.name) / std::to_string(index),
-                  make_generator(workload.name, options.round.value_or(index))};
+                  make_generator(workload.name, options.round.value_or(index)),
+                  options.mtime_tolerance_ms * kMillisecond};
       try {
         const MountPointer mount = round.draw_mount();
         const fs::path directory = mount->root / round.directory;
@@ -142,10 +146,9 @@ class MountModelTest : public ClusterTest {
 
   void report_violation(const Round& round, const Violation& violation) {
     ++violation_count_;
-    const size_t size = std::min(round.trace.size(), kPrintedTraceSize);
     ADD_FAILURE() << fmt::format("violation in round {} of seed {}: {}\n  {}",
                                  round.directory.native(), options.seed, violation.what(),
-                                 fmt::join(round.trace.end() - size, round.trace.end(), "\n  "));
+                                 fmt::join(round.trace, "\n  "));
   }
 
   void move_directories() {
@@ -184,7 +187,9 @@ class MountModelTest : public ClusterTest {
       sleep_randomly();
       crash_server(random() % kServerCount);
       sleep_randomly();
-      ++cycle_count;
+      // Shows the progress of a long run.
+      if (++cycle_count % 10 == 0) fmt::print("cycle_count={}\n", cycle_count);
+      std::fflush(stdout);
     } while (Clock::now() < deadline && violation_count_ < kMaxViolationCount);
     fmt::print("mount_crash_count={0} server_crash_count={0}\n", cycle_count);
   }
@@ -220,6 +225,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--storage", options.storage, "One shared directory, as each mount reaches it")
       ->expected(kMountCount)
       ->check(CLI::ExistingDirectory);
+  app.add_option("--mount-option", options.mount_options, "For `canopy mount -o`");
+  app.add_option("--mtime-tolerance-ms", options.mtime_tolerance_ms, "Of the order of mtimes");
   app.add_option("--session-timeout", options.session_timeout_s, "Of the mounts, in seconds");
   app.add_option("--fault-interval-ms", options.fault_interval_ms, "Mean; 0 disables crashes");
   app.add_option("--workload", options.workloads, "The default is all")

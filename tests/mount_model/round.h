@@ -31,6 +31,7 @@ struct Round {
   const MountPair& mounts;
   std::filesystem::path directory;  // Relative to the root of a mount.
   std::mt19937_64 random;
+  int64_t mtime_tolerance_ns = 0;
   std::vector<std::string> trace;
 };
 

@@ -18,14 +18,57 @@ The first three were rejected on paper, not built.
    Later lookups of that thread consume the results if directory and name match. Chosen: the path is only a prediction, cold paths cost one request too, and working
    directories and descriptors need no special case.
 
-A result could reach a later call only if the kernel abandons a walk without a request, as at a nested mount point, and the thread's very next request, within 10 ms,
-continues at that directory and name.
+That design let a result answer the thread's next request within 10 ms, on the guess that the kernel abandons a walk only at a nested mount point. The guess was wrong:
+`open("parent/file/", O_CREAT)` and an `unlink` on a read-only mount also end before the last lookup. A later `stat` then got the leftover in 25 and 50 of 50 rounds.
 
-The system call also tells whether the lookup of a FIFO belongs to an `open`. Without `default_permissions` nothing else would check a FIFO's mode.
+## Binding a result to its system call
+
+The mount now needs `default_permissions` ([mount-permissions.md](mount-permissions.md)), so a getattr of the directory precedes each lookup.
+
+| Option | Outcome |
+| --- | --- |
+| Compare `/proc/TID/syscall` before each use | Confuses two calls with the same registers and path, as in a polling loop. |
+| Also require the predicted order of requests | Fails after an abandoned walk if `dup2` or an outer symlink makes an identical call start in the middle of the old path. |
+| A counter that shows a return to user mode | There is none: context switches and CPU time do not show it. |
+| Leases | Right, but they make writers wait, and depend on clocks. |
+| Discard the results at the one request with which every call starts (chosen) | That request is the getattr of the directory where the path enters the mount. |
+
+The mount finds that directory, the entry, by resolving the outer part of the path from `/proc/TID/root`, `cwd` or `fd` with `RESOLVE_CACHED`, which never waits for a file system.
+A request uses a result only if the system call and the entry are unchanged, and it is not a getattr of the entry. Its own call has then sent such a getattr, which fetched the result.
+No timer remains. What is left is a program that races with itself: a second thread must switch the call's working directory or buffer away and back while the call runs.
+
+The same resolution solves a second problem. A permission check and a `stat` send the same getattr, but only the `stat` needs a directory's times, which are gathered from all of
+its shards. The earlier guess of where the mount starts, by the first matching name, is wrong for `/data/current`, a symlink to `/mnt/data`.
+
+- **Wrong guess:** a getattr is not the last one if a predicted lookup in that directory follows. `stat("/mnt/outputs/..")` ends at its entry, which looks like a new call, and returned
+  an old mtime. A `stat` now resolves its whole path at the first request, and gathers times for its target only.
+- **Unbounded wait.** `/proc/TID/syscall` says "running" until the caller sleeps, which an asynchronous caller never does. The mount gives up after 200 reads, and fetches each component.
+
+Requests to the cluster per call, counted by the server over 200 calls. Paths have ten components; the calls marked "at" have one, and a directory descriptor.
+
+| Call | 0.1 | Now | 0.1 without `CAP_SYS_PTRACE` | Now without it |
+| --- | --- | --- | --- | --- |
+| `stat`, `open` | 1 | 1 | 11 | 21 |
+| `stat` through a relative symlink, or with one `..` | 2 | 2 | 12 | 23, 24 |
+| `stat` through an absolute symlink | 2 | 3 | 13 | 25 |
+| `fstatat` | 1 | 1 | 2 | 3 |
+| `chmod` | 2 | 2 | 11 | 21 |
+| `mkdir` | 2 | 2 | 11 | 22 |
+| `mkdirat`, `unlinkat` | 2 | 3 | 2 | 4 |
+| `rename` | 3 | 4 | 21 | 43 |
+| `renameat` | 3 | 6 | 3 | 7 |
+
+The additional requests are getattrs of the entry in the middle of a call, such as the check of the write permission. They cannot be told from the start of an identical call.
+The kernel also sends twice as many requests to the mount per component; that time was not measured.
+
+## Listings
+
+An offset is 62 bits of the name hash, so a reply that ended between two names with one hash skipped the rest of them: 2,339 of 20,000 were listed. Counting positions instead would repeat or
+skip names when entries are removed. An offset between such names is now an index into a table of the open directory, which holds the last name. Other listings need no state.
 
 ## Cost
 
-These are the first measurements; [mount-latency.md](mount-latency.md) continues them.
+These are the first measurements, without `default_permissions`; [mount-latency.md](mount-latency.md) continues them.
 
 Each component is still a round trip from the kernel to the mount process. A Snakemake variant-calling pipeline causes about 35,000 reads in that process.
 

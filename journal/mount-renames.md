@@ -32,7 +32,7 @@ used a mount in a PID namespace of its own, for which every caller is thread 0 (
 4. Removed with the anonymous callers, for which a node kept one name. Hard links shared the node that was opened, until a lookup found that only the ctime had changed.
 5. All opens of a file use one node, so mappings stay coherent. An open through another node fails with ESTALE, and the kernel's retry gets the open one.
 6. A rename fails without a request if one name's dentry is above the other's, which is outdated after another mount has moved an open directory. The mount
-   compares that distance with the cluster's, and if it differs gives the ancestor a new node and answers ESTALE. This needs `/proc`, to recognize the rename.
+   compares that distance with the cluster's, and if it differs gives the ancestor a new node and answers ESTALE. It first needed `/proc` to recognize the rename; see [below](#with-default_permissions).
    Its first versions let ESTALE reach the caller: in a `link`, at an earlier component with the destination's name, and after a lookup of the thread's previous call.
    After a move of rule 2 that the thread did not confirm, the dentry may be below either parent, so the search follows both. A wrong guess costs the rename's one retry.
    If the comparison fails (EACCES, or a removed directory), the cluster decides too; see [findings 16 to 18](independent-check.md#fourth-check-the-last-mount-fix).
@@ -86,6 +86,21 @@ Rule 6 cannot work without the caller's system call. When a rename looks up its 
 destination, only ESTALE helps, and the mount cannot tell whether that call still has a retry; the first versions of rule 6 show the result.
 
 In Linux 6.12, `fuse_dentry_revalidate` also drops a dentry after EACCES, so one user's refused lookup should make `getcwd` fail for another user in that directory. On Linux 7.3 it did not.
+
+## With `default_permissions`
+
+The kernel now sends a getattr before each component, which changed three results above.
+
+- **Rule 6 needs no `/proc`.** Only `do_renameat2` looks up two names without a permission check between them. So the rule also holds for io_uring and for callers that the mount may not trace,
+  and its tests run with both kinds of mount. Rule 1 applies only to such a pair too.
+- **`..` can be repaired.** `may_lookup` sends a getattr of the directory before `follow_dotdot`. If the predicted path ascends, the mount compares each dentry's parent with the cluster's,
+  at one request per level. On a mismatch, a thread of the mount looks up the directory's new path, which moves the dentry by rule 2. It finds
+  the names by listing the parents; the guess that a handle has a directory's name holds only until its first rename. If that fails, the call gets ESTALE, not the old parent.
+  Without the prediction, that getattr looks like every other. Comparing at each of them would add a lookup by the mount to any call of any process in a moved directory; not built.
+- **`getcwd` cannot be repaired**, because it sends no request (`fs/d_path.c`). It is right again after such a lookup.
+
+The order of a rename's errors remains. `vfs_rename` reports EISDIR or ENOTDIR from `may_delete` before it calls the file system, and outdated dentries can hide the ancestor for which ext4 reports ENOTEMPTY.
+The mount could fail the second lookup, but no request has told it the flags, and with `RENAME_EXCHANGE` that rename is valid or has another error. POSIX permits either error.
 
 ## Tests
 

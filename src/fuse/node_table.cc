@@ -116,6 +116,13 @@ void NodeTable::supersede_node(NodeId node) {
   if (nodes_.contains(node)) set_name(node, {});
 }
 
+std::array<NodeId, 2> NodeTable::list_possible_parents(NodeId directory) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(directory);
+  if (entry == nodes_.end()) return {};
+  return {entry->second.unconfirmed_parent, entry->second.last_parent};
+}
+
 NodeId NodeTable::find_named_node(const EntryName& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = names_.find(name);

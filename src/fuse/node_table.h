@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <span>
@@ -78,6 +79,8 @@ class NodeTable {
   // Makes the next lookup of this directory yield a new node.
   void supersede_node(NodeId node);
 
+  // The nodes below one of which the dentry of a directory is; 0 stands for none.
+  std::array<NodeId, 2> list_possible_parents(NodeId directory) const;
   // The node that was last given `name`, or 0.
   NodeId find_named_node(const EntryName& name) const;
 

@@ -297,5 +297,28 @@ TEST_F(MountTest, WorkingDirectoryFollowsRemoteMoveAfterLookupOfNewPath) {
             "outputs\n" + (first / "done/job/outputs\n").native());
 }
 
+TEST_F(MountTest, DotDotFollowsRemoteMoveOfWorkingDirectoryOrItsAncestor) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  for (const char* name : {"queued/job/outputs", "running", "done"})
+    fs::create_directories(first / name);
+  EXPECT_EQ(run_script(first / "queued/job/outputs", fmt::format(R"(
+    mv {0}/queued/job {0}/running; touch ../../started; /bin/pwd -P
+    mv {0}/running/job/outputs {0}/done; mkdir ../finished; /bin/pwd -P)",
+                                                                 second.native())),
+            fmt::format("{0}/running/job/outputs\n{0}/done/outputs\n", first.native()));
+  EXPECT_EQ(run_script(second, "ls -d */*"),
+            "done/finished\ndone/outputs\nrunning/job\nrunning/started\n");
+}
+
+TEST_F(MountTest, DotDotFailsInDirectoryThatHasLeftTheMountedSubtree) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  fs::create_directories(first / "project/queued/job");
+  const fs::path project = add_mount("project", {"-o", "subtree=/project"});
+  const FileDescriptor job = open_file(project / "queued/job", O_PATH);
+  fs::rename(first / "project/queued/job", first / "job");
+  EXPECT_EQ(get_errno(mkdirat(job.get(), "../outputs", 0755)), ENOENT);
+  EXPECT_TRUE(fs::is_empty(first / "project/queued"));
+}
+
 }  // namespace
 }  // namespace canopy

@@ -25,6 +25,7 @@ Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inod
 }
 
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
+  if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
   ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
                                                : report_description_size(request, info));
   return request.send_attributes(convert_attributes(attributes));

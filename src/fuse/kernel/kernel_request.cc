@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
+#include "fuse/kernel/parent_dentries.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -101,7 +104,9 @@ const Credentials& KernelRequest::get_user() {
 
 Credentials KernelRequest::make_approved_user() const {
   Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
-  if (!is_root(user)) user.approval.emplace();
+  // Root squash must not stop the lookups of update_parent_dentries.
+  if (!is_root(user) || (file_system.squashes_root && tgkill(getpid(), get_thread(), 0) == 0))
+    user.approval.emplace();
   if (file_system.squashes_root) squash_root(user);
   return user;
 }
@@ -153,14 +158,25 @@ Status KernelRequest::set_attributes(uint64_t inode_number, Request request) {
   return file_system.files.set_attributes(*this, inode_number, std::move(request));
 }
 
-Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
-  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
-  return use_prefetch([&](PathPrefetch& prefetch) -> Result<Attributes> {
-    if (prefetch.begin_getattr(*this, inode.attributes.inode_number)) {
+Status KernelRequest::begin_getattr(uint64_t inode_number) {
+  const uint64_t reported_number = file_system.inodes.find_attributes(inode_number).inode_number;
+  return use_prefetch([&](PathPrefetch& prefetch) -> Status {
+    if (prefetch.begin_getattr(*this, reported_number)) {
       nodes.begin_permission_check(get_thread(), node);
     } else {
       nodes.begin_other_request(get_thread(), node);
     }
+    for (const InnerPath& path : prefetch.get_paths()) {
+      if (path.directory == reported_number)
+        RETURN_IF_ERROR(update_parent_dentries(*this, path.path));
+    }
+    return {};
+  });
+}
+
+Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
+  ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
+  return use_prefetch([&](PathPrefetch& prefetch) -> Result<Attributes> {
     ASSIGN_OR_RETURN(prefetched, prefetch.find_attributes(*this, inode));
     if (!prefetched)
       return refresh_inode(inode_number,

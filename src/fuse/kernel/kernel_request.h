@@ -18,6 +18,7 @@ struct KernelConnection {
   FileSystem& file_system;
   fuse_session* session = nullptr;
   uint64_t features = 0;  // The enabled KernelFeature bits.
+  std::string mount_point;
   dev_t device = 0;
   NodeTable nodes;
   PathPrefetchTable prefetches;
@@ -63,6 +64,8 @@ class KernelRequest : public Caller, public PageCache {
   // Executes a kStat or kSetattr, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
+  // Must precede fetch_attributes. Fails as update_parent_dentries does.
+  Status begin_getattr(uint64_t inode_number);
   // For a getattr without a description: returns attributes that were current during the caller's
   // system call, which may need no request. The InodeTable then has them, or later ones.
   Result<Attributes> fetch_attributes(uint64_t inode_number);

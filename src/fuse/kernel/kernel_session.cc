@@ -69,6 +69,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
       session,
       kRequestedFeatures |
           (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
+  connection.mount_point = options.mount_point;
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device);
   on_mounted();

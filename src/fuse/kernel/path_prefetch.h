@@ -38,6 +38,8 @@ class PathPrefetch {
   // Must precede every getattr that is not on an open file. Returns whether the system call equals
   // that of the thread's previous getattr.
   bool begin_getattr(const KernelRequest& request, uint64_t inode_number);
+  // The paths of the system call, up to the first that is unknown or outside the mount.
+  const std::vector<InnerPath>& get_paths() const { return paths_; }
   // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
   // changes to its entries only if the system call does not return them.
   Result<std::optional<Attributes>> find_attributes(KernelRequest& request,

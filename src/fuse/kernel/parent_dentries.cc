@@ -1,0 +1,115 @@
+#include "fuse/kernel/parent_dentries.h"
+
+#include <future>
+#include <thread>
+
+#include "model/key.h"
+#include "model/record.h"
+
+namespace canopy::fuse {
+namespace {
+
+// The lookup waits for the reply to the current request if its caller has locked a directory.
+constexpr int kMaxLookupPollCount = 100;
+// The directory may move again meanwhile.
+constexpr int kMaxAttemptCount = 4;
+
+// How many levels `path` ascends above its start, if it has no symlink.
+int count_ascended_levels(std::string path) {
+  int depth = 0;
+  int level_count = 0;
+  while (!path.empty()) {
+    const std::string name = take_component(path);
+    if (name != "." && !name.empty()) depth += name == ".." ? -1 : 1;
+    level_count = std::max(level_count, -depth);
+  }
+  return level_count;
+}
+
+Result<Response> fetch_directory(KernelRequest& request, const Handle& base, const char* path) {
+  return request.execute_as_caller({Operation::kStat, {base, path}, {}, kSkipDirectoryTimes});
+}
+
+// The address of a directory has its name only until its first rename.
+Result<std::string> fetch_name(KernelRequest& request, const Handle& parent,
+                               const InodeAddress& directory) {
+  const KeyParts key = split_record_key(directory.key);
+  if (key.kind == KeyKind::kEntry) return std::string(key.suffix);
+  Request listing{Operation::kReaddir, {parent, {}}};
+  do {
+    ASSIGN_OR_RETURN(page, request.execute_as_caller(listing));
+    for (DirectoryEntry& entry : page.entries) {
+      if (entry.inode_number == directory.inode_number) return std::move(entry.name);
+    }
+    listing.cookie = page.next_cookie;
+  } while (listing.cookie != 0);
+  return Status{ESTALE};
+}
+
+// The path of `directory` below the root of the mount. Fails with ENOENT if it has none.
+Result<std::string> fetch_path(KernelRequest& request, const Handle& directory) {
+  ASSIGN_OR_RETURN(root, request.file_system.inodes.find_inode(kRootInodeNumber));
+  ASSIGN_OR_RETURN(current, fetch_directory(request, directory, ""));
+  std::string path;
+  while (current.attributes.inode_number != root.attributes.inode_number) {
+    const std::optional<InodeAddress> address = decode_handle(current.handle);
+    if (!address || address->inode_number == kRootInodeNumber) return Status{ENOENT};
+    if (path.size() >= kMaxPathSize) return Status{ESTALE};
+    ASSIGN_OR_RETURN(parent, fetch_directory(request, current.handle, ".."));
+    ASSIGN_OR_RETURN(name, fetch_name(request, parent.handle, *address));
+    path.insert(0, "/" + name);
+    current = std::move(parent);
+  }
+  return path;
+}
+
+Status look_up_path(KernelRequest& request, const std::string& path) {
+  std::packaged_task<void()> lookup([path = get_connection(request.native).mount_point + path] {
+    struct stat attributes {};
+    lstat(path.c_str(), &attributes);
+  });
+  const std::future<void> result = lookup.get_future();
+  try {
+    std::thread(std::move(lookup)).detach();
+  } catch (const std::system_error&) {
+    return {ENOMEM};
+  }
+  for (int count = 0; count < kMaxLookupPollCount; ++count) {
+    if (result.wait_for(kInterruptPollInterval) == std::future_status::ready) return {};
+    if (request.is_interrupted(/*is_repeatable=*/true)) return {EINTR};
+  }
+  return {ESTALE};
+}
+
+// Returns the node of the directory's parent, or 0 if the directory has been removed.
+Result<NodeId> update_parent_dentry(KernelRequest& request, NodeId node) {
+  const InodeTable& inodes = request.file_system.inodes;
+  ASSIGN_OR_RETURN(directory, inodes.find_inode(request.nodes.get_inode_number(node)));
+  for (int attempt = 1;; ++attempt) {
+    Result<Response> parent = fetch_directory(request, directory.handle, "..");
+    const int error = parent.get_status().error;
+    if (error == ESTALE || error == ENOENT) return NodeId{0};
+    RETURN_IF_ERROR(parent.get_status());
+    for (const NodeId candidate : request.nodes.list_possible_parents(node)) {
+      const Attributes cached = inodes.find_attributes(request.nodes.get_inode_number(candidate));
+      if (cached.inode_number == parent.get_value().attributes.inode_number) return candidate;
+    }
+    if (attempt == kMaxAttemptCount) return Status{ESTALE};
+    ASSIGN_OR_RETURN(path, fetch_path(request, directory.handle));
+    RETURN_IF_ERROR(look_up_path(request, path));
+  }
+}
+
+}  // namespace
+
+Status update_parent_dentries(KernelRequest& request, std::string path) {
+  NodeId node = request.node;
+  for (int count = count_ascended_levels(std::move(path));
+       count > 0 && node != 0 && node != kRootNode; --count) {
+    ASSIGN_OR_RETURN(parent, update_parent_dentry(request, node));
+    node = parent;
+  }
+  return {};
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,14 @@
+// Keeps ".." right in an open or working directory that another mount has moved.
+#pragma once
+
+#include "fuse/kernel/kernel_request.h"
+
+namespace canopy::fuse {
+
+// The kernel resolves ".." through its dentries, and only a lookup of a directory's new path moves
+// its dentry. This makes that lookup for each outdated dentry that `path` ascends from, starting at
+// `request.node`. Fails with ESTALE if the kernel does not move one, and with ENOENT if a directory
+// has left the mounted subtree.
+Status update_parent_dentries(KernelRequest& request, std::string path);
+
+}  // namespace canopy::fuse

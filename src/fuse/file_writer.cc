@@ -70,8 +70,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user,
 
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
   const MountServices& services = calls_.services;
-  const Nanoseconds time_ns =
-      services.inodes.issue_time(services.session.get_clock().get_wall_ns());
+  const Nanoseconds time_ns = services.inodes.issue_time(services.session.get_cluster_time_ns());
   if (services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
   const std::lock_guard lock(mutex_);
   ++change_count_;

@@ -1,6 +1,7 @@
 // A mount's entry in the session table.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
@@ -20,7 +21,8 @@ class Session {
         data_directory_id_(data_directory_id) {}
 
   Nanoseconds get_renewal_interval_ns() const { return std::min(timeout_ns_ / 8, 4 * kSecond); }
-  const Clock& get_clock() const { return clock_; }
+  // This host's wall time, corrected if the last renewal has shown that it is not the cluster's.
+  Nanoseconds get_cluster_time_ns() const { return clock_.get_wall_ns() + clock_offset_ns_; }
   // The result of the last renewal.
   SessionStatus get_status() const;
 
@@ -40,6 +42,7 @@ class Session {
   const Clock& clock_;
   const Nanoseconds timeout_ns_;
   const uint64_t data_directory_id_;
+  std::atomic<Nanoseconds> clock_offset_ns_ = 0;
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable renewed_;

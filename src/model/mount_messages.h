@@ -34,9 +34,10 @@ struct SessionStatus {
   uint64_t sequence = 0;  // Every renewal raises it.
   uint64_t min_acknowledged_sequence = 0;
   bool is_oldest = false;
+  Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
-                         min_acknowledged_sequence, is_oldest)
+                         min_acknowledged_sequence, is_oldest, time_ns)
 
 struct CloseSession {
   SessionId session = 0;

@@ -61,6 +61,27 @@ TEST_F(SettlementTest, MtimeIsThatOfTheWrite) {
   EXPECT_LT(fetch_attributes("/a/f").mtime_ns, later_ns);
 }
 
+TEST_F(SettlementTest, MtimeIgnoresWrongClockOfTheMountsHost) {
+  for (const Nanoseconds shift_ns : {-100 * kSecond, 100 * kSecond}) {
+    SimulatedClient& client = add_client();
+    client.get_host().shift_wall_clock(shift_ns);
+    SimulatedMount mount{*this, client, data};
+    const std::string path = fmt::format("/a/{}", shift_ns);
+    const auto file = require_value(mount.create_empty_file(path));
+    const auto pause_and_create = [&](const std::string& name) {
+      run_for(kSessionTimeout / 16);
+      return require_success(make_create(path + name)).attributes.mtime_ns;
+    };
+    const Nanoseconds earlier_ns = pause_and_create("earlier");
+    run_for(kSessionTimeout / 16);
+    ASSERT_EQ(mount.write_text(*file, "text").error, 0);
+    const Nanoseconds later_ns = pause_and_create("later");
+    close_file(mount, file);
+    EXPECT_GT(fetch_attributes(path).mtime_ns, earlier_ns);
+    EXPECT_LT(fetch_attributes(path).mtime_ns, later_ns);
+  }
+}
+
 TEST_F(SettlementTest, FirstStatFixesTheTimesOfAWrite) {
   for (SimulatedMount* observer : {&first, &second}) {
     const std::string path = observer == &first ? "/a/local" : "/a/remote";

@@ -93,7 +93,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
 
   ASSIGN_OR_RETURN(renewed, make_renewed_session(execution, header, call));
   SessionStatus result{renewed.id, header.data_directory_id, header.sequence, header.sequence,
-                       true};
+                       true,       execution.get_time_ns()};
   for (uint64_t index = 1; index <= kBucketCount; ++index) {
     ASSIGN_OR_RETURN(bucket, read_table_record<Bucket>(execution, index));
     std::erase_if(bucket, [&](const Session& session) { return session.id == renewed.id; });

@@ -50,6 +50,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 - [The latency of a call through a mount](mount-latency.md)
 - [Path lookups through a mount](mount-lookups.md)
+- [Who checks permissions on a mount](mount-permissions.md)
+- [Two mounts against a model](mount-model-test.md)
 - [The page cache of a growing or mapped file](mount-page-cache.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)

@@ -1,0 +1,34 @@
+# Two mounts against a model
+
+## Problem
+
+Five rounds of scripted tests of the page cache each found another fault. The simulator has no kernel, so it cannot find them. The redesign of file contents needed a test that was derived from the contract, not from the code.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Repeat each call on ext4, and compare | Too strict: close-to-open permits old bytes. It also has no answer after a crash. |
+| Record a concurrent history, and search for a linearization | Contents are not linearizable across mounts, and the search over bytes has no useful bound. |
+| One caller with a list of versions, and concurrent workloads whose data describes itself (chosen) | Exact where the contract is, and a violation comes with the calls that led to it. |
+
+The single caller changes a file only through a mount that must see its latest version, except for appends. Otherwise the contract leaves the result open. Reads and `stat` go through any mount.
+After a crash, the model accepts any mix of the versions since the last `close`, sync or unlock, and then requires that the observed one persists.
+
+## Traps
+
+- A call on a killed mount may take effect later. A round ends if an interrupted change of names is not visible yet, and a writer stops after an interrupted rename.
+- A mapping of a killed mount raises SIGBUS. Copying through a memfd turns that into EFAULT.
+- Each run of a mount has its own mount point, so that a call during the restart cannot reach the next one unnoticed.
+- The first report had the last 60 calls. An inversion of mtimes shows hundreds of calls later, so it now has the whole round.
+
+## What it does not check
+
+It does not pause a mount, cut a network or lose a host's cache, so no session of a live mount expires, and `fsync` is as strong as `close`. It makes no call that `docs/mount.md` lists
+as a remaining violation, except for reads of a growing file. On NFS it allows 20 ms in the order of mtimes, for the documented error of up to 10 ms.
+
+## Results
+
+- **0.1** on ext4 reached the limit of 20 violations within seconds: access against the mode, a `stat` that found an unlinked name, mtimes in the wrong order, an outdated size, and `fallocate`.
+- **An early build of the redesign** inverted mtimes by 1 to 5 ms in 5 of 57 rounds; the earlier write had a tick of the kernel's coarse clock.
+- **In an emulated guest** the cluster never started. Repeated requests to a slow etcd each opened a TLS connection, and etcd did nothing but handshakes.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace canopy {
 
@@ -24,6 +25,10 @@ void AdminCallTracker::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
   status_calls_[call_id] = {node, deadline_ns, std::move(callback)};
   next_scan_ns_ = std::min(next_scan_ns_, deadline_ns);
+  send_status_request(call_id, node);
+}
+
+void AdminCallTracker::send_status_request(uint64_t call_id, NodeId node) {
   network_.send(node, TrafficClass::kClient,
                 encode(MessageType::kServerStatusRequest, call_id, ServerStatusRequest{}));
 }
@@ -81,6 +86,19 @@ void AdminCallTracker::handle_disconnect(NodeId node, std::string_view cause) {
   }
 }
 
+void AdminCallTracker::handle_lost_messages(ServerId server) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (auto& [call_id, call] : admin_calls_) {
+    if (call.server == server) schedule_transmission(call, now_ns);
+  }
+  for (auto& [call_id, call] : status_calls_) {
+    if (call.node != make_server_node(server)) continue;
+    // A relayed status reports a broken link, so a slow handshake gets time to finish.
+    call.transmit_ns = std::midpoint(now_ns, call.deadline_ns);
+    next_scan_ns_ = std::min(next_scan_ns_, call.transmit_ns);
+  }
+}
+
 void AdminCallTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
   for (auto& [call_id, call] : admin_calls_) {
     if (std::binary_search(shards.begin(), shards.end(), call.shard)) {
@@ -113,7 +131,12 @@ void AdminCallTracker::scan_status_calls(Nanoseconds now_ns) {
       position->second.callback(std::nullopt);
       position = status_calls_.erase(position);
     } else {
-      next_scan_ns_ = std::min(next_scan_ns_, position->second.deadline_ns);
+      StatusCall& call = position->second;
+      if (now_ns >= call.transmit_ns) {
+        call.transmit_ns = kNoDeadline;
+        send_status_request(position->first, call.node);
+      }
+      next_scan_ns_ = std::min({next_scan_ns_, call.deadline_ns, call.transmit_ns});
       ++position;
     }
   }

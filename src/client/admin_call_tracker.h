@@ -31,6 +31,8 @@ class AdminCallTracker {
   void handle_admin_reply(Decoder& decoder);
   void handle_server_status(Decoder& decoder);
   void handle_disconnect(NodeId node, std::string_view cause);
+  // What was sent to `server` has to be repeated, and now has another route.
+  void handle_lost_messages(ServerId server);
   // `shards` is sorted.
   void handle_epoch_changes(const std::vector<ShardId>& shards);
   void run_timers(Nanoseconds now_ns);
@@ -51,8 +53,10 @@ class AdminCallTracker {
     NodeId node;
     Nanoseconds deadline_ns = 0;
     StatusCallback callback;
+    Nanoseconds transmit_ns = kNoDeadline;  // Of a repetition.
   };
 
+  void send_status_request(uint64_t call_id, NodeId node);
   void send_attempt(AdminCall& call, Nanoseconds now_ns);
   void schedule_transmission(AdminCall& call, Nanoseconds transmit_ns);
   void schedule_retry(AdminCall& call, std::string_view failure);

@@ -7,6 +7,7 @@
 #include "client/admin_call_tracker.h"
 #include "client/attribute_completion.h"
 #include "client/hint_subscriber.h"
+#include "client/relaying_network.h"
 #include "client/request_tracker.h"
 
 namespace canopy {
@@ -18,9 +19,10 @@ struct ClientCore::State {
       : clock(process_clock),
         settings(client_settings),
         subscriber(settings, network),
-        hint_subscriber(subscriber.get_map(), network, ~settings.random_seed),
-        requests(settings, clock, network, subscriber, retry_policy),
-        admin_calls(settings, clock, network, subscriber, retry_policy),
+        relays(subscriber.get_map(), clock, network),
+        hint_subscriber(subscriber.get_map(), relays, ~settings.random_seed),
+        requests(settings, clock, relays, subscriber, retry_policy),
+        admin_calls(settings, clock, relays, subscriber, retry_policy),
         controller_caller(settings.controller_count, network) {}
 
   void handle_epoch_changes(const std::vector<ShardId>& changed_shards) {
@@ -31,10 +33,24 @@ struct ClientCore::State {
     admin_calls.handle_epoch_changes(changed_shards);
   }
 
+  // Repeats what was sent to `server`.
+  void handle_lost_messages(ServerId server) {
+    requests.handle_disconnect(server);
+    admin_calls.handle_lost_messages(server);
+  }
+
+  // `relay` has passed on that the replies of `server` do not arrive.
+  void handle_lost_replies(NodeId relay, ServerId server) {
+    if (relay.kind != NodeKind::kServer || server >= subscriber.get_map().servers.size()) return;
+    relays.mark_broken(server);
+    handle_lost_messages(static_cast<ServerId>(relay.index));
+  }
+
   const Clock& clock;
   const ClientSettings settings;
   RetryPolicy retry_policy;
   ClusterMapSubscriber subscriber;
+  RelayingNetwork relays;
   HintSubscriber hint_subscriber;
   RequestTracker requests;
   AdminCallTracker admin_calls;
@@ -85,8 +101,13 @@ const ClusterMap& ClientCore::get_cluster_map() const { return state_->subscribe
 const ClientCounters& ClientCore::get_counters() const { return state_->requests.get_counters(); }
 
 void ClientCore::handle_message(const Peer& sender, std::string_view message) {
+  if (sender.node.kind == NodeKind::kServer) state_->relays.record_input(sender.node.index);
   Decoder decoder(message);
   switch (const auto type = decoder.read<MessageType>()) {
+    case MessageType::kLinkPing:
+      return;
+    case MessageType::kRepliesLost:
+      return state_->handle_lost_replies(sender.node, decoder.read<ServerId>());
     case MessageType::kClientReply:
       return state_->requests.handle_reply(decoder);
     case MessageType::kPushedHints:
@@ -114,12 +135,17 @@ void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
   state_->subscriber.handle_disconnect(node, state_->clock.get_monotonic_ns());
   state_->controller_caller.handle_disconnect(node, cause);
   state_->admin_calls.handle_disconnect(node, cause);
-  if (node.kind == NodeKind::kServer)
-    state_->requests.handle_disconnect(static_cast<ServerId>(node.index));
+  if (node.kind != NodeKind::kServer) return;
+  const auto server = static_cast<ServerId>(node.index);
+  // The requests for a server with a broken link were not on this connection.
+  if (!state_->relays.has_relay(server)) state_->requests.handle_disconnect(server);
+  state_->relays.handle_disconnect(server);
 }
 
 Nanoseconds ClientCore::finish_turn() {
   const Nanoseconds now_ns = state_->clock.get_monotonic_ns();
+  for (const ServerId server : state_->relays.run_timers(now_ns))
+    state_->handle_lost_messages(server);
   state_->admin_calls.run_timers(now_ns);
   state_->requests.run_timers(now_ns);
   state_->subscriber.run_timers(now_ns);
@@ -128,7 +154,7 @@ Nanoseconds ClientCore::finish_turn() {
 
 Nanoseconds ClientCore::get_next_timer_ns() const {
   return std::min({state_->requests.get_next_timer_ns(), state_->admin_calls.get_next_timer_ns(),
-                   state_->subscriber.get_next_timer_ns()});
+                   state_->subscriber.get_next_timer_ns(), state_->relays.get_next_timer_ns()});
 }
 
 }  // namespace canopy

@@ -1,4 +1,5 @@
-// TCP settings that shorten the stalls of a burst. See journal/burst-handoff.md.
+// TCP settings that shorten the stalls of a burst (journal/burst-handoff.md), and TCP's
+// measurements.
 #pragma once
 
 #include "base/ids.h"
@@ -7,6 +8,10 @@ namespace canopy {
 
 // The shortest round trip that the kernel has measured on the connection so far.
 Nanoseconds read_min_round_trip_ns(int descriptor);
+
+// Whether the connection has data that the peer has room for, and has received no acknowledgement
+// for `duration_ns`.
+bool is_connection_stalled(int descriptor, Nanoseconds duration_ns);
 
 // Lowers the minimum retransmission timeout from 200 ms to 50 ms; before Linux 6.15 it does
 // nothing. Call it early, because the timeout decays slowly. Accepted sockets inherit the value.

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "io/random.h"
+#include "io/tcp_options.h"
 
 namespace canopy {
 namespace {
@@ -95,6 +96,13 @@ void TlsNetwork::open_connection(NodeId node, TrafficClass traffic_class) {
 
 bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
   return established_links_.contains(make_link(node, traffic_class)) || node == self_;
+}
+
+bool TlsNetwork::is_stalled(NodeId node, Nanoseconds duration_ns) const {
+  const Link link(node, TrafficClass::kClient);
+  const TlsConnection* connection = find_connection(link);
+  if (connection == nullptr) return attempts_.contains(link);
+  return is_connection_stalled(connection->stream.get_descriptor(), duration_ns);
 }
 
 Nanoseconds TlsNetwork::get_min_round_trip_ns(NodeId server) const {

@@ -62,6 +62,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   void send(NodeId destination, TrafficClass traffic_class, std::string_view message) override;
   void open_connection(NodeId node, TrafficClass traffic_class) override;
   bool is_connected(NodeId node, TrafficClass traffic_class) const override;
+  bool is_stalled(NodeId node, Nanoseconds duration_ns) const override;
   Nanoseconds get_min_round_trip_ns(NodeId server) const override;
   std::string get_client_address(NodeId client) const override;
   void disconnect_client(NodeId client, const std::string& cause) override;

@@ -1,6 +1,7 @@
 // What one server process reports about itself and its replicas. Needs an administrator key.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,13 @@ CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, comm
 
 // A controller answers with one too, in which it sets only `problem`, `map_version` and
 // `dashboard_address`.
+// The server does not reach `peer` directly, and sends through `relay`.
+struct BrokenLink {
+  ServerId peer = 0;
+  ServerId relay = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(BrokenLink, peer, relay)
+
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;
   Nanoseconds busy_ns = 0;  // Clock::get_busy_ns.
@@ -56,10 +64,13 @@ struct ServerStatus {
   bool has_unsaved_revocations = false;  // Some of those in its map are not on its disk yet.
   uint64_t max_entry_bytes = 0;   // Of the log entries that the present replicas have executed.
   std::string dashboard_address;  // Of a controller that serves the dashboard.
+  std::vector<BrokenLink> broken_links;
+  uint64_t relayed_client_count = 0;      // Clients that reach it only through another server.
+  std::optional<ServerId> request_relay;  // Through which the request for this status came.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
                          clock_offset_ns, has_unsaved_revocations, max_entry_bytes,
-                         dashboard_address)
+                         dashboard_address, broken_links, relayed_client_count, request_relay)
 
 }  // namespace canopy

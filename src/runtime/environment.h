@@ -65,6 +65,10 @@ class Network {
   virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
+  // Whether a connection of class kClient is still being opened, or holds data although the peer's
+  // machine has acknowledged nothing for `duration_ns`. The machine of a paused or overloaded
+  // process still acknowledges. Call it `duration_ns` after a `send`.
+  virtual bool is_stalled(NodeId /*node*/, Nanoseconds /*duration_ns*/) const { return false; }
   // In a client, the shortest round trip while it connected to `server`; 0 if it is not connected.
   virtual Nanoseconds get_min_round_trip_ns(NodeId /*server*/) const { return 0; }
   // The "host:port" from which `client` is connected, or empty.

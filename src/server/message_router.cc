@@ -1,5 +1,7 @@
 #include "server/message_router.h"
 
+#include <fmt/core.h>
+
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -8,23 +10,53 @@ void MessageRouter::send_to_shard(ShardId shard, std::string_view message,
                                   TrafficClass traffic_class) {
   if (shard >= map_.shards.size()) return;
   const ServerId primary = map_.shards[shard].primary;
-  if (primary == server_) {
+  if (primary == process_.server) {
     append_encoded(local_messages_, message);
   } else {
-    links_.send_message(primary, traffic_class, message);
+    server_links_.send_message(primary, traffic_class, message);
   }
 }
 
 void MessageRouter::send_to_client(const ClientRoute& route, std::string_view message) {
-  if (route.entry_server == server_ || network_.is_connected(route.client, TrafficClass::kClient)) {
-    network_.send(route.client, TrafficClass::kClient, message);
+  const std::optional<ServerId> relay = client_links_.find_relay(route.client);
+  const bool is_entry_server = route.entry_server == process_.server;
+  if (!relay &&
+      (is_entry_server || process_.network.is_connected(route.client, TrafficClass::kClient))) {
+    process_.network.send(route.client, TrafficClass::kClient, message);
+    if (!is_entry_server) client_links_.record_direct_reply(route);
     return;
   }
   mark_trace_point("server.relay_reply");
   relay_buffer_.clear();
   append_encoded(relay_buffer_, MessageType::kRelayedReply, route.client);
   relay_buffer_.append(message);
-  links_.send_message(route.entry_server, TrafficClass::kShard, relay_buffer_);
+  server_links_.send_message(relay.value_or(route.entry_server), TrafficClass::kShard,
+                             relay_buffer_);
+}
+
+void MessageRouter::relay_message(const RelayedMessage& relayed) {
+  if (relayed.traffic_class != TrafficClass::kShard &&
+      relayed.traffic_class != TrafficClass::kForward) {
+    throw DecodeError(
+        fmt::format("cannot relay traffic class {}", static_cast<int>(relayed.traffic_class)));
+  }
+  if (relayed.destination >= map_.servers.size()) return;  // The sender's map may be newer.
+  mark_trace_point("server.relay_message");
+  process_.links.send_message(relayed.destination, relayed.traffic_class,
+                              encode(MessageType::kRelayed, relayed));
+}
+
+Nanoseconds MessageRouter::check_links() {
+  for (const ClientRoute& route : client_links_.take_stalled_routes()) {
+    mark_trace_point("server.detect_lost_replies");
+    send_to_client(route, encode(MessageType::kRepliesLost, process_.server));
+  }
+  return std::min(server_links_.finish_turn(), client_links_.get_next_check_ns());
+}
+
+void MessageRouter::fill_status(ServerStatus& status) const {
+  status.broken_links = server_links_.list_broken_links();
+  status.relayed_client_count = client_links_.count_relayed_clients();
 }
 
 }  // namespace canopy

@@ -1,35 +1,52 @@
-// Delivers a shard's released output.
+// Delivers a server's messages to shards and clients, around a broken link if necessary.
 #pragma once
 
 #include <string>
 #include <string_view>
 
-#include "model/client_messages.h"
-#include "model/cluster_map.h"
-#include "replication/server_links.h"
+#include "server/client_links.h"
+#include "server/link_monitor.h"
 
 namespace canopy {
 
 // Sends at once; see OutputQueue for the wait that precedes this.
 class MessageRouter {
  public:
-  MessageRouter(ServerId server, const ClusterMap& map, Network& network, ServerLinks& links)
-      : server_(server), map_(map), network_(network), links_(links) {}
+  // See LinkMonitor for `link_timeout_ns`.
+  MessageRouter(Nanoseconds link_timeout_ns, const ClusterMap& map, ProcessContext& process)
+      : map_(map),
+        process_(process),
+        server_links_(link_timeout_ns, map, process),
+        client_links_(process.clock, process.network) {}
+
+  LinkMonitor& get_link_monitor() { return server_links_; }
+  ClientLinks& get_client_links() { return client_links_; }
 
   // `message` is a whole kShardMessages message.
   void send_to_shard(ShardId shard, std::string_view message,
                      TrafficClass traffic_class = TrafficClass::kShard);
   void send_to_client(const ClientRoute& route, std::string_view message);
+  // For a client whose request was addressed to this server.
+  void send_to_client(NodeId client, std::string_view message) {
+    send_to_client({client, process_.server}, message);
+  }
+  // Passes on a message for another server. Throws DecodeError.
+  void relay_message(const RelayedMessage& relayed);
 
   bool has_local_messages() const { return !local_messages_.empty(); }
   // The messages for shards whose primary is this server, each encoded as a string.
   std::string take_local_messages() { return std::exchange(local_messages_, {}); }
 
+  // Returns the monotonic time by which it must be called again.
+  Nanoseconds check_links();
+  // Sets the fields about links.
+  void fill_status(ServerStatus& status) const;
+
  private:
-  ServerId server_;
   const ClusterMap& map_;
-  Network& network_;
-  ServerLinks& links_;
+  ProcessContext& process_;
+  LinkMonitor server_links_;
+  ClientLinks client_links_;
   std::string local_messages_;
   std::string relay_buffer_;
 };

@@ -44,7 +44,7 @@ class Server::Components {
         cluster_clock_(clock, network),
         controller_link_(settings_, clock, network, revocations_),
         publisher_(get_map(), network),
-        router_(settings.server, get_map(), network, process_.links) {
+        router_(settings.link_timeout_ns, get_map(), process_) {
     for (RecoveredReplica& replica :
          log_store_.recover_replicas(settings.cluster_id, settings.server)) {
       add_host(std::move(replica));
@@ -73,6 +73,7 @@ class Server::Components {
     status.map_version = get_map().version;
     status.clock_offset_ns = cluster_clock_.get_local_offset_ns();
     status.has_unsaved_revocations = !revocations_.is_durable();
+    router_.fill_status(status);
     settings_.add_process_usage(status);
     return status;
   }
@@ -89,7 +90,7 @@ class Server::Components {
     Decoder decoder(message);
     const auto type = decoder.read<MessageType>();
     if (sender.role != Role::kServer || sender.node.kind == NodeKind::kClient) {
-      handle_client_message(sender, type, decoder);
+      handle_direct_client_message(sender, type, decoder);
     } else if (sender.node.kind == NodeKind::kServer) {
       handle_server_message(sender, type, decoder);
     } else if (type == MessageType::kControl) {
@@ -118,6 +119,9 @@ class Server::Components {
       controller_link_.check_not_superseded();
     }
     deliver_local_messages();
+    for (const ServerId peer : router_.get_link_monitor().take_rerouted_peers()) {
+      for (const auto& [shard, host] : hosts_) host->handle_route_change(peer);
+    }
 
     Nanoseconds deadline_ns = heartbeat_deadline_ns_;
     for (const auto& [shard, host] : hosts_)
@@ -126,7 +130,8 @@ class Server::Components {
     for (const auto& [shard, host] : hosts_) {
       if (host->get_replica().run_background_work()) deadline_ns = kImmediateDeadline;
     }
-    deadline_ns = std::min({deadline_ns, log_store_.finish_turn(), process_.links.finish_turn()});
+    deadline_ns = std::min({deadline_ns, log_store_.finish_turn(), router_.check_links(),
+                            process_.links.finish_turn()});
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
@@ -151,6 +156,60 @@ class Server::Components {
     return host.get();
   }
 
+  void handle_direct_client_message(const Peer& sender, MessageType type, Decoder& decoder) {
+    if (type == MessageType::kRelayed) {
+      const auto relayed = decoder.read<RelayedMessage>();
+      if (relayed.destination == settings_.server)
+        throw DecodeError("a server is not its own relay");
+      router_.relay_message({sender.node, relayed.destination, TrafficClass::kForward,
+                             relayed.message, sender.role, sender.root});
+    } else if (type == MessageType::kLinkPing) {
+      network_.send(sender.node, TrafficClass::kClient,
+                    encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
+    } else {
+      router_.get_client_links().record_direct_request(sender.node);
+      handle_client_message(sender, type, decoder);
+    }
+  }
+
+  void handle_relayed_message(ServerId relay, const RelayedMessage& relayed) {
+    if (relayed.destination != settings_.server) return router_.relay_message(relayed);
+    Decoder decoder(relayed.message);
+    if (relayed.origin.kind == NodeKind::kServer) {
+      return handle_routed_message(relayed.origin.index, relay, decoder.read<MessageType>(),
+                                   decoder);
+    }
+    mark_trace_point("server.handle_relayed_request");
+    router_.get_client_links().set_relay(relayed.origin, relay);
+    const Peer client{.node = relayed.origin,
+                      .role = relayed.role,
+                      .root = *relayed_roots_.emplace(relayed.root).first};
+    try {
+      const auto type = decoder.read<MessageType>();
+      if (type != MessageType::kSubscribeClusterMap) handle_client_message(client, type, decoder);
+    } catch (const DecodeError&) {
+      // The fault is the client's, so the connection with the relay stays open.
+      mark_trace_point("server.drop_malformed_relayed_message");
+    }
+  }
+
+  // The messages between servers that may come through a relay.
+  void handle_routed_message(ServerId sender, std::optional<ServerId> relay, MessageType type,
+                             Decoder& decoder) {
+    LinkMonitor& monitor = router_.get_link_monitor();
+    if (type == MessageType::kShardMessages) {
+      if (!relay) monitor.record_input(sender);
+      handle_shard_input({make_server_node(sender), Role::kServer}, type, decoder);
+    } else if (type == MessageType::kRelayedReply) {
+      const auto client = decoder.read<NodeId>();
+      network_.send(client, TrafficClass::kClient, decoder.get_remainder());
+    } else if (type == MessageType::kLinkPing) {
+      monitor.handle_ping(sender, relay, decoder.read<LinkPing>());
+    } else {
+      handle_unexpected_type(type, "a server");
+    }
+  }
+
   void handle_client_message(const Peer& sender, MessageType type, Decoder& decoder) {
     const bool is_administrative =
         type == MessageType::kAdminRequest || type == MessageType::kServerStatusRequest;
@@ -158,14 +217,16 @@ class Server::Components {
       if (type == MessageType::kAdminRequest) decoder.read<ShardId>();
       const AdminReply reply = AdminError{
           .message = "this request needs an administrator key, but was made with a client key"};
-      network_.send(sender.node, TrafficClass::kClient,
-                    encode(MessageType::kAdminReply, decoder.read_varint(), reply));
+      router_.send_to_client(sender.node,
+                             encode(MessageType::kAdminReply, decoder.read_varint(), reply));
     } else if (type == MessageType::kClientRequest || type == MessageType::kAdminRequest ||
                type == MessageType::kSubscribeHints) {
       handle_shard_input(sender, type, decoder);
     } else if (type == MessageType::kServerStatusRequest) {
-      network_.send(sender.node, TrafficClass::kClient,
-                    encode(MessageType::kServerStatus, decoder.read_varint(), get_status()));
+      ServerStatus status = get_status();
+      status.request_relay = router_.get_client_links().find_relay(sender.node);
+      router_.send_to_client(sender.node,
+                             encode(MessageType::kServerStatus, decoder.read_varint(), status));
     } else if (type == MessageType::kSubscribeClusterMap) {
       publisher_.add_subscriber(sender.node);
     } else {
@@ -195,22 +256,19 @@ class Server::Components {
         return mark_trace_point("server.ignore_other_incarnation");
       }
       host->get_replica().handle_message(sender.node.index, epoch, message);
-    } else if (type == MessageType::kShardMessages) {
-      handle_shard_input(sender, type, decoder);
     } else if (type == MessageType::kClockSample) {
       cluster_clock_.handle_message(sender.node.index,
                                     decode<ClockSample>(decoder.get_remainder()));
     } else if (type == MessageType::kFragment) {
       handle_fragment(sender, decoder.read<Fragment>());
-    } else if (type == MessageType::kRelayedReply) {
-      const auto client = decoder.read<NodeId>();
-      network_.send(client, TrafficClass::kClient, decoder.get_remainder());
+    } else if (type == MessageType::kRelayed) {
+      handle_relayed_message(sender.node.index, decoder.read<RelayedMessage>());
     } else if (type == MessageType::kSubscribeClusterMap) {
       controller_link_.send_map_update(sender.node, decoder.read<uint64_t>());
     } else if (type == MessageType::kClusterMapUpdate) {
       handle_controller_message(decoder.read<MapUpdate>());
     } else {
-      handle_unexpected_type(type, "a server");
+      handle_routed_message(sender.node.index, std::nullopt, type, decoder);
     }
   }
 
@@ -234,7 +292,7 @@ class Server::Components {
     if (ShardHost* host = find_host(input.shard)) {
       host->handle_input(input);
     } else {
-      refuse_input(input, network_);
+      refuse_input(input, router_);
     }
   }
 
@@ -297,6 +355,7 @@ class Server::Components {
       if (!servers[peer].is_up) continue;
       network_.open_connection(make_server_node(peer), TrafficClass::kShard);
       network_.open_connection(make_server_node(peer), TrafficClass::kForward);
+      router_.get_link_monitor().check_link(peer);
     }
   }
 
@@ -351,6 +410,7 @@ class Server::Components {
   ControllerLink controller_link_;
   MapPublisher publisher_;
   MessageRouter router_;
+  std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
   DurationHistogram commit_latency_;
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;

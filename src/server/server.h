@@ -37,6 +37,8 @@ struct ServerSettings {
 
   // Between reports to the controllers while nothing changes.
   Nanoseconds report_interval_ns = 500 * kMillisecond;
+  // Time after which an unanswered ping makes the server look for a relay. kNoDeadline: never.
+  Nanoseconds link_timeout_ns = 50 * kMillisecond;
   // Time for which input waits for a replica that is becoming primary.
   Nanoseconds hold_timeout_ns = 500 * kMillisecond;
   // Clients are paused while a shard's uncommitted entries and output, or the unsynced log, exceed

@@ -86,7 +86,7 @@ void ShardHost::execute_input(const ShardInput& input) {
 void ShardHost::handle_input(const ShardInput& input) {
   if (frozen_) {
     if (input.type != MessageType::kAdminRequest || !is_primary_with_majority())
-      return refuse_input(input, context_.process.network);
+      return refuse_input(input, context_.router);
     return frozen_->service.handle_admin_request({input.sender.node, context_.settings.server},
                                                  input.payload);
   }
@@ -103,7 +103,7 @@ void ShardHost::handle_input(const ShardInput& input) {
                                        ? context_.settings.shard.migration.handoff_window_bytes
                                        : 0);
   if (!may_serve_soon || held_bytes_ > max_held_bytes) {
-    refuse_input(input, context_.process.network);
+    refuse_input(input, context_.router);
     return;
   }
   mark_trace_point("server.hold_input");
@@ -132,7 +132,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
       if (is_executing_) {
         execute_input(held.input);
       } else {
-        refuse_input(held.input, context_.process.network);
+        refuse_input(held.input, context_.router);
       }
     } catch (const DecodeError& error) {
       // The transport reports this to the sender when it repeats the message.
@@ -156,6 +156,14 @@ void ShardHost::handle_disconnect(ServerId server) {
   if (!execution_) return;
   for (ShardId shard = 0; shard < context_.map.shards.size(); ++shard) {
     if (context_.map.shards[shard].primary == server) execution_->shard.handle_disconnect(shard);
+  }
+}
+
+// As after a failover, everything that is unanswered is repeated at once.
+void ShardHost::handle_route_change(ServerId server) {
+  if (!execution_) return;
+  for (ShardId shard = 0; shard < context_.map.shards.size(); ++shard) {
+    if (context_.map.shards[shard].primary == server) execution_->shard.handle_epoch_change(shard);
   }
 }
 

@@ -38,6 +38,8 @@ class ShardHost {
   // The cluster map has changed, and shows new epochs for `new_epoch_shards`.
   void handle_map_change(const std::vector<ShardId>& new_epoch_shards);
   void handle_disconnect(ServerId server);
+  // Messages to the shards of `server` have started or stopped to use a relay.
+  void handle_route_change(ServerId server);
 
   // Turns the shard's turn into a log entry, runs the replica, and releases committed output.
   // Returns the monotonic time by which it must be called again.

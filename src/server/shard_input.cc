@@ -7,7 +7,7 @@
 
 namespace canopy {
 
-void refuse_input(const ShardInput& input, Network& network) {
+void refuse_input(const ShardInput& input, MessageRouter& router) {
   mark_trace_point("server.refuse_input");
   Decoder decoder(input.payload);
   if (input.type == MessageType::kClientRequest) {
@@ -15,14 +15,13 @@ void refuse_input(const ShardInput& input, Network& network) {
     const ReplyHeader header{.id = decoder.read<ClientRequest>().id,
                              .status = ReplyStatus::kNotPrimary,
                              .shard = input.shard};
-    network.send(input.sender.node, TrafficClass::kClient,
-                 encode(MessageType::kClientReply, header));
+    router.send_to_client(input.sender.node, encode(MessageType::kClientReply, header));
   } else if (input.type == MessageType::kAdminRequest) {
     const AdminReply reply = AdminError{
         .is_retryable = true,
         .message = fmt::format("the server is not the serving primary of shard {}", input.shard)};
-    network.send(input.sender.node, TrafficClass::kClient,
-                 encode(MessageType::kAdminReply, decoder.read_varint(), reply));
+    router.send_to_client(input.sender.node,
+                          encode(MessageType::kAdminReply, decoder.read_varint(), reply));
   }
 }
 

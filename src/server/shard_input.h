@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "model/client_messages.h"
-#include "runtime/environment.h"
+#include "server/message_router.h"
 
 namespace canopy {
 
@@ -18,6 +18,6 @@ struct ShardInput {
 
 // Tells a client that `input` was not executed, because this server is not the serving primary.
 // Messages between shards get no answer; their channels retransmit. Throws DecodeError.
-void refuse_input(const ShardInput& input, Network& network);
+void refuse_input(const ShardInput& input, MessageRouter& router);
 
 }  // namespace canopy

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <regex>
+#include <thread>
 
 #include "cluster/fault_fixture.h"
 #include "io/files.h"
@@ -12,6 +13,7 @@ namespace canopy {
 namespace {
 
 constexpr const char* kControllerHost = "10.1.0.1";
+constexpr int kMaxStatusCount = 100;
 
 std::string get_server_host(ServerId server) { return fmt::format("10.0.{}.2", server); }
 
@@ -54,8 +56,17 @@ class PartitionTest : public FaultTest {
   }
 
   // Requires progress while the routed packets that match any of `selectors` are discarded.
-  void run_partition(const std::vector<std::string>& selectors) const {
+  // `canopy status` must report `finding` before that progress.
+  void run_partition(const std::vector<std::string>& selectors,
+                     const std::string& finding = {}) const {
     for (const std::string& selector : selectors) change_drop_rule("add", selector);
+    for (int count = 1; !finding.empty(); ++count) {
+      const std::string status = run_canopy({"status"}).output;
+      if (status.find(finding) != std::string::npos) break;
+      if (count == kMaxStatusCount)
+        throw std::runtime_error("expected " + finding + " in " + status);
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
     require_progress();
     // A deletion takes the newest rule that matches, even one with a narrower selector.
     std::for_each(selectors.rbegin(), selectors.rend(),
@@ -128,6 +139,28 @@ TEST_F(PartitionTest, ServerReachesOnlyTheClients) {
 
 TEST_F(PartitionTest, ServerCannotSendToOtherServers) {
   run_under_load([&](ServerId server) { run_partition({fmt::format("iif server{}", server)}); });
+}
+
+TEST_F(PartitionTest, OneLinkBetweenServersIsBroken) {
+  run_under_load([&](ServerId server) {
+    const auto [first, second] = std::minmax({server, (server + 1) % kServerCount});
+    run_partition({fmt::format("iif server{} to {}", first, get_server_host(second)),
+                   fmt::format("iif server{} to {}", second, get_server_host(first))},
+                  fmt::format("the link between server {} and server {} is broken", first, second));
+  });
+}
+
+// The controllers share the clients' namespace, so only their ports stay reachable.
+TEST_F(PartitionTest, ClientsCannotReachOneServer) {
+  run_under_load([&](ServerId server) {
+    const std::string configuration =
+        read_small_file(get_cluster_directory() / get_server_name(server) / "server.toml");
+    std::smatch port;
+    ASSERT_TRUE(
+        regex_search(configuration, port, std::regex(get_server_host(server) + ":([0-9]+)")));
+    run_partition({fmt::format("iif lo to {} dport {}", get_server_host(server), port.str(1))},
+                  fmt::format("client processes reach server {} only through", server));
+  });
 }
 
 }  // namespace

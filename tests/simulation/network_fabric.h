@@ -90,6 +90,9 @@ class NetworkFabric {
   void block_link(NodeId sender, NodeId destination) {
     blocked_links_.emplace(sender, destination);
   }
+  bool is_link_blocked(NodeId sender, NodeId destination) const {
+    return blocked_links_.contains({sender, destination});
+  }
   void heal_partitions();
 
   // `predicate` sees each message when it arrives, a held one more than once. It must not run the

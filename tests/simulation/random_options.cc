@@ -79,6 +79,7 @@ void vary_server_settings(SettingRandomizer& randomizer, ServerSettings& server)
   VARY_SETTING(server.work.uncommitted_bytes, 1, 4000);
   server.shard.migration.handoff_table_bytes =
       std::min<uint64_t>(server.shard.migration.handoff_table_bytes, server.work.turn_bytes);
+  VARY_SETTING(server.link_timeout_ns, 2 * kMillisecond);
   VARY_SETTING(server.hold_timeout_ns, kMillisecond);
   VARY_SETTING(server.max_pending_bytes, 500);
   VARY_SETTING(server.shard.transaction.max_client_waiting_bytes, 3000);

@@ -10,14 +10,54 @@ namespace {
 
 constexpr uint64_t kMaxSettledForwardCount = 2;
 
-void wait_for_workload(SimulatedCluster& cluster, const RandomWorkload& workload) {
+void wait_for_workload(SimulatedCluster& cluster, const RandomWorkload& workload,
+                       std::string_view phase) {
   if (cluster.run_until([&] { return workload.is_idle(); })) return;
   std::string details;
   for (const checker::Call& call : cluster.get_history()) {
     if (call.end_time == 0) details += "\n" + checker::format_call(call);
   }
-  throw SimulationFailure(fmt::format("requests did not finish after the faults stopped: {}{}",
-                                      describe_activity(cluster), details));
+  throw SimulationFailure(
+      fmt::format("requests did not finish {}: {}{}", phase, describe_activity(cluster), details));
+}
+
+// Breaks the link between two servers, or those between one server and all clients.
+void break_random_link(SimulatedCluster& cluster, Random& random,
+                       const std::vector<ServerId>& servers) {
+  const size_t index = random.draw_index(servers.size());
+  const NodeId server = make_server_node(servers[index]);
+  std::vector<NodeId> peers = cluster.list_nodes();
+  std::erase_if(peers, [](NodeId node) { return node.kind != NodeKind::kClient; });
+  if (random.draw_percent(65)) {
+    const size_t offset = 1 + random.draw_index(servers.size() - 1);
+    peers = {make_server_node(servers[(index + offset) % servers.size()])};
+  }
+  const int directions = random.draw_element({1, 2, 3, 3});
+  for (const NodeId peer : peers) {
+    cluster.log_event(fmt::format("break the link of {} and {}, directions={}", format_node(server),
+                                  format_node(peer), directions));
+    if ((directions & 1) != 0) cluster.get_network().block_link(server, peer);
+    if ((directions & 2) != 0) cluster.get_network().block_link(peer, server);
+  }
+}
+
+// Every request and move of one more round must finish before the link is repaired.
+void run_round_with_broken_link(SimulatedCluster& cluster, Random& random,
+                                RandomWorkload& workload) {
+  std::vector<ServerId> servers;
+  for (ServerId server = 0; server < cluster.get_server_count(); ++server) {
+    if (cluster.find_server(server) != nullptr) servers.push_back(server);
+  }
+  for (const ShardEntry& shard : cluster.get_cluster_map().shards) {
+    if (shard.members.size() < 3) return;  // The link could be that of a majority.
+  }
+  const Nanoseconds duration_ns = 200 * kMillisecond;
+  workload.start_round(duration_ns);
+  cluster.run_for(random.draw_log_uniform(kMillisecond, duration_ns));
+  break_random_link(cluster, random, servers);
+  wait_for_workload(cluster, workload, "while one link was broken");
+  cluster.get_network().heal_partitions();
+  wait_until_quiescent(cluster);
 }
 
 // Clients outlast every fault of a run, so only the expiry of a retry record can hide an outcome.
@@ -96,8 +136,9 @@ SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
     check_entry_sizes(cluster);
   }
   faults.stop_faults();
-  wait_for_workload(cluster, workload);
+  wait_for_workload(cluster, workload, "after the faults stopped");
   wait_until_quiescent(cluster);
+  if (random.draw_percent(30)) run_round_with_broken_link(cluster, random, workload);
   check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);
   verify_cluster(cluster);

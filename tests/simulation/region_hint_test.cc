@@ -48,7 +48,8 @@ TEST_F(RegionHintTest, ExportThatAFailoverUndoesReachesNoClient) {
   start_move(range, kSpareShard);
   wait_for_trace_point("migration.finished");
   filter_messages(FilterAction::kDrop, [](const MessageView& message) {  // A repeated MoveRange.
-    return message.bytes.starts_with(static_cast<char>(MessageType::kAdminRequest));
+    const MessageType type = get_message_type(message);
+    return type == MessageType::kAdminRequest || type == MessageType::kRelayed;
   });
   stat_from_all_caches("/b/absent");
   crash_server(kShardA);

@@ -22,6 +22,11 @@ class FailoverTest : public ReplicationFixture {
     }
     cluster->get_network().block_link(make_controller_node(0), make_server_node(0));
     stale_filter = hold_messages([](const MessageView& message) {
+      // Otherwise server 0 would be the client's relay to the new primary.
+      if (message.traffic_class == TrafficClass::kForward &&
+          get_message_type(message) == MessageType::kRelayed) {
+        return true;
+      }
       Decoder decoder(message.bytes);
       return message.destination == make_server_node(0) &&
              decoder.read<MessageType>() == MessageType::kReplication &&

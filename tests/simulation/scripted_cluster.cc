@@ -11,6 +11,7 @@ ClusterOptions make_scripted_options(const ShardSettings& shard) {
   ClusterOptions options{.server_count = kSpareShard + 1};
   options.server.shard = shard;
   options.server.balancer.is_enabled = false;
+  options.server.link_timeout_ns = kNoDeadline;  // A relay would bypass the filters.
   return options;
 }
 

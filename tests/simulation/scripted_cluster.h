@@ -11,7 +11,7 @@ inline constexpr ShardId kShardB = 2;
 inline constexpr ShardId kShardC = 3;
 inline constexpr ShardId kSpareShard = 4;
 
-// Five servers without the balancer.
+// Five servers without the balancer, and without relays between them.
 ClusterOptions make_scripted_options(const ShardSettings& shard = {});
 
 // `request` with the credentials of a user who owns nothing.

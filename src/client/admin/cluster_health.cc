@@ -125,9 +125,41 @@ HealthFinding describe_missing_map(const Statuses& servers, const Statuses& cont
       "repair what the next findings name"};
 }
 
-void assess_server(ServerId server, const ServerEntry& entry,
-                   const std::optional<ServerStatus>& status,
+const BrokenLink* find_broken_link(const ServerStatus& status, ServerId peer) {
+  const auto link = std::ranges::find(status.broken_links, peer, &BrokenLink::peer);
+  return link == status.broken_links.end() ? nullptr : &*link;
+}
+
+void assess_links(ServerId server, const Statuses& statuses, std::vector<HealthFinding>& findings) {
+  const ServerStatus& status = *statuses[server];
+  for (const auto& [peer, relay] : status.broken_links) {
+    if (peer < server && statuses[peer] && find_broken_link(*statuses[peer], server)) continue;
+    findings.push_back(
+        {Health::kDegraded,
+         fmt::format("the link between server {} and server {} is broken, so their shards "
+                     "communicate through server {}",
+                     std::min(server, peer), std::max(server, peer), relay),
+         "check the network between the two, and stop no server until it is repaired"});
+  }
+  if (status.request_relay) {
+    findings.push_back({Health::kDegraded,
+                        fmt::format("this host reaches server {} only through server {}", server,
+                                    *status.request_relay),
+                        "check the network between this host and that server"});
+  }
+  if (status.relayed_client_count > 0) {
+    findings.push_back(
+        {Health::kDegraded,
+         fmt::format("{} client processes reach server {} only through other servers",
+                     status.relayed_client_count, server),
+         "check the network between the clients and that server"});
+  }
+}
+
+void assess_server(const ClusterMap& map, ServerId server, const Statuses& statuses,
                    std::vector<HealthFinding>& findings) {
+  const ServerEntry& entry = map.servers[server];
+  const std::optional<ServerStatus>& status = statuses[server];
   const auto add_finding = [&](const std::string& cause, std::string next_step) {
     findings.push_back(
         {Health::kDegraded, fmt::format("server {} {}", server, cause), std::move(next_step)});
@@ -150,7 +182,12 @@ void assess_server(ServerId server, const ServerEntry& entry,
                 "synchronize the clocks; meanwhile timestamps follow the majority");
   }
   assess_capacity(server, status->capacity, findings);
+  assess_links(server, statuses, findings);
   for (const ReplicaStatus& replica : status->replicas) {
+    // Its own advice would be to start the primary.
+    if (replica.shard < map.shards.size() &&
+        find_broken_link(*status, map.shards[replica.shard].primary))
+      continue;
     if (!replica.problem.empty() && replica.state != ReplicaState::kRecovering) {
       add_finding(fmt::format("reports for shard {}: {}", replica.shard, replica.problem),
                   "read its log");
@@ -180,7 +217,7 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
       return absl::c_linear_search(entry.members, server);
     };
     if (map.servers[server].is_drained() && absl::c_none_of(map.shards, is_member)) continue;
-    assess_server(server, map.servers[server], statuses[server], findings);
+    assess_server(map, server, statuses, findings);
   }
   return findings;
 }

@@ -1,0 +1,64 @@
+#include "server/client_links.h"
+
+#include <absl/algorithm/container.h>
+
+#include "model/link_messages.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kRelayLifetimeNs = 5 * kSecond;  // Above the client's longest reply timeout.
+// Each check is a system call, so a burst of forwarded requests is only sampled.
+constexpr size_t kMaxCheckCount = 512;
+
+}  // namespace
+
+std::optional<ServerId> ClientLinks::find_relay(NodeId client) const {
+  if (relays_.empty()) return std::nullopt;
+  const auto entry = relays_.find(client);
+  return entry == relays_.end() ? std::nullopt : std::optional(entry->second.server);
+}
+
+void ClientLinks::set_relay(NodeId client, ServerId relay) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  Relay& entry = relays_.try_emplace(client, Relay{.first_use_ns = now_ns}).first->second;
+  entry.server = relay;
+  entry.last_use_ns = now_ns;
+}
+
+void ClientLinks::record_direct_reply(const ClientRoute& route) {
+  if (checks_.size() == kMaxCheckCount ||
+      (!checks_.empty() && checks_.back().route.client == route.client)) {
+    return;
+  }
+  checks_.push_back({route, clock_.get_monotonic_ns() + kAcknowledgementTimeoutNs});
+}
+
+std::vector<ClientRoute> ClientLinks::take_stalled_routes() {
+  if (checks_.empty() && relays_.empty()) return {};
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  std::vector<ClientRoute> routes;
+  for (; get_next_check_ns() <= now_ns; checks_.pop_front()) {
+    const ClientRoute& route = checks_.front().route;
+    if (find_relay(route.client) || !network_.is_stalled(route.client, kAcknowledgementTimeoutNs)) {
+      continue;
+    }
+    set_relay(route.client, route.entry_server);
+    routes.push_back(route);
+  }
+  if (now_ns >= next_expiry_scan_ns_) {
+    next_expiry_scan_ns_ = now_ns + kSecond;
+    absl::erase_if(relays_, [&](const auto& entry) {
+      return entry.second.last_use_ns + kRelayLifetimeNs <= now_ns;
+    });
+  }
+  return routes;
+}
+
+uint64_t ClientLinks::count_relayed_clients() const {
+  return absl::c_count_if(relays_, [](const auto& entry) {
+    return entry.second.last_use_ns - entry.second.first_use_ns >= kMinReportedRelayNs;
+  });
+}
+
+}  // namespace canopy

@@ -1,0 +1,56 @@
+// The clients that this server reaches only through another one. See journal/broken-links.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "model/client_messages.h"
+#include "runtime/environment.h"
+
+namespace canopy {
+
+// A connection over a broken link looks established for seconds, and loses the replies meanwhile.
+class ClientLinks {
+ public:
+  ClientLinks(const Clock& clock, const Network& network) : clock_(clock), network_(network) {}
+
+  std::optional<ServerId> find_relay(NodeId client) const;
+  // Lasts until the client's next direct request, or for a few seconds.
+  void set_relay(NodeId client, ServerId relay);
+  void record_direct_request(NodeId client) {
+    if (!relays_.empty()) relays_.erase(client);
+  }
+  // The client has sent nothing for this reply to this server, so it cannot notice a broken link.
+  void record_direct_reply(const ClientRoute& route);
+
+  // Returns the routes whose replies were not acknowledged. Their entry servers are now relays.
+  std::vector<ClientRoute> take_stalled_routes();
+  // Monotonic.
+  Nanoseconds get_next_check_ns() const {
+    return checks_.empty() ? kNoDeadline : checks_.front().deadline_ns;
+  }
+  // Omits those that have used a relay only briefly, as during a slow handshake.
+  uint64_t count_relayed_clients() const;
+
+ private:
+  struct Relay {
+    ServerId server = 0;
+    Nanoseconds first_use_ns = 0;
+    Nanoseconds last_use_ns = 0;
+  };
+  struct Check {
+    ClientRoute route;
+    Nanoseconds deadline_ns = 0;
+  };
+
+  const Clock& clock_;
+  const Network& network_;
+  absl::flat_hash_map<NodeId, Relay> relays_;
+  std::deque<Check> checks_;
+  Nanoseconds next_expiry_scan_ns_ = 0;
+};
+
+}  // namespace canopy

@@ -1,0 +1,146 @@
+#include "server/link_monitor.h"
+
+#include <fmt/core.h>
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr Nanoseconds kPingIntervalNs = 500 * kMillisecond;
+// Further unanswered ones suggest that the peer is down, and are sent once per ping interval.
+constexpr uint32_t kFastRelayedPingCount = 4;
+
+}  // namespace
+
+LinkMonitor::Link& LinkMonitor::get_link(ServerId peer) {
+  if (peer >= links_.size()) links_.resize(peer + 1);
+  return links_[peer];
+}
+
+void LinkMonitor::send_message(ServerId peer, TrafficClass traffic_class,
+                               std::string_view message) {
+  check_link(peer);
+  send_through(get_link(peer).relay, peer, traffic_class, message);
+}
+
+void LinkMonitor::send_through(std::optional<ServerId> relay, ServerId peer,
+                               TrafficClass traffic_class, std::string_view message) {
+  if (!relay) return process_.links.send_message(peer, traffic_class, message);
+  const RelayedMessage relayed{.origin = make_server_node(process_.server),
+                               .destination = peer,
+                               .traffic_class = traffic_class,
+                               .message = message};
+  process_.links.send_message(*relay, traffic_class, encode(MessageType::kRelayed, relayed));
+}
+
+void LinkMonitor::check_link(ServerId peer) {
+  if (timeout_ns_ == kNoDeadline || peer >= map_.servers.size() ||
+      process_.clock.get_monotonic_ns() < get_link(peer).next_ping_ns) {
+    return;
+  }
+  send_direct_ping(peer);
+}
+
+void LinkMonitor::send_direct_ping(ServerId peer) {
+  const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+  get_link(peer).next_ping_ns = now_ns + kPingIntervalNs;
+  pending_pings_.try_emplace(peer, PendingPing{now_ns, now_ns + timeout_ns_});
+  send_through(std::nullopt, peer, TrafficClass::kShard,
+               encode(MessageType::kLinkPing, LinkPing{}));
+}
+
+void LinkMonitor::record_input(ServerId peer) {
+  const auto entry = pending_pings_.find(peer);
+  if (entry == pending_pings_.end() || get_link(peer).relay) return;
+  // The limit covers a link that is broken in one direction.
+  PendingPing& pending = entry->second;
+  pending.deadline_ns = std::max(
+      pending.deadline_ns,
+      std::min(process_.clock.get_monotonic_ns() + timeout_ns_, pending.sent_ns + kPingIntervalNs));
+}
+
+void LinkMonitor::handle_ping(ServerId peer, std::optional<ServerId> relay, const LinkPing& ping) {
+  if (peer >= map_.servers.size()) return;
+  if (!ping.is_answer) {
+    send_through(relay, peer, TrafficClass::kShard,
+                 encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
+    // The peer suspects the link, which this server is about to need for its replies.
+    if (relay && timeout_ns_ != kNoDeadline && !pending_pings_.contains(peer)) {
+      send_direct_ping(peer);
+    }
+  } else if (!relay) {
+    pending_pings_.erase(peer);
+    set_relay(peer, std::nullopt);
+  } else if (const auto entry = pending_pings_.find(peer); entry != pending_pings_.end()) {
+    if (entry->second.relayed_count == 0) return;  // Another relay has answered sooner.
+    entry->second.relayed_count = 0;
+    entry->second.deadline_ns = process_.clock.get_monotonic_ns() + kPingIntervalNs;
+    set_relay(peer, relay);
+  }
+}
+
+void LinkMonitor::set_relay(ServerId peer, std::optional<ServerId> relay) {
+  if (std::exchange(get_link(peer).relay, relay) == relay) return;
+  mark_trace_point(relay ? "server.use_relay" : "server.use_direct_link");
+  process_.log_event(
+      relay
+          ? fmt::format("the link to server {} is broken; using server {} as a relay", peer, *relay)
+          : fmt::format("no longer using a relay to server {}", peer));
+  rerouted_peers_.push_back(peer);
+}
+
+std::optional<ServerId> LinkMonitor::choose_next_relay(ServerId peer) {
+  for (size_t count = map_.servers.size(); count > 0; --count) {
+    const auto relay = static_cast<ServerId>(++relay_cursor_ % map_.servers.size());
+    if (relay != peer && relay != process_.server && map_.servers[relay].is_up &&
+        !get_link(relay).relay) {
+      return relay;
+    }
+  }
+  return std::nullopt;
+}
+
+void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {
+  std::optional<ServerId> relay = get_link(peer).relay;
+  if (!relay || pending.relayed_count > 0) relay = choose_next_relay(peer);
+  const bool is_fast = ++pending.relayed_count <= kFastRelayedPingCount;
+  pending.deadline_ns =
+      process_.clock.get_monotonic_ns() + (is_fast ? timeout_ns_ : kPingIntervalNs);
+  if (!is_fast) set_relay(peer, std::nullopt);
+  if (relay) {
+    send_through(relay, peer, TrafficClass::kShard, encode(MessageType::kLinkPing, LinkPing{}));
+  }
+}
+
+Nanoseconds LinkMonitor::finish_turn() {
+  if (pending_pings_.empty()) return kNoDeadline;
+  absl::erase_if(pending_pings_, [&](const auto& entry) {
+    if (map_.servers[entry.first].is_up) return false;
+    set_relay(entry.first, std::nullopt);
+    return true;
+  });
+  const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+  Nanoseconds deadline_ns = kNoDeadline;
+  for (auto& [peer, pending] : pending_pings_) {
+    if (now_ns >= pending.deadline_ns) {
+      send_direct_ping(peer);  // A reset may have lost the last one. Adds no entry.
+      send_relayed_ping(peer, pending);
+    }
+    deadline_ns = std::min(deadline_ns, pending.deadline_ns);
+  }
+  return deadline_ns;
+}
+
+std::vector<BrokenLink> LinkMonitor::list_broken_links() const {
+  std::vector<BrokenLink> links;
+  for (const auto& [peer, pending] : pending_pings_) {
+    const std::optional<ServerId> relay = links_[peer].relay;
+    if (relay && process_.clock.get_monotonic_ns() - pending.sent_ns >= kMinReportedRelayNs) {
+      links.push_back({peer, *relay});
+    }
+  }
+  return links;
+}
+
+}  // namespace canopy

@@ -1,0 +1,71 @@
+// Detects broken links to other servers, and finds a third server that reaches both ends.
+// See journal/broken-links.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "model/cluster_map.h"
+#include "model/link_messages.h"
+#include "model/server_status.h"
+#include "replication/replica_context.h"
+
+namespace canopy {
+
+// A link is pinged while it is in use, and a few idle ones at each heartbeat. A relay is chosen
+// only when it has carried a ping to a peer that does not answer directly, so a peer that is down,
+// paused or overloaded gets none. The first direct answer ends the use of the relay.
+class LinkMonitor {
+ public:
+  // A ping is late after `timeout_ns`; kNoDeadline disables the monitor.
+  LinkMonitor(Nanoseconds timeout_ns, const ClusterMap& map, ProcessContext& process)
+      : timeout_ns_(timeout_ns), map_(map), process_(process) {}
+
+  // Sends `message` directly, or through the relay of `peer`.
+  void send_message(ServerId peer, TrafficClass traffic_class, std::string_view message);
+  // Pings `peer` unless that was done recently.
+  void check_link(ServerId peer);
+
+  void handle_ping(ServerId peer, std::optional<ServerId> relay, const LinkPing& ping);
+  // A message that would precede the answer to a ping has arrived directly.
+  void record_input(ServerId peer);
+  // The peers to which messages may have been lost, because their route has changed.
+  std::vector<ServerId> take_rerouted_peers() { return std::exchange(rerouted_peers_, {}); }
+  // Returns the monotonic time by which it must be called again.
+  Nanoseconds finish_turn();
+
+  std::vector<BrokenLink> list_broken_links() const;
+
+ private:
+  // All times are monotonic.
+  struct PendingPing {
+    Nanoseconds sent_ns = 0;      // Of the first unanswered direct ping.
+    Nanoseconds deadline_ns = 0;  // For the next relayed ping.
+    uint32_t relayed_count = 0;   // Relayed pings since the last answer.
+  };
+  struct Link {
+    Nanoseconds next_ping_ns = 0;
+    std::optional<ServerId> relay;
+  };
+
+  Link& get_link(ServerId peer);
+  void send_direct_ping(ServerId peer);
+  void send_relayed_ping(ServerId peer, PendingPing& pending);
+  void send_through(std::optional<ServerId> relay, ServerId peer, TrafficClass traffic_class,
+                    std::string_view message);
+  std::optional<ServerId> choose_next_relay(ServerId peer);
+  void set_relay(ServerId peer, std::optional<ServerId> relay);
+
+  Nanoseconds timeout_ns_;
+  const ClusterMap& map_;
+  ProcessContext& process_;
+  std::vector<Link> links_;  // By peer.
+  absl::btree_map<ServerId, PendingPing> pending_pings_;
+  std::vector<ServerId> rerouted_peers_;
+  uint64_t relay_cursor_ = process_.server;
+};
+
+}  // namespace canopy

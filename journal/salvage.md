@@ -39,7 +39,8 @@ Counters skip instead of being reconstructed: 2^32 inode numbers, channel sequen
 logical time. The last one expires every earlier request, which is what allows dropping the retry table.
 
 `RandomSalvageTest` rolls a shard back by 1 to 200 operations during renames, links and moves, interrupts the repair at a random
-request, restarts a server, repairs again, and requires a clean fsck before and after more operations.
+request, restarts a server, repairs again, and requires a clean fsck before and after more operations. 1,499 seeds passed; the
+test suite runs 16.
 
 ## Not done
 

@@ -139,7 +139,9 @@ class Controller::Components {
   }
 
   void answer_status_calls(const StatusCalls& calls) {
-    const ServerStatus status{.problem = get_status().problem, .map_version = map_.version};
+    const ServerStatus status{.problem = get_status().problem,
+                              .map_version = map_.version,
+                              .dashboard_address = settings_.dashboard_address};
     for (const auto& [client, call_id] : calls) {
       network_.send(client, TrafficClass::kClient,
                     encode(MessageType::kServerStatus, call_id, status));
@@ -176,7 +178,8 @@ class Controller::Components {
     }
     if (const auto* salvage = std::get_if<SalvageShards>(&request))
       return plan_salvage(*salvage, map_, monitor_);
-    if (const auto* freeze = std::get_if<SetFrozen>(&request)) return plan_freeze(*freeze, map_);
+    if (const auto* freeze = std::get_if<SetFrozen>(&request))
+      return plan_freeze(*freeze, map_, monitor_);
     if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
       return plan_key_revocation(*revocation, map_);
     }

@@ -25,7 +25,7 @@ Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);
 Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
                   const ServerMonitor& monitor);
-Plan plan_freeze(const SetFrozen& request, const ClusterMap& map);
+Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMonitor& monitor);
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns);
 

@@ -105,8 +105,14 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
 }
 
 // A shard's transaction ids and grant tickets are unique only within one run in an epoch.
-Plan plan_freeze(const SetFrozen& request, const ClusterMap& map) {
+Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMonitor& monitor) {
   if (map.version == 0) throw RequestRefusal("etcd has no cluster map; see `canopy status`");
+  // The repair could not finish, and would stop the other shards too.
+  for (ShardId shard = 0; request.is_frozen && shard < map.shards.size(); ++shard) {
+    const ReplicaReport* primary = monitor.find_replica(map.shards[shard].primary, shard);
+    if (primary != nullptr && primary->is_serving) continue;
+    throw TemporaryRefusal(fmt::format("shard {} does not serve; see `canopy status`", shard));
+  }
   Plan plan{map,
             {request.is_frozen ? "all shards are frozen for a repair" : "the repair has ended"}};
   ++plan.map.version;

@@ -25,8 +25,9 @@ struct RepairShard {
   // bounded number of locks, sharer sets, retry records, outbox batches, parked records and
   // exports.
   std::optional<RepairCounters> reset;
+  bool is_continued = false;  // The next request has the rest of `records`, and applies them.
 };
-CANOPY_EXTENSIBLE_FIELDS(RepairShard, repair_id, sequence, records, reset)
+CANOPY_EXTENSIBLE_FIELDS(RepairShard, repair_id, sequence, records, reset, is_continued)
 
 struct RepairStatus {
   RepairCounters counters;

@@ -19,8 +19,9 @@ constexpr size_t kErasedByteCount = 1 << 20;
 struct RepairProgress {
   uint64_t repair_id = 0;
   uint64_t sequence = 0;
+  std::string incomplete_records;
 };
-CANOPY_RECORD_FIELDS(RepairProgress, repair_id, sequence)
+CANOPY_RECORD_FIELDS(RepairProgress, repair_id, sequence, incomplete_records)
 
 }  // namespace
 
@@ -47,10 +48,11 @@ AdminReply RepairService::execute_request(const RepairShard& request) {
   }
   if (!is_current || request.sequence > progress.sequence) {
     mark_trace_point("repair.applied");
-    apply_records(request.records);
+    std::string records = (is_current ? progress.incomplete_records : "") + request.records;
+    if (!request.is_continued) apply_records(std::exchange(records, {}));
     if (request.reset) reset_protocols(*request.reset);
     context_.store.put_record(Table::kAdministration, kProgressKey,
-                              encode(RepairProgress{request.repair_id, request.sequence}));
+                              encode(RepairProgress{request.repair_id, request.sequence, records}));
     clocks_.log_values(context_.clock.get_monotonic_ns());
   }
   return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count()},

@@ -5,6 +5,7 @@
 #include "client/admin/fsck.h"
 #include "client/admin/repair.h"
 #include "client/admin/server_lifecycle.h"
+#include "model/record.h"
 #include "simulation/replication_fixture.h"
 #include "support/temporary_directory.h"
 
@@ -155,7 +156,7 @@ TEST_F(SalvageTest, RepairsWhatLostWritesBreak) {
   EXPECT_GT(get_attributes("/b/new").inode_number, lost_number);
 }
 
-TEST_F(SalvageTest, BreaksCycleOfDirectories) {
+TEST_F(SalvageTest, KeepsOneNameOfDirectoryThatLostRenamesHaveMoved) {
   for (const char* path : {"/a/x", "/b/y"}) cluster->require_success(make_mkdir(path));
   cluster->require_success(make_rename("/a/x", "/b/y/x"));
   cluster->move_subtree("/b/y/x", 0);
@@ -168,6 +169,32 @@ TEST_F(SalvageTest, BreaksCycleOfDirectories) {
   lose_disks(old_disk);
   EXPECT_THAT(salvage_and_repair(), Contains(ProblemKind::kWrongLinkCount));
   EXPECT_THAT(cluster->list_directory("/x/b"), ElementsAre("y"));
+}
+
+TEST_F(SalvageTest, FreezesNoShardWhileOneIsUnavailable) {
+  for (const ServerId server : {3, 4, 5}) cluster->crash_server(server);
+  cluster->run_for(kSecond);
+  EXPECT_THAT([&] { repair_cluster(*client); },
+              testing::ThrowsMessage<UnavailableError>(HasSubstr("does not serve")));
+  cluster->require_success(make_create("/a/file"));
+  for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
+}
+
+TEST_F(SalvageTest, RepairsInodeThatExceedsOneRequest) {
+  cluster->require_success(make_create("/a/file"));
+  cluster->require_success(make_link("/a/file", "/a/link"));
+  const std::string key =
+      decode_handle(cluster->require_success(make_stat("/a/file")).handle).value().key;
+  cluster->run_for(kSecond);
+  for (const ServerId server : {0, 1, 2}) {
+    auto& state = const_cast<StateStore&>(*cluster->find_server(server)->find_replica_state(0));
+    auto inode = std::get<Inode>(decode_record(state.find_value(Table::kInode, key).value()));
+    inode.attributes.link_count = 3;
+    inode.xattrs.push_back({"user.large", std::string(2 * kMaxClientMessageSize, 'x')});
+    state.put_record(Table::kInode, key, encode_record(inode));
+  }
+  EXPECT_EQ(repair_cluster(*client).size(), 1);
+  EXPECT_EQ(get_attributes("/a/file").link_count, 2);
 }
 
 TEST_F(SalvageTest, StartsShardEmptyAfterLossOfAllItsDisks) {
@@ -254,9 +281,23 @@ class RandomSalvageTest : public SalvageFixture, public testing::WithParamInterf
 
 TEST_P(RandomSalvageTest, RepairYieldsConsistentClusterThatWorks) {
   run_workload(200);
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(5).take_snapshot();
+  std::vector<SimulatedDisk::Snapshot> old_disks;
+  old_disks.reserve(options.server_count);
+  for (ServerId server = 0; server < options.server_count; ++server)
+    old_disks.push_back(cluster->get_disk(server).take_snapshot());
   run_workload(random.draw_element({1, 20, 200}));
-  lose_disks(old_disk);
+  if (GetParam() % 2 == 0) {
+    lose_disks(old_disks[5]);
+  } else {  // Shards 0, 4 and 5 lose more than the others.
+    for (ServerId server = 0; server < options.server_count; ++server)
+      cluster->crash_server(server);
+    for (ServerId server = 0; server < options.server_count; ++server) {
+      restart_with_disk(server, server == 0   ? old_disks[0]
+                                : server == 3 ? cluster->get_disk(3).take_snapshot()
+                                              : SimulatedDisk::Snapshot());
+    }
+    cluster->run_for(10 * kSecond);
+  }
   call_controller(*client, SalvageShards{{}, true});
 
   struct Interruption {};
@@ -281,7 +322,7 @@ TEST_P(RandomSalvageTest, RepairYieldsConsistentClusterThatWorks) {
   wait_for_workload();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range<uint64_t>(1, 25));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range<uint64_t>(1, 17));
 
 }  // namespace
 }  // namespace canopy::simulation

@@ -16,8 +16,8 @@ constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
 // Expires the forwarding records, and exceeds the time of every request that has executed.
 constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
-// With one more record, a request stays within kMaxClientMessageSize.
-constexpr size_t kBatchBytes = 32 << 10;
+constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
+constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
 
 // Each step leaves a state from which a new repair reaches the same result.
 class ClusterRepair {
@@ -53,8 +53,15 @@ class ClusterRepair {
 
   RepairStatus send_request(ShardId shard, const std::optional<RepairCounters>& reset = {}) {
     ShardWriter& writer = shards_[shard];
-    const RepairShard request{repair_id_, writer.next_sequence++, writer.batch.take_bytes(), reset};
-    return client_.call_shards_for<RepairStatus>({{shard, request}}).front();
+    const std::string records = writer.batch.take_bytes();
+    for (size_t offset = 0;; offset += kMaxRequestBytes) {
+      const bool is_continued = records.size() - offset > kMaxRequestBytes;
+      const RepairShard request{repair_id_, writer.next_sequence++,
+                                records.substr(offset, kMaxRequestBytes),
+                                is_continued ? std::nullopt : reset, is_continued};
+      const RepairStatus status = client_.call_shards_for<RepairStatus>({{shard, request}}).front();
+      if (!is_continued) return status;
+    }
   }
 
   MutationBatch& get_batch(ShardId shard) {

@@ -12,6 +12,15 @@ namespace {
 constexpr uint64_t kRepairShardBits = 0xffff;
 constexpr std::string_view kLostAndFoundName = "lost+found";
 
+// Returns std::nullopt for a directory time, and for an invalid record, which fsck reports.
+std::optional<Record> try_decode_record(Table table, std::string_view key,
+                                        std::string_view value) try {
+  if (!is_record_key(key) || get_record_table(key) != table) return std::nullopt;
+  return decode_record(value);
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
+
 class TreeRepairPlanner {
  public:
   TreeRepair plan_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
@@ -40,10 +49,9 @@ class TreeRepairPlanner {
 
   void find_duplicate_numbers(absl::FunctionRef<void(NamespaceVisitor)> scan) {
     std::vector<uint64_t> numbers;
-    scan([&](Table table, std::string_view, std::string_view value) {
-      if (table == Table::kDirectoryTime) return;
-      const Record record = decode_record(value);
-      if (const auto* inode = std::get_if<Inode>(&record)) {
+    scan([&](Table table, std::string_view key, std::string_view value) {
+      const std::optional<Record> record = try_decode_record(table, key, value);
+      if (const auto* inode = record ? std::get_if<Inode>(&*record) : nullptr) {
         numbers.push_back(inode->attributes.inode_number);
         time_ns_ = std::max(time_ns_, inode->attributes.ctime_ns);
       }
@@ -56,7 +64,9 @@ class TreeRepairPlanner {
   }
 
   void add_record(Table table, std::string_view key, std::string_view value) {
-    if (table == Table::kDirectoryTime) return;
+    std::optional<Record> decoded = try_decode_record(table, key, value);
+    if (!decoded) return;
+    Record& record = *decoded;
     if (table == Table::kEntry) {
       const KeyParts parts = split_record_key(key);
       ++entry_counts_[std::string(parts.placement)];
@@ -64,7 +74,6 @@ class TreeRepairPlanner {
         used_root_names_.emplace(parts.suffix);
       }
     }
-    Record record = decode_record(value);
     if (auto* reference = std::get_if<Reference>(&record)) {
       references_.emplace(key, std::move(*reference));
     } else if (auto* inode = std::get_if<Inode>(&record)) {
@@ -228,10 +237,10 @@ class TreeRepairPlanner {
       }
       if (node->visiting_walk != start) continue;
       const Node* first = node;
-      while (node->is_inline()) {
+      do {
         node = &find_directory_of(node->links.front());
-        if (node == first) throw DecodeError("inline directories form a cycle");
-      }
+      } while (node->is_inline() && node != first);
+      if (node->is_inline()) continue;
       erase_record(node->links.front());
       link_into_lost_and_found(*node, ProblemKind::kCycle, "was its own ancestor");
     }

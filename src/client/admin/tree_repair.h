@@ -14,7 +14,7 @@ struct TreeRepair {
 
 // Calls `scan` twice, which must visit the same records both times. Erases only names that lead
 // nowhere and older copies of an inode; what has no path is linked into a new lost+found directory.
-// After any subset of the writes, another call completes the repair. Throws DecodeError.
+// After any subset of the writes, another call completes the repair. Ignores invalid records.
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan);
 
 }  // namespace canopy

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "client/admin/tree_repair.h"
 #include "model/record.h"
 
 namespace canopy {
@@ -84,6 +85,25 @@ class SnapshotCheckTest : public testing::Test {
     for (const FsckProblem& problem : check_snapshot(snapshots)) {
       lines.push_back(std::string(get_problem_name(problem.kind)) + ": " + problem.description);
     }
+    return lines;
+  }
+
+  // Applies at most `write_count` writes, and returns the description of each problem.
+  std::vector<std::string> repair_tree(size_t write_count = SIZE_MAX) {
+    const TreeRepair repair = plan_tree_repair([&](NamespaceVisitor visit) {
+      for (const auto& [key, record] : records) {
+        visit(get_record_table(key), key,
+              std::visit([](auto& value) { return encode_record(value); }, record));
+      }
+    });
+    for (const auto& [key, value] : repair.writes) {
+      if (write_count-- == 0) break;
+      records.erase(key);
+      if (!value.empty()) records[key] = decode_record(value);
+    }
+    std::vector<std::string> lines;
+    lines.reserve(repair.problems.size());
+    for (const FsckProblem& problem : repair.problems) lines.push_back(problem.description);
     return lines;
   }
 
@@ -197,6 +217,26 @@ TEST_F(SnapshotCheckTest, FindsCycle) {
   rename_directory(a, c, "a");
   EXPECT_THAT(list_problems(),
               ElementsAre("cycle: <inode 2>/b/c/a: the directory is its own ancestor"));
+}
+
+TEST_F(SnapshotCheckTest, RepairBreaksCycle) {
+  EXPECT_THAT(repair_tree(), IsEmpty());
+  rename_directory(a, c, "a");
+  EXPECT_THAT(repair_tree(), ElementsAre("inode 2 was its own ancestor: it is now /lost+found/#2"));
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(SnapshotCheckTest, RepairsLossOfAnyRecordAfterAnyInterruption) {
+  const std::map<std::string, Record> original = records;
+  for (const auto& [key, record] : original) {
+    for (size_t write_count = 0; write_count < 5; ++write_count) {
+      records = original;
+      records.erase(key);
+      repair_tree(write_count);
+      repair_tree();
+      EXPECT_THAT(list_problems(), IsEmpty()) << format_key(key) << " write_count=" << write_count;
+    }
+  }
 }
 
 TEST_F(SnapshotCheckTest, FindsLeftoverLockAndTransaction) {

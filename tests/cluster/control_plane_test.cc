@@ -52,7 +52,10 @@ TEST_F(ControlPlaneTest, StatusIsDegradedWithoutEtcdOrControllers) {
   wait_until_healthy();
 
   send_signal("controller-1", SIGKILL);
-  EXPECT_THAT(wait_for_status("controller 1 does not"), testing::Not(HasSubstr("no failover")));
+  EXPECT_THAT(wait_for_status("controller 1 does not"), HasSubstr("health: healthy"));
+  send_signal("controller-2", SIGKILL);
+  EXPECT_THAT(wait_for_status("controller 1, 2 does not"),
+              AllOf(HasSubstr("health: degraded"), testing::Not(HasSubstr("no failover"))));
   Daemon::stop_all(get_layout().get_controllers());
   EXPECT_THAT(check_canopy({"status"}), is_degraded_by("controller 0, 1, 2 does not answer"));
 }

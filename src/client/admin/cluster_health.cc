@@ -99,16 +99,17 @@ void assess_controllers(const Statuses& controllers, std::vector<HealthFinding>&
          "no controller can change the cluster map, so no failover or restart is possible",
          "stop no server until this is repaired"});
   }
+  // With two working controllers, any one machine can still be stopped.
+  const Health severity =
+      controllers.size() - faulty_count >= 2 ? Health::kHealthy : Health::kDegraded;
   if (!silent_indexes.empty()) {
     findings.push_back(
-        {Health::kDegraded,
-         fmt::format("controller {} does not answer", fmt::join(silent_indexes, ", ")),
+        {severity, fmt::format("controller {} does not answer", fmt::join(silent_indexes, ", ")),
          "check its log and its network, and restart it"});
   }
   for (const auto& [problem, indexes] : indexes_by_problem) {
     findings.push_back(
-        {Health::kDegraded,
-         fmt::format("controller {} is blocked: {}", fmt::join(indexes, ", "), problem),
+        {severity, fmt::format("controller {} is blocked: {}", fmt::join(indexes, ", "), problem),
          "see its log"});
   }
 }
@@ -219,6 +220,9 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     if (map.servers[server].is_drained() && absl::c_none_of(map.shards, is_member)) continue;
     assess_server(map, server, statuses, findings);
   }
+  absl::c_stable_sort(findings, [](const HealthFinding& left, const HealthFinding& right) {
+    return left.severity > right.severity;
+  });
   return findings;
 }
 

@@ -23,7 +23,7 @@ struct HealthFinding {
 };
 
 // `statuses` is indexed by server, and `controllers` by controller. `map` is empty if no process
-// has one. The result is sorted by descending severity; it is empty for a healthy cluster.
+// has one. The result is sorted by descending severity.
 std::vector<HealthFinding> assess_health(
     const ClusterMap& map, const std::vector<std::optional<ServerStatus>>& statuses,
     const std::vector<std::optional<ServerStatus>>& controllers = {});

@@ -38,6 +38,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
 - [Failover: registration, the seal and failure detection](failover.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)
+- [Old disks, a taken id, full disks, and outages in the middle of a change](control-plane-faults.md)
+- [Salvage: serving after two disks of a shard are lost](salvage.md)
 
 ## Network and security
 
@@ -50,9 +52,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 - [The latency of a call through a mount](mount-latency.md)
 - [Path lookups through a mount](mount-lookups.md)
-- [Who checks permissions on a mount](mount-permissions.md)
 - [Two mounts against a model](mount-model-test.md)
 - [The page cache of a growing or mapped file](mount-page-cache.md)
+- [Who checks permissions on a mount](mount-permissions.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 

@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import urlparse
 
 import pytest
 
@@ -58,6 +59,7 @@ def test_control_plane_outages(page: Page, cluster: Cluster) -> None:
     cluster.send_signal(signal.SIGSTOP, "controller-0")
     page.wait_for_text("#health", "unknown")
     other_url = cluster.get_dashboard_url()
+    assert urlparse(other_url).netloc == page.list_texts("#error a")[0]
     cluster.send_signal(signal.SIGKILL, "controller-0", "etcd")
     page.wait_for_text("#error", "the controller does not answer")
 

@@ -219,6 +219,13 @@ TEST_F(MountObjectTest, WriteThroughInheritedDescriptorRemovesSetIdBits) {
             "6755\n755\n");
 }
 
+TEST_F(MountObjectTest, ChownWithoutIdsRemovesSetIdBits) {
+  write_text(first / "file", "");
+  ASSERT_EQ(chmod((first / "file").c_str(), 06755), 0);
+  ASSERT_EQ(chown((first / "file").c_str(), -1, -1), 0);
+  EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 0755);
+}
+
 TEST_F(MountObjectTest, PassthroughKeepsMappingsAndSpliceCoherent) {
   if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
   write_text(first / "file", "aaaa");

@@ -76,7 +76,17 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0)
     return handle_truncation(request, inode_number, values->st_size, info);
-  RETURN_IF_ERROR(request.set_attributes(inode_number, make_setattr(*values, fields)));
+  Request change = make_setattr(*values, fields);
+  // chown(-1, -1) has no fields. It removes set-ID bits, which only the owner and root may do.
+  const uid_t uid = fuse_req_ctx(request.native)->uid;
+  const bool is_root = uid == 0 && !request.file_system.squashes_root;
+  if (change.flags == 0 &&
+      (is_root ||
+       (uid != 0 && uid == request.file_system.inodes.find_attributes(inode_number).uid))) {
+    change.flags = kSetUid | kSetGid;
+    change.uid = change.gid = kUnchangedId;
+  }
+  RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
   return request.send_attributes(attributes);
 }

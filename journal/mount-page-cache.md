@@ -1,5 +1,7 @@
 # The page cache of a growing or mapped file
 
+This now applies only without passthrough; see [the later redesign](mount-contents.md). The rules are in `cached_pages.cc`.
+
 ## Problem
 
 The independent check found five defects in file contents. None needs a fault.

@@ -1,0 +1,87 @@
+# One authority for a file's size and mtime
+
+## Problem
+
+0.1 copied an object's size to the inode at `close`, at `fsync` and every few seconds, and the server set the mtime at that moment. An independent
+check with small programs found these wrong results:
+
+| Finding | Cause |
+| --- | --- |
+| After a mount crash, `stat` said 12 bytes and `cat` returned 39, for good. rsync copied 12 and exited 0. | Nothing recorded that the object was ahead of the inode. |
+| An input that was written first and closed last was newer than its output. A `utimes` on another mount was undone by the close. | The mtime was the time of the publication. |
+| On NFS: old bytes after another mount's close, zeros at the end of a file, 9 of 20 increments under `flock` lost, half of the appends lost. | The NFS client keeps its pages while it has a writer, and its `O_APPEND` is not atomic. |
+| `O_SYNC` did not sync. | With `direct_io` the kernel passes the flag instead of sending an fsync. |
+| A client key could resize root's files. | The publication and `kOpenForWriting` were not checked. |
+
+## Design
+
+A mount registers as a writer before it changes an object, within the create's commit if it makes the file. While an inode has a writer, the
+object is the authority. A settlement carries the object's state and the content version that the mount knew before it read that state; the
+server refuses it if another settlement has come between. Only a settlement removes a writer, so the last one out leaves the right size.
+
+A registration does not raise the version. Within one version the writer count only grows, so the pair orders responses without another counter.
+
+`close` cannot know that it is the last one, and the kernel's release comes after it has returned. So the first `close`, `fsync`, `stat` or `utimes`
+after a write also ends the registration, and a later write registers again, then for good. A `utimes` or `chmod` carries its settlement. A small
+file thus costs two commits, with or without `utimes`; 0.1 needed two and three. An empty file costs two instead of one, the second after `close` has returned.
+
+## The mtime
+
+| Option | Outcome |
+| --- | --- |
+| The object's own mtime | Not built. It comes from another, coarse clock, so a write could be older than a directory that was made before it. |
+| The writer keeps the exact time. A `stat` elsewhere only previews a settlement, without a commit, and the close refines it. | Built first. The model test failed at least 8 times in 25 s: the mtime of an unchanged file moved by up to 7 ms, in both directions. |
+| The first `stat` settles, with the object's mtime plus one tick | Stable. One failure in 30 s: two writes 10 ms out of order. |
+| The same, and the mount sets the object's mtime after each write (chosen for local storage) | No such failure since. |
+
+Wrong guess: that a read-only `stat` was worth a refined mtime. `tar` and `git` compare two readings, so the first answer has to stand.
+
+On NFS, setting the mtime would be a second synchronous request per write, and one more per small file for the storage's metadata server. There
+the third option remains, and only for a write that another mount settles first. It rounds up, because an open settles the input, and so an output is never older than that.
+A `utimes` there waits 10 ms if another mount is a writer, so that a later write changes the object's mtime.
+
+The writer's time is its host's wall clock. Sending the write's age instead needs no clock, but a delayed request would reorder two files.
+Each session renewal corrects a host clock that is over 10 ms off.
+
+## The data path
+
+| Option | Outcome |
+| --- | --- |
+| Passthrough for all descriptors | Not built. Writes continue after the mount has stopped or died, so they would outlive locks and settlements. |
+| The same, fenced through the `security.capability` query that precedes each write | Not built. By the source it can block and fail a write, but the kernel ignores the query's failure once the mount is dead. |
+| Passthrough for read-only descriptors and mappings; `write` goes to the mount (chosen for local storage) | Mappings of different mounts are coherent, and `sendfile` is right: 0 wrong of 74,324 reads during appends, against 1 of 1,222 without it. |
+| NFS with its cache, dropped at each open and lock | Not built. The client accepts a new size over an old page, and extends writes to whole pages. |
+| NFS with `O_DIRECT`, and a lock on the object for appends and truncations (chosen) | Each call is a request to the server. Its cost was not measured: the only NFS available ran in an emulator. |
+
+The kernel releases a passthrough file while it is still mapped. A read lease on the object fails exactly while a mapping or a descriptor can write it, so the mount probes with
+one and stays a writer until it succeeds. Waiting for the kernel's `FORGET` would have kept most files registered for hours.
+
+With passthrough the object must exist at the open, and all opens of a node must agree. So an empty file has an object on local storage, but not on NFS.
+
+The model test found one cost of the mixed mode: on kernels whose `fuse_splice_read` ignores `direct_io`, a `sendfile` from an `O_RDWR` descriptor caches pages that a
+store to a mapping then bypasses. The mount now drops them right after its reply, which leaves a short window.
+
+NFS has two more traps, both from its source. It omits a truncation to its cached size, so the mount reads the size first. It also remembers an absent name, so after ENOENT the mount revalidates the directories and tries again.
+
+## Appends
+
+A request holds 256 pages, and says neither that another part follows nor that the call had `RWF_APPEND`. The mount reads both from `/proc/PID/syscall`, and
+keeps the object's lock between the parts. Reserving the whole length at the first part would have exposed zeros. A timeout alone, after each full request,
+would let a stream of 1 MiB appends starve other mounts; it remains as the fallback.
+
+## The truncation's timeout
+
+A truncation waited 100 ms for a thread that was raising the kernel's size, and then went on without its lock. It cannot wait longer, because that thread may need a write-back that
+the truncation suspends. Now it does not wait at all. It counts itself, the other thread checks that count, and no write-back extends the object.
+
+## Objects
+
+A new file costs the data directory one create. On a network file system its first settlement predicts the size instead of reading it, and the server accepts that only from
+the only writer that the file has ever had. Consecutive inode numbers go to 256 directories; in 0.1 they went to one per shard. Old objects are found
+at their old path after one failed open, which is tried only if the data directory has such directories.
+
+## What remains
+
+- A create that is interrupted but takes effect leaves its writer until the session ends. That costs each `stat` of the file a request.
+- A crashed mount's short-lived files are settled only when someone looks at them. Scanning all entries after each crash would cost too much.
+- Keeping very small files in the inode was not tried.

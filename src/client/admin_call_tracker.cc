@@ -81,8 +81,15 @@ void AdminCallTracker::handle_disconnect(NodeId node, std::string_view cause) {
   for (auto& [call_id, call] : admin_calls_) {
     if (call.server && make_server_node(*call.server) == node) schedule_retry(call, cause);
   }
+  // The controllers hear a server that is up, so further attempts may find a relay.
+  const std::vector<ServerEntry>& servers = subscriber_.get_map().servers;
+  const bool is_up =
+      node.kind == NodeKind::kServer && node.index < servers.size() && servers[node.index].is_up;
   for (auto& [call_id, call] : status_calls_) {
-    if (call.node == node) next_scan_ns_ = call.deadline_ns = clock_.get_monotonic_ns();
+    if (call.node != node) continue;
+    Nanoseconds& time_ns = is_up ? call.transmit_ns : call.deadline_ns;
+    time_ns = clock_.get_monotonic_ns() + (is_up ? RetryPolicy::kFailoverTimeout : 0);
+    next_scan_ns_ = std::min(next_scan_ns_, time_ns);
   }
 }
 
@@ -94,7 +101,7 @@ void AdminCallTracker::handle_lost_messages(ServerId server) {
   for (auto& [call_id, call] : status_calls_) {
     if (call.node != make_server_node(server)) continue;
     // A relayed status reports a broken link, so a slow handshake gets time to finish.
-    call.transmit_ns = std::midpoint(now_ns, call.deadline_ns);
+    call.transmit_ns = std::min(call.transmit_ns, std::midpoint(now_ns, call.deadline_ns));
     next_scan_ns_ = std::min(next_scan_ns_, call.transmit_ns);
   }
 }

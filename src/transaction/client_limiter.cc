@@ -32,9 +32,20 @@ bool is_first_in_page_gather(const Task& task) {
   return gather && gather->query.kind == QueryKind::kPage && gather->wait.others.size() == 1;
 }
 
+// Counts like a gather. Otherwise a client that reads no reply could fill the backlog with them.
+bool is_deferred_large_read(const Task& task) {
+  return task.wait_cause == WaitCause::kBacklog &&
+         may_have_large_reply(task.transaction.client_request.request.operation);
+}
+
 }  // namespace
 
 bool ClientLimiter::may_wait(NodeId client) const {
+  return has_waiting_capacity(client) &&
+         get_usage(page_gather_counts_, client) < kMaxPageGatherCount;
+}
+
+bool ClientLimiter::has_waiting_capacity(NodeId client) const {
   const uint64_t limit = settings_.max_client_waiting_bytes;
   return total_waiting_bytes_ <= limit ||
          get_usage(waiting_bytes_, client) <= (total_waiting_bytes_ > 4 * limit ? 0 : limit);
@@ -42,7 +53,7 @@ bool ClientLimiter::may_wait(NodeId client) const {
 
 bool ClientLimiter::may_run(const Transaction& transaction) const {
   const NodeId client = transaction.route.client;
-  if (!may_wait(client)) return false;
+  if (!has_waiting_capacity(client)) return false;
   if (get_usage(long_walk_read_counts_, client) > kMaxLongWalkReadCount) return false;
   return !may_have_large_reply(transaction.client_request.request.operation) ||
          (get_usage(page_gather_counts_, client) < kMaxPageGatherCount &&
@@ -51,7 +62,7 @@ bool ClientLimiter::may_run(const Transaction& transaction) const {
 
 void ClientLimiter::add_waiting_task(Task& task) {
   const auto bound = emit_value(SizeBoundSink{sizeof(Task)}, task.transaction.client_request);
-  task.charge = {bound.size, is_first_in_page_gather(task)};
+  task.charge = {bound.size, is_first_in_page_gather(task) || is_deferred_large_read(task)};
   const NodeId client = task.transaction.route.client;
   total_waiting_bytes_ += task.charge.byte_count;
   waiting_bytes_[client] += task.charge.byte_count;

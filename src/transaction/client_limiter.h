@@ -17,7 +17,7 @@ class ClientLimiter {
   // Whether a transaction that is not durable may run; otherwise it is refused.
   bool may_run(const Transaction& transaction) const;
 
-  // Whether a further task of `client` may wait. One of the conditions of may_run.
+  // Whether a further task of `client` may wait for a later turn.
   bool may_wait(NodeId client) const;
 
   // `task` must not change between the two calls.
@@ -41,6 +41,7 @@ class ClientLimiter {
   // A client without an entry has the value 0.
   using Usage = absl::flat_hash_map<NodeId, uint64_t>;
 
+  bool has_waiting_capacity(NodeId client) const;
   // The refill time that `client` would have after adding one lane.
   Nanoseconds compute_next_refill_time(NodeId client) const;
 

@@ -84,9 +84,9 @@ void LinkMonitor::set_relay(ServerId peer, std::optional<ServerId> relay) {
   if (std::exchange(get_link(peer).relay, relay) == relay) return;
   mark_trace_point(relay ? "server.use_relay" : "server.use_direct_link");
   process_.log_event(
-      relay
-          ? fmt::format("the link to server {} is broken; using server {} as a relay", peer, *relay)
-          : fmt::format("no longer using a relay to server {}", peer));
+      relay ? fmt::format("server {} does not answer directly; using server {} as a relay", peer,
+                          *relay)
+            : fmt::format("no longer using a relay to server {}", peer));
   rerouted_peers_.push_back(peer);
 }
 

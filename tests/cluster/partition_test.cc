@@ -64,7 +64,7 @@ class PartitionTest : public FaultTest {
       const std::string status = run_canopy({"status"}).output;
       if (status.find(finding) != std::string::npos) break;
       if (count == kMaxStatusCount)
-        throw std::runtime_error("expected " + finding + " in " + status);
+        throw std::runtime_error(fmt::format("expected \"{}\" in {}", finding, status));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
     require_progress();

@@ -37,10 +37,10 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Log shipping and snapshots](log-shipping.md)
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
 - [Failover: registration, the seal and failure detection](failover.md)
-- [Broken links: relay, do not fail over](broken-links.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)
 - [Old disks, a taken id, full disks, and outages in the middle of a change](control-plane-faults.md)
 - [Salvage: serving after two disks of a shard are lost](salvage.md)
+- [Broken links: relay, do not fail over](broken-links.md)
 
 ## Network and security
 
@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 ## The mount
 
+- [One authority for a file's size and mtime](mount-contents.md)
 - [The latency of a call through a mount](mount-latency.md)
 - [Path lookups through a mount](mount-lookups.md)
 - [Two mounts against a model](mount-model-test.md)

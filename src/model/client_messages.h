@@ -28,7 +28,7 @@ enum class MessageType : uint8_t {
   kReplication = 10,         // Between the replicas of a shard; see src/replication.
   kControl = 11,             // Between servers and controllers.
   kControllerRequest = 12,   // Call id, ControllerRequest.
-  kControllerReply = 13,     // Call id, std::optional<AdminError>.
+  kControllerReply = 13,     // Call id, std::optional<AdminError>, one string per change.
   kClusterMapUpdate = 14,    // MapUpdate.
   kClockSample = 17,         // ClockSample. Between servers.
   kFragment = 24,            // Fragment; see src/replication/server_links.h. Between servers.

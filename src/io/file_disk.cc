@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <cstring>
 #include <deque>
 #include <future>
@@ -14,11 +15,13 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/file_descriptor.h"
 #include "io/slow_step_log.h"
 
 namespace canopy {
 namespace {
 
+constexpr size_t kMaxWriteSize = 1 << 20;  // Per system call.
 constexpr uint64_t kTruncationStepBytes = 16 << 20;
 constexpr std::chrono::milliseconds kSpaceRetryInterval(100);
 
@@ -66,12 +69,12 @@ class OpenFile {
     return bytes;
   }
 
-  void write_bytes(uint64_t offset, std::string_view bytes) const {
-    struct alignas(kDiskBlockSize) AlignedBuffer : std::array<char, 1 << 20> {};
+  void write_bytes(uint64_t offset, std::string_view bytes, int flags) const {
+    struct alignas(kDiskBlockSize) AlignedBuffer : std::array<char, kMaxWriteSize> {};
     thread_local const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
     while (!bytes.empty()) {
-      const size_t size = bytes.copy(buffer->data(), buffer->size());
-      const ssize_t count = pwrite(descriptor_, buffer->data(), size, static_cast<off_t>(offset));
+      const iovec part{buffer->data(), bytes.copy(buffer->data(), buffer->size())};
+      const ssize_t count = pwritev2(descriptor_, &part, 1, static_cast<off_t>(offset), flags);
       check_result(count, "write");
       bytes.remove_prefix(static_cast<size_t>(count));
       offset += static_cast<uint64_t>(count);
@@ -163,11 +166,11 @@ class FileDisk::Worker {
   }
 
   void add_operation(std::function<void()> operation) {
-    {
-      const std::lock_guard lock(mutex_);
-      operations_.push_back(std::move(operation));
-    }
-    condition_.notify_one();
+    std::unique_lock lock(mutex_);
+    operations_.push_back(std::move(operation));
+    const bool needs_wakeup = std::exchange(needs_wakeup_, false);
+    lock.unlock();
+    if (needs_wakeup) wake_thread();
   }
 
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
@@ -190,15 +193,25 @@ class FileDisk::Worker {
 
   // Returns an empty function once a stop is requested.
   std::function<void()> wait_for_operation(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, stop, [this] { return !operations_.empty(); });
-    if (stop.stop_requested()) return {};
-    std::function<void()> operation = std::move(operations_.front());
-    operations_.pop_front();
-    return operation;
+    while (!stop.stop_requested()) {
+      std::unique_lock lock(mutex_);
+      needs_wakeup_ = operations_.empty();
+      if (!needs_wakeup_) {
+        std::function<void()> operation = std::move(operations_.front());
+        operations_.pop_front();
+        return operation;
+      }
+      lock.unlock();
+      eventfd_t count = 0;
+      eventfd_read(wakeup_.get(), &count);  // After EINTR, the loop checks again.
+    }
+    return {};
   }
 
+  void wake_thread() const { check_system_call(eventfd_write(wakeup_.get(), 1), "eventfd_write"); }
+
   void execute_operations(const std::stop_token& stop, const PostFunction& post) {
+    const std::stop_callback wake_at_stop(stop, [this] { wake_thread(); });
     try {
       while (const std::function<void()> operation = wait_for_operation(stop)) {
         if (!execute_operation(operation, stop)) return;
@@ -210,9 +223,11 @@ class FileDisk::Worker {
 
   const char* thread_name_;
   std::atomic<bool> is_waiting_for_space_ = false;
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
+  // A condition variable takes a third system call per wakeup. See journal/system-calls.md.
+  const FileDescriptor wakeup_{check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")};
+  std::mutex mutex_;  // Guards the next two fields.
   std::deque<std::function<void()>> operations_;
+  bool needs_wakeup_ = false;
   std::jthread thread_;
 };
 
@@ -260,10 +275,23 @@ bool FileDisk::is_waiting_for_space() const {
 
 void FileDisk::write_file(DiskQueue queue, const std::string& name, uint64_t offset,
                           std::string bytes) {
+  submit_write(queue, name, offset, std::move(bytes), /*flags=*/0);
+}
+
+// RWF_DSYNC saves a system call, and on a device with forced unit access also the cache flush.
+void FileDisk::write_durably(DiskQueue queue, const std::string& name, uint64_t offset,
+                             std::string bytes) {
+  if (bytes.size() > kMaxWriteSize)
+    return Disk::write_durably(queue, name, offset, std::move(bytes));
+  submit_write(queue, name, offset, std::move(bytes), RWF_DSYNC);
+}
+
+void FileDisk::submit_write(DiskQueue queue, const std::string& name, uint64_t offset,
+                            std::string bytes, int flags) {
   CHECK_INVARIANT(offset % kDiskBlockSize == 0 && bytes.size() % kDiskBlockSize == 0,
                   "unaligned write to {}: offset={} size={}", name, offset, bytes.size());
-  submit_operation(queue, [this, name, offset, bytes = std::move(bytes)] {
-    directory_->open_for_writing(name)->write_bytes(offset, bytes);
+  submit_operation(queue, [this, name, offset, flags, bytes = std::move(bytes)] {
+    directory_->open_for_writing(name)->write_bytes(offset, bytes, flags);
   });
 }
 

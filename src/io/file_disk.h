@@ -32,6 +32,8 @@ class FileDisk final : public Disk {
   void write_file(DiskQueue queue, const std::string& name, uint64_t offset,
                   std::string bytes) override;
   void sync_file(DiskQueue queue, const std::string& name) override;
+  void write_durably(DiskQueue queue, const std::string& name, uint64_t offset,
+                     std::string bytes) override;
   void rename_file(DiskQueue queue, const std::string& old_name,
                    const std::string& new_name) override;
   void remove_file(DiskQueue queue, const std::string& name) override;
@@ -42,6 +44,9 @@ class FileDisk final : public Disk {
   class Directory;
   class Worker;
 
+  // `flags` are those of pwritev2.
+  void submit_write(DiskQueue queue, const std::string& name, uint64_t offset, std::string bytes,
+                    int flags);
   void submit_operation(DiskQueue queue, std::function<void()> operation);
 
   PostFunction post_;

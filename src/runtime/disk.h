@@ -50,6 +50,12 @@ class Disk {
   virtual void write_file(DiskQueue queue, const std::string& name, uint64_t offset,
                           std::string bytes) = 0;
   virtual void sync_file(DiskQueue queue, const std::string& name) = 0;
+  // write_file and sync_file in one step, for a file that has no other unsynced write.
+  virtual void write_durably(DiskQueue queue, const std::string& name, uint64_t offset,
+                             std::string bytes) {
+    write_file(queue, name, offset, std::move(bytes));
+    sync_file(queue, name);
+  }
   // Atomically replaces `new_name`. The other queue must have no pending operation on either name.
   virtual void rename_file(DiskQueue queue, const std::string& old_name,
                            const std::string& new_name) = 0;

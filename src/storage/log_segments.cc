@@ -45,8 +45,7 @@ void LogSegments::write_frame(DiskFrameBuilder& builder) {
   std::string frame = builder.take_frame(
       directory_.get_file_seed(DataFileKind::kSegment, segment.number), file_offset, layout_.end);
   const uint64_t frame_size = frame.size();
-  disk_.write_file(DiskQueue::kLog, name, file_offset, std::move(frame));
-  disk_.sync_file(DiskQueue::kLog, name);
+  disk_.write_durably(DiskQueue::kLog, name, file_offset, std::move(frame));
   if (segment.file_size == 0) disk_.sync_directory(DiskQueue::kLog);
   segment.file_size = std::max(segment.file_size, file_offset + frame_size);
   layout_.end += frame_size;

@@ -7,12 +7,15 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 #include <asio/write.hpp>
 #include <deque>
+#include <future>
 #include <optional>
 #include <thread>
 
 #include "io/address.h"
+#include "io/cpu_affinity.h"
 #include "io/tcp_options.h"
 
 namespace canopy {
@@ -27,6 +30,8 @@ constexpr Nanoseconds kConnectTimeoutNs = kSecond;
 constexpr int kUserTimeoutMs = 5000;
 // Keepalive only frees the idle connections of dead hosts.
 constexpr int kMinKeepaliveIdleSeconds = 300;
+// With more, the event loop would spend over a third of its time on adding the connections.
+constexpr uint32_t kMaxPoolThreadCount = 4;
 constexpr std::chrono::milliseconds kAcceptRetryInterval(5);
 
 // Reno, which every kernel allows, gave shorter onsets than BBR; see journal/tail-latency.md. Call
@@ -57,6 +62,7 @@ void configure_socket(tcp::socket& socket) {
 
 struct HandshakeWorker::State {
   void run_handlers();
+  void start_deferred_steps();
   void accept_next();
   void retry_accept();
 
@@ -74,9 +80,12 @@ struct HandshakeWorker::State {
   tcp::resolver resolver{io};
   tcp::acceptor acceptor{io};
   asio::steady_timer accept_timer{io};
-  // Clients' handshakes that have not begun. They yield to all other work, so that a connection
-  // between servers never waits behind thousands of them.
+  // Clients' handshakes compute in `pool`, so that one between servers never waits behind thousands
+  // of them. They wait here, and those that have begun go first.
   std::deque<std::shared_ptr<Handshake>> deferred_handshakes{};
+  const uint32_t pool_thread_count = std::clamp(get_core_count() / 2, 1U, kMaxPoolThreadCount);
+  uint32_t pool_step_count = 0;             // Posted to `pool`, and not finished.
+  std::optional<asio::thread_pool> pool{};  // Started by the first client.
   std::jthread thread{};
 };
 
@@ -109,14 +118,29 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
     run_step([this] {
       begin_session(TlsSession::Side::kAcceptor);
       receive_input([this] {
-        if (TlsSession::has_server_hint(input_)) return process_input();
+        uses_pool_ = !TlsSession::has_server_hint(input_);
+        if (!uses_pool_) return process_input();
         state_.deferred_handshakes.push_back(shared_from_this());
+        state_.start_deferred_steps();
       });
     });
   }
 
-  void resume_deferred() {
-    run_step([this] { process_input(); });
+  // Until it ends, only the timeout can run on the worker's thread, and that does not use the
+  // session or the buffers.
+  void start_pool_step() {
+    if (!callback_) return;
+    ++state_.pool_step_count;
+    asio::post(*state_.pool, [this, self = shared_from_this()]() mutable {
+      std::packaged_task<bool()> task(
+          [this] { return session_->advance_handshake(input_, output_); });
+      task();
+      asio::post(state_.io, [this, self = std::move(self), result = task.get_future()]() mutable {
+        --state_.pool_step_count;
+        state_.start_deferred_steps();
+        run_step([&] { send_output(result.get()); });
+      });
+    });
   }
 
  private:
@@ -205,7 +229,12 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   }
 
   void process_input() {
-    const bool is_finished = session_->advance_handshake(input_, output_);
+    if (!uses_pool_) return send_output(session_->advance_handshake(input_, output_));
+    state_.deferred_handshakes.push_front(shared_from_this());
+    state_.start_deferred_steps();
+  }
+
+  void send_output(bool is_finished) {
     asio::async_write(socket_, asio::buffer(output_.get_bytes()),
                       make_handler([this, is_finished](size_t size) {
                         output_.consume(size);
@@ -250,6 +279,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   std::string peer_address_;
   std::vector<tcp::endpoint> endpoints_;  // Of `peer_address_`, and not yet tried.
   Callback callback_;                     // Empty once the attempt has finished.
+  bool uses_pool_ = false;
   std::optional<TlsSession> session_;
   std::array<char, 2048> buffer_{};
   std::string_view input_;  // Points into `buffer_`.
@@ -259,12 +289,15 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
 void HandshakeWorker::State::run_handlers() {
   pthread_setname_np(pthread_self(), "tls-handshake");
   const auto work_guard = asio::make_work_guard(io);
-  while (io.run_one() > 0) {
-    while (!deferred_handshakes.empty() && !io.stopped()) {
-      io.poll();
-      deferred_handshakes.front()->resume_deferred();
-      deferred_handshakes.pop_front();
-    }
+  io.run();
+}
+
+void HandshakeWorker::State::start_deferred_steps() {
+  if (!pool) pool.emplace(pool_thread_count);
+  // A second step per thread keeps it busy while this thread handles the result of the first.
+  while (!deferred_handshakes.empty() && pool_step_count < 2 * pool_thread_count) {
+    deferred_handshakes.front()->start_pool_step();
+    deferred_handshakes.pop_front();
   }
 }
 

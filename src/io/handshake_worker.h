@@ -1,4 +1,4 @@
-// Establishes TLS connections on a thread of its own: name resolution, connect or accept, and the
+// Establishes TLS connections on threads of its own: name resolution, connect or accept, and the
 // handshake, which costs as much CPU time as hundreds of requests.
 #pragma once
 

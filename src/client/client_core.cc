@@ -6,6 +6,7 @@
 
 #include "client/admin_call_tracker.h"
 #include "client/attribute_completion.h"
+#include "client/background_connector.h"
 #include "client/hint_subscriber.h"
 #include "client/relaying_network.h"
 #include "client/request_tracker.h"
@@ -20,6 +21,7 @@ struct ClientCore::State {
         settings(client_settings),
         subscriber(settings, network),
         relays(subscriber.get_map(), clock, network),
+        connector(subscriber.get_map(), network, settings.random_seed + 1),
         hint_subscriber(subscriber.get_map(), relays, ~settings.random_seed),
         requests(settings, clock, relays, subscriber, retry_policy),
         admin_calls(settings, clock, relays, subscriber, retry_policy),
@@ -29,6 +31,7 @@ struct ClientCore::State {
     if (changed_shards.empty()) return;
     if (std::exchange(has_seen_epochs, true))
       retry_policy.record_failover(clock.get_monotonic_ns());
+    connector.handle_epoch_changes(changed_shards, clock.get_monotonic_ns());
     requests.handle_epoch_changes(changed_shards);
     admin_calls.handle_epoch_changes(changed_shards);
   }
@@ -51,6 +54,7 @@ struct ClientCore::State {
   RetryPolicy retry_policy;
   ClusterMapSubscriber subscriber;
   RelayingNetwork relays;
+  BackgroundConnector connector;
   HintSubscriber hint_subscriber;
   RequestTracker requests;
   AdminCallTracker admin_calls;
@@ -140,6 +144,7 @@ void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
   // The requests for a server with a broken link were not on this connection.
   if (!state_->relays.has_relay(server)) state_->requests.handle_disconnect(server);
   state_->relays.handle_disconnect(server);
+  state_->connector.handle_disconnect(server, state_->clock.get_monotonic_ns());
 }
 
 Nanoseconds ClientCore::finish_turn() {
@@ -149,12 +154,14 @@ Nanoseconds ClientCore::finish_turn() {
   state_->admin_calls.run_timers(now_ns);
   state_->requests.run_timers(now_ns);
   state_->subscriber.run_timers(now_ns);
+  state_->connector.run_timers(now_ns);
   return get_next_timer_ns();
 }
 
 Nanoseconds ClientCore::get_next_timer_ns() const {
   return std::min({state_->requests.get_next_timer_ns(), state_->admin_calls.get_next_timer_ns(),
-                   state_->subscriber.get_next_timer_ns(), state_->relays.get_next_timer_ns()});
+                   state_->subscriber.get_next_timer_ns(), state_->relays.get_next_timer_ns(),
+                   state_->connector.get_next_timer_ns()});
 }
 
 }  // namespace canopy

@@ -28,6 +28,7 @@ class TlsConnection {
   Peer peer;
   TrafficClass traffic_class = TrafficClass::kControl;
   Nanoseconds min_round_trip_ns = 0;  // Set only in a client.
+  bool is_recently_used = true;       // Cleared by TlsNetwork::close_idle_connections.
   std::optional<Hello> peer_hello;
   FrameStream stream;
 

@@ -49,6 +49,7 @@ TlsNetwork::TlsNetwork(EventLoop& loop, const TlsContext& context, NodeId self,
       connections_(loop, limits.sender_thread_count),
       handshake_worker_(loop, context, limits.handshake_timeout_ns) {
   loop_.set_source(this);
+  if (self.kind == NodeKind::kClient) close_idle_connections();
 }
 
 TlsNetwork::~TlsNetwork() { loop_.set_source(nullptr); }
@@ -76,6 +77,7 @@ void TlsNetwork::send(NodeId destination, TrafficClass traffic_class, std::strin
     if (connection->stream.get_queued_bytes() > limit) {
       return close_with_notice(*connection, make_overflow_error(limit));
     }
+    connection->is_recently_used = true;
     append_frame(connection->stream.get_output(), message);
     connections_.schedule_write(*connection);
     if (destination.kind == NodeKind::kClient &&
@@ -153,6 +155,7 @@ Nanoseconds TlsNetwork::flush_output() {
 }
 
 void TlsNetwork::handle_input(TlsConnection& connection) {
+  connection.is_recently_used = true;
   try {
     connection.stream.consume_frames([&](bool is_control, std::string_view body) {
       if (connection.is_closed()) return;

@@ -36,6 +36,10 @@ struct NetworkLimits {
   size_t server_queue_bytes = 256 << 20;
   // While more is queued for all clients together, those with the longest queues are disconnected.
   size_t total_client_queue_bytes = 128 << 20;
+  // A client with more connections closes those that were unused for `idle_timeout_ns` to twice as
+  // long, until it has this many.
+  size_t retained_connection_count = 256;
+  Nanoseconds idle_timeout_ns = 60 * kSecond;
   // Threads that take over encryption and send calls while the loop is saturated. Servers set it;
   // a client sends too little to gain from them. See journal/network-threads.md.
   size_t sender_thread_count = 0;
@@ -108,6 +112,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
   bool close_if_over_limit(TlsConnection& connection);
   void close_expired_connections();
   Nanoseconds get_expiry_deadline_ns() const;
+  void close_idle_connections();  // In a client. Schedules its next call.
   void record_client_backlog(size_t byte_count);
   void close_longest_client_queues();
   std::vector<TlsConnection*> list_client_connections() const;

@@ -72,6 +72,17 @@ bool TlsNetwork::close_if_over_limit(TlsConnection& connection) {
   return true;
 }
 
+void TlsNetwork::close_idle_connections() {
+  timers_.emplace(get_now_ns() + limits_.idle_timeout_ns, [this] { close_idle_connections(); });
+  for (const auto& [link, connection] :
+       std::vector(established_links_.begin(), established_links_.end())) {
+    if (!std::exchange(connection->is_recently_used, false) &&
+        established_links_.size() > limits_.retained_connection_count) {
+      handle_failure(*connection, ConnectionError("closed because it was idle"));
+    }
+  }
+}
+
 // The total is computed only now and then, because a running sum would cost every write.
 void TlsNetwork::record_client_backlog(size_t byte_count) {
   unchecked_backlog_bytes_ += byte_count;

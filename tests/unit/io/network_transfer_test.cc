@@ -237,5 +237,33 @@ TEST_F(NetworkTest, DropsClientThatExceedsQueueLimit) {
   EXPECT_THAT(server_->disconnects, ElementsAre(HasSubstr("not reading")));
 }
 
+TEST_F(NetworkTest, ClientClosesIdleConnectionsBeyondRetainedCount) {
+  const auto client =
+      make_node(get_keys(Role::kClient), make_client_node(),
+                {.retained_connection_count = 2, .idle_timeout_ns = 100 * kMillisecond});
+  std::vector<std::unique_ptr<NetworkNode>> idle_servers;
+  std::vector<NetworkNode*> nodes = {client.get(), server_.get()};
+  for (ServerId server = 1; server <= 4; ++server) {
+    NetworkNode& node =
+        *idle_servers.emplace_back(make_node(get_keys(Role::kServer), make_server_node(server)));
+    nodes.push_back(&node);
+    client->network.set_address(node.id, node.listen_on_loopback());
+    client->network.open_connection(node.id, TrafficClass::kClient);
+  }
+  const auto run_with_traffic = [&](const std::function<bool()>& is_done) {
+    return run_nodes_until(nodes, [&] {
+      client->network.send(kServer, TrafficClass::kClient, "request");
+      return is_done();
+    });
+  };
+  ASSERT_TRUE(run_with_traffic([&] { return client->disconnects.size() == 3; }));
+  const Clock& clock = client->loop.get_clock();
+  const Nanoseconds end_ns = clock.get_monotonic_ns() + 300 * kMillisecond;
+  ASSERT_TRUE(run_with_traffic([&] { return clock.get_monotonic_ns() > end_ns; }));
+  EXPECT_THAT(client->disconnects,
+              testing::AllOf(testing::SizeIs(3), testing::Each(testing::HasSubstr("idle"))));
+  EXPECT_THAT(server_->disconnects, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace canopy

@@ -77,11 +77,13 @@ the truncation suspends. Now it does not wait at all. It counts itself, the othe
 ## Objects
 
 A new file costs the data directory one create. On a network file system its first settlement predicts the size instead of reading it, and the server accepts that only from
-the only writer that the file has ever had. Consecutive inode numbers go to 256 directories; in 0.1 they went to one per shard. Old objects are found
+the only writer that the file has ever had. On NFS 4.2, 20 files of six bytes cost 20 each of OPEN, WRITE, CLOSE and GETATTR, and no LOOKUP once their
+directories existed; 20 empty files cost nothing. The source of those GETATTRs was not traced. Consecutive inode numbers go to 256 directories; in 0.1 they went to one per shard. Old objects are found
 at their old path after one failed open, which is tried only if the data directory has such directories.
 
 ## What remains
 
 - A create that is interrupted but takes effect leaves its writer until the session ends. That costs each `stat` of the file a request.
 - A crashed mount's short-lived files are settled only when someone looks at them. Scanning all entries after each crash would cost too much.
+- The refusal of an NFS mount with `nolock` or `local_lock` is untested, because NFS 4.2 ignores those options.
 - Keeping very small files in the inode was not tried.

@@ -30,5 +30,6 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
 ## Results
 
 - **0.1** on ext4 reached the limit of 20 violations within seconds: access against the mode, a `stat` that found an unlinked name, mtimes in the wrong order, an outdated size, and `fallocate`.
+- **0.1 on NFS** (two `nosharecache` mounts in a guest with Linux 6.12) lost closed appends and stripes, returned zeros, and read old values under a lock. No round of `appends` passed.
 - **An early build of the redesign** inverted mtimes by 1 to 5 ms in 5 of 57 rounds; the earlier write had a tick of the kernel's coarse clock.
 - **In an emulated guest** the cluster never started. Repeated requests to a slow etcd each opened a TLS connection, and etcd did nothing but handshakes.

@@ -121,8 +121,9 @@ class MountModelTest : public ClusterTest {
  private:
   void run_workload(const Workload& workload) {
     uint64_t passed_count = 0;
+    // A crash may end a round before its checks, so the test waits for a complete one.
     for (uint64_t index = options.round.value_or(0);
-         violation_count_ < kMaxViolationCount && !is_stopping_; ++index) {
+         violation_count_ < kMaxViolationCount && (!is_stopping_ || passed_count == 0); ++index) {
       Round round{*mounts_, fs::path(workload.name) / std::to_string(index),
                   make_generator(workload.name, options.round.value_or(index)),
                   options.mtime_tolerance_ms * kMillisecond};

@@ -7,3 +7,5 @@ target_link_libraries(cluster_test canopy_cli GTest::gmock GTest::gtest_main)
 discover_tests(cluster_test LABELS cluster PROCESSORS 2)
 set_property(SOURCE http_endpoints_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_PROMETHEUS_DIRECTORY="${PROJECT_SOURCE_DIR}/deploy/prometheus")
+set_property(SOURCE release_data_test.cc PROPERTY COMPILE_DEFINITIONS
+             CANOPY_TEST_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")

@@ -41,6 +41,11 @@ class ShardOutput {
   }
   // While paused, no message of type kClientReply is released. Takes effect at once.
   virtual void set_replies_paused(bool /*is_paused*/) {}
+  // For the result of a read that has seen only committed state. It waits only for the confirmation
+  // of the epoch, so it overtakes held messages, and it may be delivered twice.
+  virtual void send_read_reply(const ClientRoute& route, std::string_view message) {
+    send_to_client(route, message);
+  }
   // The current turn changes which keys the shard owns.
   virtual void record_ownership_change() {}
   // Whether every such turn is known to be committed, so that no failover can undo a row.

@@ -46,7 +46,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
-             "sender_threads", "memory_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
+             "relay_reads", "read_lease_ms", "sender_threads", "memory_limit_mib", "disk_limit_mib",
+             "metrics_address", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -68,6 +69,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   if (table.has_key("root_gid")) result.root_gid = table.read_integer("root_gid", 0, kMaxUserId);
   result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
+  if (table.has_key("relay_reads")) result.relays_reads = table.read_boolean("relay_reads");
+  result.read_lease_ns = read_duration(table, "read_lease_ms", 0, 1000, kMillisecond);
   if (table.has_key("sender_threads")) {
     result.sender_thread_count = table.read_integer("sender_threads", 0, 64);
   }

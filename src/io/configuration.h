@@ -46,6 +46,8 @@ struct ServerConfiguration {
   uint32_t root_gid = 0;
   std::optional<Nanoseconds> failure_timeout_ns;
   std::optional<Nanoseconds> sync_interval_ns;
+  bool relays_reads = true;
+  std::optional<Nanoseconds> read_lease_ns;
   uint32_t sender_thread_count = 3;
   uint64_t memory_limit_bytes = UINT64_MAX;
   uint64_t disk_limit_bytes = UINT64_MAX;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/held_reads.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -63,7 +64,8 @@ void Backup::handle_seal_request(const SealRequest& request) {
   SealReply reply{.is_eligible = context_.store.is_eligible(),
                   .is_intact = context_.store.is_intact(),
                   .last = log.get_last_position(),
-                  .incarnation = context_.process.incarnation};
+                  .incarnation = context_.process.incarnation,
+                  .read_lease_ns = context_.process.settings.read_lease_ns};
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);
   if (reply.last > request.log.front() && common_index &&
       log.count_bytes(*common_index, reply.last.index) <= max_bytes) {
@@ -96,6 +98,10 @@ void Backup::handle_append(const Append& append) {
   trim_index_ = append.trim_index;
   round_ = std::max(round_, append.round);
   needs_reply_ |= append.needs_reply;
+  if (!append.read_replies.empty() && context_.store.is_eligible()) {
+    mark_trace_point("replication.relay_reads");
+    send_read_replies(context_.process, append.read_replies);
+  }
 }
 
 void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
@@ -164,7 +170,8 @@ void Backup::send_replies() {
     acknowledged_index_ = durable_index;
     context_.send_message(primary_,
                           AppendReply{session_, durable_index, round_, store.is_eligible(),
-                                      context_.process.capacity.get_level()});
+                                      context_.process.capacity.get_level(),
+                                      context_.process.settings.read_lease_ns});
   }
 }
 

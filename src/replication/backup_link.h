@@ -36,8 +36,11 @@ class BackupLink {
 
   // Makes this turn send a message that the backup answers without waiting for its disk.
   void request_reply() { needs_reply_ = true; }
-  // `header` has the fields that are the same for all backups. Returns whether to call again at
-  // once.
+  // Whether this turn sends an Append.
+  bool has_append() const {
+    return get_send_budget() > 0 || (needs_reply_ && !context_.is_congested(backup_));
+  }
+  // `header` lacks the fields of the stream. Returns whether to call again at once.
   bool finish_turn(const Append& header);
 
  private:

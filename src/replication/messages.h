@@ -44,9 +44,11 @@ struct SealReply {
   LogPosition last;
   // What the candidate lacks, if this log is more recent, retains that, and it fits the window.
   std::optional<LogExcerpt> excerpt;
-  uint64_t incarnation = 0;  // Of the sender.
+  uint64_t incarnation = 0;       // Of the sender.
+  Nanoseconds read_lease_ns = 0;  // As in AppendReply.
 };
-CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
+CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation,
+                         read_lease_ns)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
@@ -70,9 +72,11 @@ struct Append {
   uint64_t round = 0;           // Counts the primary's turns that had output.
   bool needs_reply = false;     // Acknowledge without waiting for a sync.
   bool is_stalled = false;      // The sender makes no progress, and should be replaced.
+  // ReadReplies::bytes. An eligible backup confirms the epoch by sending them to their clients.
+  std::string_view read_replies;
 };
 CANOPY_EXTENSIBLE_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_index,
-                         round, needs_reply, is_stalled)
+                         round, needs_reply, is_stalled, read_replies)
 
 struct AppendReply {
   ReplicationSessionId session = 0;
@@ -80,8 +84,10 @@ struct AppendReply {
   uint64_t round = 0;          // The highest one received.
   bool is_eligible = false;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
+  Nanoseconds read_lease_ns = 0;  // The longest lease that this confirmation grants.
 };
-CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level)
+CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level,
+                         read_lease_ns)
 
 enum class ChunkKind : uint8_t {
   kRedo = 0,  // A MutationBatch.

@@ -14,6 +14,10 @@ namespace canopy {
 Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
     : context_(context),
       marker_ns_(context.process.detector_clock.read_ns()),
+      // The margin is for the rate of the earlier primary's clock.
+      earlier_lease_expiry_ns_(
+          context.process.read_lease_clock_ns() +
+          std::max(context.granted_lease_ns, context.process.settings.read_lease_ns) / 8 * 9),
       disk_progress_ns_(marker_ns_) {
   mark_trace_point("replication.append_marker");
   context_.store.append_marker(context_.epoch);
@@ -77,8 +81,9 @@ CapacityLevel Primary::get_capacity_level() const {
                                                                        : level;
 }
 
-OutputBarrier Primary::append_turn(Changes changes, bool has_output) {
-  if (has_output) ++round_;
+OutputBarrier Primary::append_turn(Changes changes, bool has_output, ReadReplies read_replies) {
+  if (has_output || read_replies.count > 0) ++round_;
+  if (read_replies.count > 0) hold_read_replies(std::move(read_replies));
   if (voters_.size() == 1) confirmed_round_ = round_;
   if (!changes.redo.empty()) {
     mark_trace_point("replication.append_entry");
@@ -89,6 +94,31 @@ OutputBarrier Primary::append_turn(Changes changes, bool has_output) {
   return {context_.store.get_log().get_last_index(), round_};
 }
 
+void Primary::hold_read_replies(ReadReplies replies) {
+  const ProcessContext& process = context_.process;
+  const Nanoseconds remaining_ns =
+      lease_expiry_ns_ == 0 ? 0 : lease_expiry_ns_ - process.read_lease_clock_ns();
+  if (remaining_ns <= process.settings.read_lease_ns / 2) read_round_ = round_;
+  if (remaining_ns <= 0) return held_reads_.add_replies(round_, std::move(replies));
+  mark_trace_point("replication.read_under_lease");
+  send_read_replies(process, replies.bytes);
+}
+
+void Primary::confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns) {
+  fastest_backup_ = backup;
+  if (std::exchange(confirmed_round_, round) >= requested_round_ || round < requested_round_)
+    return;
+  const ReplicationSettings& settings = context_.process.settings;
+  const Nanoseconds sample_ns = std::min(context_.process.clock.get_monotonic_ns() - requested_ns_,
+                                         settings.heartbeat_interval_ns / 8);
+  round_trip_ns_ += (sample_ns - round_trip_ns_) / 8;
+  // Outside a member change, `backup` and this replica are a majority.
+  if (const Nanoseconds lease_ns = std::min(settings.read_lease_ns, granted_lease_ns);
+      lease_ns > 0 && old_members_.empty()) {
+    lease_expiry_ns_ = lease_request_ns_ + lease_ns;
+  }
+}
+
 void Primary::handle_message(ServerId sender, const ReplicationMessage& message) {
   const auto found = links_.find(sender);
   if (found == links_.end()) return;
@@ -96,10 +126,8 @@ void Primary::handle_message(ServerId sender, const ReplicationMessage& message)
   if (const auto* reply = std::get_if<AppendReply>(&message)) {
     link.handle_append_reply(*reply);
     const uint64_t round = find_quorum_value(round_, &BackupLink::get_confirmed_round);
-    if (round > confirmed_round_) {
-      confirmed_round_ = round;
-      fastest_backup_ = sender;
-    }
+    if (round > confirmed_round_) confirm_round(round, sender, reply->read_lease_ns);
+    held_reads_.erase_relayed_replies(sender, link.get_confirmed_round());
   } else if (const auto* start = std::get_if<SessionStart>(&message)) {
     link.handle_session_start(*start);
   } else if (const auto* snapshot_reply = std::get_if<SnapshotReply>(&message)) {
@@ -146,6 +174,19 @@ void Primary::request_all_replies() {
   for (auto& [backup, link] : links_) link.request_reply();
 }
 
+Nanoseconds Primary::get_confirmation_timeout_ns() const {
+  return std::max(context_.process.settings.confirmation_timeout_ns, 2 * round_trip_ns_);
+}
+
+BackupLink* Primary::find_relay_link() {
+  const auto link = links_.find(fastest_backup_);
+  // During a member change, one backup and this replica are not a majority of both sets.
+  const bool can_relay = context_.process.settings.relays_reads && old_members_.empty() &&
+                         link != links_.end() && contains_server(voters_, fastest_backup_) &&
+                         link->second.can_confirm();
+  return can_relay && link->second.has_append() ? &link->second : nullptr;
+}
+
 // One request is outstanding at a time, and covers all reads before it.
 Nanoseconds Primary::request_confirmation() {
   if (read_round_ <= confirmed_round_) return kNoDeadline;
@@ -154,8 +195,11 @@ Nanoseconds Primary::request_confirmation() {
   const bool can_use_fastest = fastest != links_.end() && fastest->second.can_confirm();
   if (requested_round_ <= confirmed_round_) {
     mark_trace_point("replication.request_confirmation");
-    requested_round_ = round_;
-    confirmation_deadline_ns_ = now_ns + context_.process.settings.confirmation_timeout_ns;
+    requested_round_ = ++round_;  // No earlier Append has it, so its confirmation is recent.
+    confirmation_deadline_ns_ = now_ns + get_confirmation_timeout_ns();
+    requested_ns_ = now_ns;
+    if (context_.process.settings.read_lease_ns > 0)
+      lease_request_ns_ = context_.process.read_lease_clock_ns();
     if (can_use_fastest) fastest->second.request_reply();
   }
   if (confirmation_deadline_ns_ != kNoDeadline &&
@@ -181,19 +225,31 @@ uint64_t Primary::trim_log() {
 Nanoseconds Primary::finish_turn() {
   ReplicaStore& store = context_.store;
   advance_commit();
-  if (!is_serving_ && store.get_applied_index() >= marker_index_) begin_serving();
+  const Nanoseconds lease_wait_ns =
+      is_serving_ ? 0 : earlier_lease_expiry_ns_ - context_.process.read_lease_clock_ns();
+  if (!is_serving_ && store.get_applied_index() >= marker_index_ && lease_wait_ns <= 0)
+    begin_serving();
   if (is_serving_) context_.process.is_report_stale |= store.try_become_eligible(marker_index_);
   if (context_.process.is_heartbeat_due || !has_majority_) check_health();
 
-  Nanoseconds deadline_ns = request_confirmation();
-  const Append header{.committed_index = store.get_committed_index(),
-                      .trim_index = trim_log(),
-                      .catch_up_index = is_serving_ ? store.get_log().get_last_index() : 0,
-                      .round = round_,
-                      .is_stalled = !has_majority_ || is_disk_stalled_};
+  Nanoseconds deadline_ns = held_reads_.release_replies(confirmed_round_);
+  deadline_ns = std::min(deadline_ns, request_confirmation());
+  const BackupLink* relay_link = held_reads_.has_unrelayed_replies() ? find_relay_link() : nullptr;
+  Append header{.committed_index = store.get_committed_index(),
+                .trim_index = trim_log(),
+                .catch_up_index = is_serving_ ? store.get_log().get_last_index() : 0,
+                .round = round_,
+                .is_stalled = !has_majority_ || is_disk_stalled_};
   for (auto& [backup, link] : links_) {
+    header.read_replies =
+        &link != relay_link
+            ? std::string_view()
+            : held_reads_.relay_replies(backup, context_.process.clock.get_monotonic_ns() +
+                                                    get_confirmation_timeout_ns());
     if (link.finish_turn(header)) deadline_ns = kImmediateDeadline;
   }
+  if (lease_wait_ns > 0)
+    return std::min(deadline_ns, context_.process.clock.get_monotonic_ns() + lease_wait_ns);
   // The caller applies the marker after this turn.
   return !is_serving_ && header.committed_index >= marker_index_ ? kImmediateDeadline : deadline_ns;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/backup_link.h"
+#include "replication/held_reads.h"
 #include "replication/replica_role.h"
 
 namespace canopy {
@@ -30,6 +31,10 @@ class Primary : public ReplicaRole {
   // False while too few voters answer.
   bool has_majority() const { return has_majority_; }
   uint64_t get_uncommitted_bytes() const;
+  uint64_t get_uncommitted_entry_count() const {
+    return context_.store.get_log().get_last_index() - context_.store.get_committed_index();
+  }
+  const HeldReads& get_held_reads() const { return held_reads_; }
   LogPosition get_committed_position() const {
     return context_.store.get_log().get_position(context_.store.get_committed_index());
   }
@@ -37,8 +42,9 @@ class Primary : public ReplicaRole {
   // can write to its log.
   CapacityLevel get_capacity_level() const;
 
-  // Logs the changes that one turn made to the state, if any. Requires is_serving().
-  OutputBarrier append_turn(Changes changes, bool has_output);
+  // Logs the changes that one turn made to the state, if any. Sends `read_replies` once the epoch
+  // is confirmed. Requires is_serving().
+  OutputBarrier append_turn(Changes changes, bool has_output, ReadReplies read_replies);
   bool has_passed(const OutputBarrier& barrier) const {
     return barrier.index <= context_.store.get_committed_index() &&
            barrier.round <= confirmed_round_;
@@ -63,6 +69,12 @@ class Primary : public ReplicaRole {
   void begin_serving();
   void check_health();
   void request_all_replies();
+  void confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns);
+  // Answers at once if the lease allows that.
+  void hold_read_replies(ReadReplies replies);
+  Nanoseconds get_confirmation_timeout_ns() const;
+  // The link whose Append in this turn can carry the held reads, or null.
+  BackupLink* find_relay_link();
   // Returns a deadline, as finish_turn does.
   Nanoseconds request_confirmation();
   // Returns the index through which every replica is durable.
@@ -80,11 +92,20 @@ class Primary : public ReplicaRole {
   bool is_serving_ = false;
 
   uint64_t round_ = 0;
-  uint64_t read_round_ = 0;  // The last round without an entry, which no sync will confirm.
+  uint64_t read_round_ = 0;  // The last round whose confirmation must not wait for a sync.
   uint64_t requested_round_ = 0;
   uint64_t confirmed_round_ = 0;
   ServerId fastest_backup_ = 0;                         // It confirmed `confirmed_round_` first.
   Nanoseconds confirmation_deadline_ns_ = kNoDeadline;  // Monotonic.
+
+  Nanoseconds requested_ns_ = 0;   // Monotonic; of `requested_round_`.
+  Nanoseconds round_trip_ns_ = 0;  // Smoothed.
+  HeldReads held_reads_{context_.process};
+
+  // On ProcessContext::read_lease_clock_ns.
+  Nanoseconds lease_request_ns_ = 0;  // Of `requested_round_`.
+  Nanoseconds lease_expiry_ns_ = 0;
+  Nanoseconds earlier_lease_expiry_ns_;  // Of the leases of earlier epochs.
 
   bool has_majority_ = true;
   bool is_disk_stalled_ = false;

@@ -4,6 +4,7 @@
 #include <random>
 #include <string>
 
+#include "model/client_messages.h"
 #include "replication/detector_clock.h"
 #include "replication/messages.h"
 #include "replication/replica_store.h"
@@ -20,6 +21,7 @@ struct ProcessContext {
   Network& network;
   LogStore& log_store;
   EventLogger log_event;
+  std::function<void(const ClientRoute&, std::string_view)> send_to_client;
 
   DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
   ReplicationSessionId last_session = std::mt19937_64(incarnation)() >> 1;
@@ -31,6 +33,9 @@ struct ProcessContext {
   Capacity capacity;        // Measured at each heartbeat.
   std::string send_buffer;  // Reused, to save an allocation per message.
 
+  Nanoseconds read_lease_clock_ns() const {
+    return settings.read_lease_clock ? settings.read_lease_clock() : clock.get_monotonic_ns();
+  }
   // Whether `failure_timeout_ns` has passed since `detector_ns`.
   bool has_timed_out(Nanoseconds detector_ns) {
     return detector_clock.read_ns() - detector_ns >= settings.failure_timeout_ns;
@@ -44,6 +49,8 @@ struct ReplicaContext {
   // The promise: the replica ignores earlier epochs. It needs no disk write, because a restarted
   // process takes a newer one from etcd. 0 until then.
   Epoch epoch = 0;
+  // The longest read lease that a member which this replica has sealed may have granted.
+  Nanoseconds granted_lease_ns = 0;
 
   // The view is valid until the next call on any replica of the process.
   std::string_view encode_message(const ReplicationMessage& message);

@@ -45,6 +45,14 @@ void OutputQueue::send_to_client(const ClientRoute& route, std::string_view mess
   if (message.size() >= kLargeReplySize) large_reply_bytes_[route.client] += message.size();
 }
 
+void OutputQueue::send_read_reply(const ClientRoute& route, std::string_view message) {
+  // The ordinary path pauses replies, and counts large ones against their client.
+  if (are_replies_paused_ || message.size() >= kLargeReplySize)
+    return send_to_client(route, message);
+  mark_trace_point("server.bypass_commit");
+  read_replies_.add_reply(route, message);
+}
+
 void OutputQueue::report_conflict(std::string details) {
   mark_trace_point("server.conflict");
   if (!has_conflict()) conflict_ = std::move(details);

@@ -26,6 +26,7 @@ class OutputQueue : public ShardOutput {
   void send_without_commit(ShardId shard, std::string_view payload) override;
   void forward_requests(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
+  void send_read_reply(const ClientRoute& route, std::string_view message) override;
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
     router_.send_to_client(route, message);
   }
@@ -52,7 +53,9 @@ class OutputQueue : public ShardOutput {
   uint64_t get_held_bytes() const { return held_bytes_; }
   size_t get_held_reply_count() const { return held_reply_count_; }
 
-  // The messages since the previous call wait for `barrier`.
+  // The arguments of send_read_reply since the previous call.
+  ReadReplies take_read_replies() { return std::exchange(read_replies_, {}); }
+  // The other messages since the previous call wait for `barrier`.
   void finish_turn(const OutputBarrier& barrier);
   // Sends, in order, the messages whose barrier `primary` has passed.
   void release_messages(const Primary& primary);
@@ -81,6 +84,7 @@ class OutputQueue : public ShardOutput {
   MessageRouter& router_;
   DurationHistogram& commit_latency_;
   TurnOutput current_;
+  ReadReplies read_replies_;
   std::deque<TurnOutput> held_turns_;
   bool are_replies_paused_ = false;
   std::vector<std::pair<ClientRoute, std::string>> paused_replies_;  // Committed.

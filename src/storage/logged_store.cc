@@ -28,6 +28,7 @@ void LoggedStore::put_record(Table table, std::string_view key, std::string_view
     redo_.add_put(table, key, value);
     add_undo({StoreMutationKind::kErase, table, key});
   }
+  writes_.record_write(table, key);
   state_.put_record(table, key, value);
 }
 
@@ -37,6 +38,7 @@ void LoggedStore::erase_record(Table table, std::string_view key) {
   if (!previous) return;
   redo_.add_erase(table, key);
   add_undo({StoreMutationKind::kPut, table, key, *previous});
+  writes_.record_write(table, key);
   state_.erase_record(table, key);
 }
 
@@ -50,6 +52,9 @@ void LoggedStore::erase_range(Table table, std::string_view begin, std::string_v
   if (records.get_size() == 0) return;
   redo_.add_erase_range(table, begin, end);
   add_undo_batch(records.take_bytes());
+  if (table == Table::kEntry || table == Table::kInode || table == Table::kDirectoryTime) {
+    writes_.record_range_write();
+  }
   state_.erase_range(table, begin, end);
 }
 
@@ -60,12 +65,14 @@ void LoggedStore::apply_batch(std::string_view redo, std::string_view undo) {
   }
   add_undo_batch(undo);
   redo_.add_batch(redo);
+  writes_.record_range_write();
   state_.apply_batch(redo);
 }
 
 Changes LoggedStore::take_changes() {
   Changes changes = {redo_.take_bytes(), std::string(undo_.get_bytes())};
   undo_.clear_bytes();
+  if (!changes.redo.empty()) writes_.finish_entry();
   return changes;
 }
 

@@ -7,6 +7,7 @@
 
 #include "storage/mutation_batch.h"
 #include "storage/state_store.h"
+#include "storage/write_tracker.h"
 
 namespace canopy {
 
@@ -23,6 +24,7 @@ class LoggedStore {
   explicit LoggedStore(StateStore& state) : state_(state) {}
 
   const StateStore& get_state() const { return state_; }
+  WriteTracker& get_writes() { return writes_; }
 
   // The arguments must not point into the store.
   void put_record(Table table, std::string_view key, std::string_view value);
@@ -47,6 +49,7 @@ class LoggedStore {
 
   StateStore& state_;
   std::function<void(const StoreMutation&)> observer_;
+  WriteTracker writes_;
   MutationBatch redo_;
   ByteBuffer undo_;  // One batch per mutation, each followed by its 32-bit size.
 };

@@ -10,6 +10,7 @@
 
 #include "model/key.h"
 #include "storage/byte_strings.h"
+#include "storage/write_tracker.h"
 
 namespace canopy {
 
@@ -17,7 +18,8 @@ namespace canopy {
 // writes of files would invalidate most stamps through shared buckets.
 struct ReadStamp {
   uint64_t version = 0;
-  uint64_t digest = 0;  // The sum of the hashes of the values.
+  uint64_t digest = 0;         // The sum of the hashes of the values.
+  EntryNumber last_write = 0;  // Of any record that was read.
   absl::InlinedVector<uint16_t, 20> buckets;
 };
 

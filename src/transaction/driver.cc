@@ -340,7 +340,11 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
     const auto& [placement, time_ns] = *execution.get_removed_directory();
     transport_.router.send_to_key(placement, DirectoryRemoval{placement, time_ns});
   }
-  gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
+  if (execution.is_committed_read()) {
+    gate_.finish_committed_read(transaction, response, execution.get_placement_hint());
+  } else {
+    gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
+  }
 
   ++context_.counters.operation_count;
   if (has_writes) ++context_.counters.mutation_count;

@@ -60,6 +60,7 @@ void Execution::prefetch_shared_record(std::string_view key) {
 Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
                                                 const Query& query) {
   RETURN_IF_ERROR(check_no_earlier_probe());
+  add_dependency(transport_.context.store.get_writes().find_directory_write(query.key));
   if (auto scan = scan_locally(query)) return std::move(*scan);
 
   // Adding or removing an entry needs a valid copy of the directory's inode, so locking the inode,
@@ -150,6 +151,7 @@ bool Execution::reuse_reads(const ReadStamp& stamp) {
     return false;
   }
   read_digest_ += stamp.digest;
+  add_dependency(stamp.last_write);
   return true;
 }
 
@@ -172,6 +174,19 @@ void Execution::report_placement(size_t path_size, std::string_view placement) {
   if (anchor.substr(0, anchor.size() - kStepSize) != placement) {
     placement_hint_ = PlacementHint{static_cast<uint32_t>(path_size), std::string(placement)};
   }
+}
+
+// Grants and probe replies are committed by their senders, except for the grants that an exporter
+// takes for itself.
+bool Execution::is_committed_read() const {
+  return !transaction_.is_mutation() && !transaction_.is_durable() && !has_used_probe_ &&
+         transport_.context.store.get_writes().is_committed(last_write_) &&
+         transport_.context.output.is_ownership_committed();
+}
+
+void Execution::add_dependency(EntryNumber write) {
+  last_write_ = std::max(last_write_, write);
+  if (stamp_ != nullptr) stamp_->last_write = std::max(stamp_->last_write, write);
 }
 
 Status Execution::block_execution(Blocker blocker) {
@@ -204,6 +219,10 @@ Status Execution::check_no_earlier_probe() {
 Result<std::string_view> Execution::read_local_record(std::string_view key) {
   if (const auto holder = sources_.records.find_lock_holder(key)) {
     return block_execution({Blocker::Kind::kLocked, std::string(key), *holder});
+  }
+  // A mutation records them too, because a later read may reuse its stamp.
+  if (stamp_ != nullptr || !transaction_.is_mutation()) {
+    add_dependency(transport_.context.store.get_writes().find_record_write(key));
   }
   return record_read(key, sources_.records.find_value(key));
 }

@@ -123,6 +123,8 @@ class Execution {
 
   // For the driver.
   uint32_t get_read_count() const { return read_count_; }
+  // Whether this is a run of a read whose result no failover can undo.
+  bool is_committed_read() const;
   const Blocker& get_blocker() const { return blocker_; }
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
   const std::optional<DirectoryTime>& get_removed_directory() const { return removed_directory_; }
@@ -131,6 +133,7 @@ class Execution {
  private:
   Status block_execution(Blocker blocker);
   std::string_view record_read(std::string_view key, std::string_view value);
+  void add_dependency(EntryNumber write);
   Status check_no_earlier_probe();
   Result<std::string_view> read_local_record(std::string_view key);
   Result<std::string_view> read_remote_record(std::string_view key);
@@ -151,6 +154,7 @@ class Execution {
   bool are_reads_reusable_ = true;
   uint32_t read_count_ = 0;
   uint64_t read_digest_ = 0;
+  EntryNumber last_write_ = 0;  // That the local reads have seen.
   ReadStamp* stamp_ = nullptr;
   Nanoseconds time_ns_ = 0;
   Blocker blocker_;

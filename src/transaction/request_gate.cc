@@ -118,6 +118,13 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
   }
 }
 
+void RequestGate::finish_committed_read(const Transaction& transaction, const Response& response,
+                                        const std::optional<PlacementHint>& placement_hint) {
+  transport_.context.output.send_read_reply(
+      transaction.route,
+      encode_reply(transaction, ReplyStatus::kExecuted, response, placement_hint));
+}
+
 void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
   mark_trace_point("transaction.completed");
   const auto record = retries_.find_record(completion.request);
@@ -148,6 +155,13 @@ void RequestGate::log_response(const Transaction& transaction, std::string_view 
 void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
                              const Response& response,
                              const std::optional<PlacementHint>& placement_hint) {
+  transport_.context.output.send_to_client(
+      transaction.route, encode_reply(transaction, status, response, placement_hint));
+}
+
+std::string_view RequestGate::encode_reply(const Transaction& transaction, ReplyStatus status,
+                                           const Response& response,
+                                           const std::optional<PlacementHint>& placement_hint) {
   const ClientRequest& request = transaction.client_request;
   ReplyHeader header{.id = request.id,
                      .status = status,
@@ -166,7 +180,7 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
   if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);
-  transport_.context.output.send_to_client(transaction.route, reply_buffer_.get_bytes());
+  return reply_buffer_.get_bytes();
 }
 
 }  // namespace canopy

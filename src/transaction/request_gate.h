@@ -42,10 +42,17 @@ class RequestGate {
   // Logs the result where a retransmission needs it, and replies. Consumes `response`.
   void finish_transaction(const Transaction& transaction, Response& response, bool has_writes,
                           const std::optional<PlacementHint>& placement_hint);
+  // The same for a read that has seen only committed state, whose reply waits for no commit.
+  void finish_committed_read(const Transaction& transaction, const Response& response,
+                             const std::optional<PlacementHint>& placement_hint);
   void handle_completion(std::string_view anchor, const Completion& completion);
 
  private:
   void log_response(const Transaction& transaction, std::string_view response);
+  // The result is valid until the next call.
+  std::string_view encode_reply(const Transaction& transaction, ReplyStatus status,
+                                const Response& response,
+                                const std::optional<PlacementHint>& placement_hint);
   void send_reply(const Transaction& transaction, ReplyStatus status, const Response& response,
                   const std::optional<PlacementHint>& placement_hint = {});
 

@@ -38,6 +38,8 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
   app.add_flag("!--cold-connections", replay.opens_connections, "Open no connection before time 0");
   app.add_option("--seconds", replay.max_seconds, "Omit the operations after this time")
       ->check(CLI::PositiveNumber);
+  app.add_option("--relay-reads", replay.relays_reads, "As in the configuration of a server");
+  app.add_option("--read-lease-ms", replay.read_lease_ms, "As in the configuration of a server");
   app.add_option("--seed", replay.seed);
   app.add_option("--kill-at-ms", arguments.kill_ms, "Kill server N/2")
       ->check(CLI::NonNegativeNumber);

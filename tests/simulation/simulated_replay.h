@@ -15,6 +15,8 @@ struct SimulatedReplayOptions {
   bool opens_connections = true;      // From each process to each server, before time 0.
   double max_seconds = INFINITY;      // Later operations are not replayed.
   uint64_t seed = 1;
+  bool relays_reads = true;
+  uint32_t read_lease_ms = 0;
 };
 
 class SimulatedReplay {

@@ -120,7 +120,7 @@ void block_links(SimulatedCluster& cluster, const std::vector<NodeId>& minority)
 }
 
 // Leaves `reader` alone with the primary, which at first may still reach one backup.
-void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader) {
+void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader, bool skews_clock) {
   const ShardEntry entry = cluster.get_cluster_map().shards[kShard];
   const NodeId primary = make_server_node(entry.primary);
   const NodeId member = make_server_node(random.draw_element(entry.members));
@@ -134,11 +134,11 @@ void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader) {
   if (random.draw_percent(50)) {
     // As a suspended virtual machine, whose clock stops.
     host.set_paused(true);
-    host.set_clock_rate(0);
+    if (skews_clock) host.set_clock_rate(0);
     cluster.run_for(random.draw_between(400 * kMillisecond, 700 * kMillisecond));
     host.set_paused(false);
   }
-  host.set_clock_rate(random.draw_element({1, 10, 100, 100}));
+  if (skews_clock) host.set_clock_rate(random.draw_element({1, 10, 100, 100}));
   cluster.run_for(random.draw_between(100 * kMillisecond, kSecond));
   host.set_clock_rate(100);
 }
@@ -153,10 +153,11 @@ void lose_uncommitted_writes(SimulatedCluster& cluster, Random& random) {
   for (const ServerId member : entry.members) cluster.restart_server(member);
 }
 
-void run_seed(uint64_t seed) {
+void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clock) {
   Random random(seed);
   ClusterOptions options = make_scripted_options();
   options.seed = seed;
+  options.server.replication = settings;
   options.records_history = false;
   options.network.maximum_delay_ns = random.draw_element({120 * kMicrosecond, 2 * kMillisecond});
   ScriptedCluster cluster(options);
@@ -174,7 +175,7 @@ void run_seed(uint64_t seed) {
   for (int round = 0; round < 3; ++round) {
     cluster.run_for(random.draw_between(10 * kMillisecond, 100 * kMillisecond));
     if (random.draw_percent(60)) {
-      depose_primary(cluster, random, isolated_reader.get_node());
+      depose_primary(cluster, random, isolated_reader.get_node(), skews_clock);
     } else {
       lose_uncommitted_writes(cluster, random);
     }
@@ -184,13 +185,28 @@ void run_seed(uint64_t seed) {
   EXPECT_GT(workload.get_read_count(), 100);
 }
 
-class RandomStaleReadTest : public testing::TestWithParam<uint64_t> {};
+class RandomStaleReadTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static void run_seeds(uint64_t seed_count, const ReplicationSettings& settings,
+                        bool skews_clock) {
+    for (uint64_t seed = GetParam(); seed < GetParam() + seed_count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("seed={}", seed));
+      run_seed(seed, settings, skews_clock);
+    }
+  }
+};
 
 TEST_P(RandomStaleReadTest, CountersNeverDecrease) {
-  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    run_seed(seed);
-  }
+  run_seeds(kSeedsPerTest, {}, /*skews_clock=*/true);
+}
+
+TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithoutRelay) {
+  run_seeds(kSeedsPerTest / 2, {.relays_reads = false}, /*skews_clock=*/true);
+}
+
+// The lease outlasts a failover, so the new primary has to wait for its end.
+TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseAndCorrectClocks) {
+  run_seeds(kSeedsPerTest / 2, {.read_lease_ns = 2 * kSecond}, /*skews_clock=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStaleReadTest,

@@ -1,0 +1,91 @@
+// What a read waits for. stale_read_test.cc checks that its result is current.
+#include "replication/messages.h"
+#include "simulation/scripted_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using ReadConfirmationTest = ScriptedTest;
+
+TEST_F(ReadConfirmationTest, ReadWaitsOnlyForTheWritesThatItHasSeen) {
+  require_success(make_mkdir("/a/directory"));
+  create_files("/a/directory/", 2);
+  require_success(make_stat("/a/directory/0"));
+  for (const ServerId member : get_cluster_map().shards[kShardA].members)
+    set_disk_stalled(member, true);
+  const auto write = start_request(make_unlink("/a/directory/1"));
+  EXPECT_TRUE(is_blocked(write));
+
+  EXPECT_FALSE(is_blocked(start_request(make_stat("/a/directory/0"))));
+  EXPECT_FALSE(is_blocked(start_request(make_stat("/a/directory/absent"))));
+  for (const Request& read : {make_stat("/a/directory/1"), make_stat("/a/directory"),
+                              make_request(Operation::kReaddir, "/a/directory")}) {
+    EXPECT_TRUE(is_blocked(start_request(read))) << read.location.path;
+  }
+  for (const ServerId member : get_cluster_map().shards[kShardA].members)
+    set_disk_stalled(member, false);
+  EXPECT_EQ(wait_for_error(write), 0);
+}
+
+TEST_F(ReadConfirmationTest, ReadWaitsForAnImportAndForCachedAncestors) {
+  require_success(make_mkdir("/b/moved"));
+  require_success(make_create("/b/moved/file"));
+  require_success(make_mkdir("/a/parent"));
+  require_success(make_create("/a/parent/file"));
+  cache_all_paths();
+  const KeyRange range = fetch_subtree_range("/b/moved");
+  require_success(make_stat("/a/parent/file"));
+  // kShardA cannot commit, but its backups still relay replies.
+  filter_messages(FilterAction::kHold, [](const MessageView& message) {
+    Decoder decoder(message.bytes);
+    if (decoder.read<MessageType>() != MessageType::kReplication ||
+        decoder.read<ShardId>() != kShardA)
+      return false;
+    decoder.read<Epoch>();
+    return std::holds_alternative<AppendReply>(decoder.read<ReplicationMessage>());
+  });
+  start_request(make_chmod("/a/parent", 0700));
+  run_for(10 * kMillisecond);
+  // The first read caches the resolution of the parent for the second.
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(is_blocked(start_request(make_stat("/a/parent/file")))) << index;
+  }
+  start_move(range, kShardA);
+  wait_for_trace_point("migration.imported");
+  const uint64_t bypass_count = get_trace_point_count("server.bypass_commit");
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/b/moved/file"))));
+  EXPECT_EQ(get_trace_point_count("server.bypass_commit"), bypass_count);
+}
+
+TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
+  require_success(make_create("/a/file"));
+  for (const ServerId member : get_cluster_map().shards[kShardA].members) {
+    if (member == kShardA) continue;
+    get_host(make_server_node(member)).set_paused(true);
+    for (int index = 0; index < 3; ++index)
+      EXPECT_FALSE(is_blocked(start_request(make_stat("/a/file"))));
+    get_host(make_server_node(member)).set_paused(false);
+  }
+  EXPECT_GT(get_trace_point_count("replication.relay_reads"), 0);
+  EXPECT_GT(get_trace_point_count("replication.repeat_relayed_reads"), 0);
+}
+
+TEST(ReadLeaseTest, PrimaryAnswersAloneUntilItsLeaseEnds) {
+  ClusterOptions options = make_scripted_options();
+  options.server.replication.read_lease_ns = 150 * kMillisecond;
+  ScriptedCluster cluster(options);
+  cluster.require_success(make_create("/a/file"));
+  cluster.run_for(kSecond);
+  cluster.wait_for_response(cluster.start_request(make_stat("/a/file")));
+  cluster.run_for(5 * kMillisecond);
+  cluster.filter_messages(FilterAction::kHold, [](const MessageView& message) {
+    return get_message_type(message) == MessageType::kReplication;
+  });
+  EXPECT_FALSE(cluster.is_blocked(cluster.start_request(make_stat("/a/file"))));
+  cluster.run_for(150 * kMillisecond);
+  EXPECT_TRUE(cluster.is_blocked(cluster.start_request(make_stat("/a/file"))));
+  cluster.repair_and_verify();
+}
+
+}  // namespace
+}  // namespace canopy::simulation

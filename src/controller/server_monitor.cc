@@ -43,10 +43,10 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
   heard_ns_[server] = detector_clock_.read_ns();
   bool has_new_epoch = false;
-  for (const auto& [shard, committed] : std::exchange(report.commits, {})) {
-    LogPosition& position = committed_positions_[shard];
-    has_new_epoch |= committed.epoch > position.epoch;
-    position = std::max(position, committed);
+  for (const CommitReport& commit : std::exchange(report.commits, {})) {
+    LogPosition& position = committed_positions_[commit.shard];
+    has_new_epoch |= commit.committed.epoch > position.epoch;
+    position = std::max(position, commit.committed);
   }
   ServerReport& stored = reports_[server];
   // Every server reports each new version; planning for each would be quadratic.

@@ -40,7 +40,11 @@ class Server::Components {
                  .clock = clock,
                  .network = network,
                  .log_store = log_store_,
-                 .log_event = settings.log_event},
+                 .log_event = settings.log_event,
+                 .send_to_client =
+                     [this](const ClientRoute& route, std::string_view message) {
+                       router_.send_to_client(route, message);
+                     }},
         cluster_clock_(clock, network),
         controller_link_(settings_, clock, network, revocations_),
         publisher_(get_map(), network),

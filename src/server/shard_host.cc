@@ -47,7 +47,9 @@ bool ShardHost::is_primary_with_majority() const {
 }
 
 uint64_t ShardHost::get_pending_bytes() const {
-  return replica_.find_primary()->get_uncommitted_bytes() + execution_->output.get_held_bytes();
+  return replica_.find_primary()->get_uncommitted_bytes() +
+         replica_.find_primary()->get_held_reads().get_byte_count() +
+         execution_->output.get_held_bytes();
 }
 
 // A shard without a majority refuses requests instead, so that the server stays reachable.
@@ -63,7 +65,9 @@ bool ShardHost::is_entry_full() const {
 }
 
 size_t ShardHost::get_held_reply_count() const {
-  return execution_ ? execution_->output.get_held_reply_count() : 0;
+  return execution_ ? execution_->output.get_held_reply_count() +
+                          replica_.find_primary()->get_held_reads().get_reply_count()
+                    : 0;
 }
 
 std::optional<ShardMetrics> ShardHost::get_metrics() const {
@@ -197,8 +201,9 @@ Nanoseconds ShardHost::run_shard() {
   if (execution_->output.has_conflict()) {
     apply_undo(replica_.get_state(), std::exchange(changes, {}).undo);
   }
-  const OutputBarrier barrier = replica_.find_primary()->append_turn(
-      std::move(changes), execution_->output.has_turn_output());
+  const OutputBarrier barrier =
+      replica_.find_primary()->append_turn(std::move(changes), execution_->output.has_turn_output(),
+                                           execution_->output.take_read_replies());
   execution_->output.finish_turn(barrier);
   if (const uint64_t work_bytes = execution_->shard.get_budget().get_finished_turn_bytes()) {
     execution_->uncommitted_turns.emplace_back(barrier, work_bytes);
@@ -220,7 +225,7 @@ bool ShardHost::refill_budget(const Primary& primary) {
 void ShardHost::log_frozen_turn() {
   if (!frozen_) return;
   frozen_->output.finish_turn(replica_.find_primary()->append_turn(
-      frozen_->store.take_changes(), frozen_->output.has_turn_output()));
+      frozen_->store.take_changes(), frozen_->output.has_turn_output(), {}));
 }
 
 void ShardHost::continue_frozen(const Primary& primary) {
@@ -253,6 +258,7 @@ Nanoseconds ShardHost::finish_turn() {
     is_executing_ = true;
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
   }
+  execution_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
   execution_->output.release_messages(*primary);
   const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.

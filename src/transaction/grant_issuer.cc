@@ -162,8 +162,10 @@ void GrantIssuer::add_sharer(std::string_view key, const Sharer& sharer) {
   });
   if (existing == sharers.end()) {
     sharers.push_back(sharer);
+  } else if (existing->ticket < sharer.ticket) {
+    existing->ticket = sharer.ticket;
   } else {
-    existing->ticket = std::max(existing->ticket, sharer.ticket);
+    return;  // An entry for each retransmission would delay the commits that cause them.
   }
   transport_.context.store.put_record(Table::kSharers, key, encode(sharers));
 }

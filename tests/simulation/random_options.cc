@@ -110,6 +110,8 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
   vary_environment(randomizer, options);
   VARY_SETTING(options.controller.takeover_delay_ns, 100 * kMicrosecond);
   VARY_SETTING(options.controller.replacement_delay_ns, 10 * kMillisecond, 300 * kMillisecond);
+  options.server.replication.relays_reads = options.seed % 4 != 0;
+  description += fmt::format("relays_reads={} ", options.server.replication.relays_reads);
   return options;
 }
 

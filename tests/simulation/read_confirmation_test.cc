@@ -11,8 +11,8 @@ TEST_F(ReadConfirmationTest, ReadWaitsOnlyForTheWritesThatItHasSeen) {
   require_success(make_mkdir("/a/directory"));
   create_files("/a/directory/", 2);
   require_success(make_stat("/a/directory/0"));
-  for (const ServerId member : get_cluster_map().shards[kShardA].members)
-    set_disk_stalled(member, true);
+  const std::vector<ServerId> members = get_cluster_map().shards[kShardA].members;
+  for (const ServerId member : members) set_disk_stalled(member, true);
   const auto write = start_request(make_unlink("/a/directory/1"));
   EXPECT_TRUE(is_blocked(write));
 
@@ -22,8 +22,7 @@ TEST_F(ReadConfirmationTest, ReadWaitsOnlyForTheWritesThatItHasSeen) {
                               make_request(Operation::kReaddir, "/a/directory")}) {
     EXPECT_TRUE(is_blocked(start_request(read))) << read.location.path;
   }
-  for (const ServerId member : get_cluster_map().shards[kShardA].members)
-    set_disk_stalled(member, false);
+  for (const ServerId member : members) set_disk_stalled(member, false);
   EXPECT_EQ(wait_for_error(write), 0);
 }
 
@@ -58,8 +57,9 @@ TEST_F(ReadConfirmationTest, ReadWaitsForAnImportAndForCachedAncestors) {
 }
 
 TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
+  const std::vector<ServerId> members = get_cluster_map().shards[kShardA].members;
   require_success(make_create("/a/file"));
-  for (const ServerId member : get_cluster_map().shards[kShardA].members) {
+  for (const ServerId member : members) {
     if (member == kShardA) continue;
     get_host(make_server_node(member)).set_paused(true);
     for (int index = 0; index < 3; ++index)

@@ -20,7 +20,8 @@ class SimulatedReplayTest : public TemporaryDirectoryTest {
                        .file_count = 100,
                        .burst_count = 0},
                       get_directory());
-    SimulatedReplay replay({.profile = profile}, get_directory());
+    // The primary sends every reply, as the packet rates below assume.
+    SimulatedReplay replay({.profile = profile, .relays_reads = false}, get_directory());
     replay.run_operations([](int64_t) {});
     return replay.make_report(0);
   }

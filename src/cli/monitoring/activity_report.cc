@@ -115,7 +115,9 @@ ReportJson make_clients_json(const ClusterSample& sample) {
   });
   std::map<uint64_t, std::string> addresses;
   for (const ShardSample& shard : sample.shards) {
-    for (const auto& [client, address] : shard.activity.addresses) addresses[client] = address;
+    for (const ClientAddress& entry : shard.activity.addresses) {
+      addresses[entry.client] = entry.address;
+    }
   }
   std::vector<ReportJson> rows;
   for (const auto& [user, rate] : rates) {

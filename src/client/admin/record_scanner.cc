@@ -48,10 +48,10 @@ bool read_round(BlockingClient& client, const RangeMap& owners, QueryStack& quer
     const auto pages = client.call_shards_for<OwnedRecordPage>(calls);
     for (size_t index = 0; index < calls.size(); ++index) {
       const DumpRecords& query = std::get<DumpOwnedRecords>(calls[index].request).query;
-      const auto& [range, records] = pages[index];
+      const KeyRange& range = pages[index].range;
       push_query(queries, query, {query.range.begin, range.begin});
       push_query(shard_queries[calls[index].shard], query, {range.end, query.range.end});
-      for (const KeyValue& record : records) visit(query.table, record);
+      for (const KeyValue& record : pages[index].records) visit(query.table, record);
       has_progress |= range.begin < range.end;
     }
   }

@@ -1,5 +1,5 @@
-// Opens the data that release 0.1.0 wrote. A failure means that the disk format has changed: never
-// regenerate the data set, but follow "Compatibility" in docs/disk-format.md.
+// Opens the data of each format version. A failure means that the disk format has changed: never
+// regenerate a data set, but follow "Compatibility" in docs/disk-format.md.
 #include "simulation/stored_cluster.h"
 
 #include <gmock/gmock.h>
@@ -20,7 +20,7 @@ using ::testing::IsEmpty;
 using ::testing::Key;
 using ::testing::StartsWith;
 
-class FormatVersion1Test : public ::testing::Test {
+class FormatVersionTest : public ::testing::TestWithParam<int> {
  protected:
   void SetUp() override { wait_until_quiescent(cluster); }
   void TearDown() override { verify_cluster(cluster); }
@@ -29,13 +29,14 @@ class FormatVersion1Test : public ::testing::Test {
     return cluster.require_success(make_mount_request(handle, call)).value;
   }
 
-  StoredCluster stored = read_stored_cluster(CANOPY_STORED_DATA_DIRECTORY "/format-1");
+  StoredCluster stored =
+      read_stored_cluster(fmt::format("{}/format-{}", CANOPY_STORED_DATA_DIRECTORY, GetParam()));
   // With the generator's seed, the processes would repeat their incarnations and client ids.
   SimulatedCluster cluster{
       {.server_count = kStoredServerCount, .seed = 2, .records_history = false}, stored.state};
 };
 
-TEST_F(FormatVersion1Test, RecoversTheWholeTreeFromCheckpointsAndLogs) {
+TEST_P(FormatVersionTest, RecoversTheWholeTreeFromCheckpointsAndLogs) {
   EXPECT_THAT(stored.state.disks, Each(Contains(Key(StartsWith("checkpoint-")))));
   EXPECT_EQ(describe_tree(cluster), stored.expected_tree);
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
@@ -43,7 +44,7 @@ TEST_F(FormatVersion1Test, RecoversTheWholeTreeFromCheckpointsAndLogs) {
   }
 }
 
-TEST_F(FormatVersion1Test, FinishesTheMovesAndRenamesInFlight) {
+TEST_P(FormatVersionTest, FinishesTheMovesAndRenamesInFlight) {
   for (const char* name : {"channel.recovered_batch", "migration.recovered", "migration.exported",
                            "transaction.recovered", "router.recovered_message"}) {
     EXPECT_GT(cluster.get_trace_point_count(name), 0) << name;
@@ -56,7 +57,7 @@ TEST_F(FormatVersion1Test, FinishesTheMovesAndRenamesInFlight) {
   EXPECT_THAT(cluster.list_directory("/b/handed-off/undecided"), ElementsAre("held"));
 }
 
-TEST_F(FormatVersion1Test, KeepsSessionsFileLocksAndOrphans) {
+TEST_P(FormatVersionTest, KeepsSessionsFileLocksAndOrphans) {
   execute_mount_call(get_session_table_handle(), CheckSession{kStoredRegistration.session});
   const auto result = decode<LockResult>(
       execute_mount_call(cluster.require_success(make_stat("/a/locked")).handle,
@@ -72,7 +73,7 @@ TEST_F(FormatVersion1Test, KeepsSessionsFileLocksAndOrphans) {
   EXPECT_THAT(orphan_registrations, ElementsAre(ElementsAre(kStoredRegistration)));
 }
 
-TEST_F(FormatVersion1Test, KeepsPinsPausesAndEvictions) {
+TEST_P(FormatVersionTest, KeepsPinsPausesAndEvictions) {
   const ShardStatus status = cluster.fetch_shard_status(1);
   EXPECT_EQ(status.pins.at(0).path, "/a");
   EXPECT_TRUE(status.is_balancer_paused);
@@ -81,7 +82,7 @@ TEST_F(FormatVersion1Test, KeepsPinsPausesAndEvictions) {
   EXPECT_EQ(evicted.execute_request(make_stat("/a/locked")).error, kClientEvicted);
 }
 
-TEST_F(FormatVersion1Test, KeepsSharersAndInodeCounters) {
+TEST_P(FormatVersionTest, KeepsSharersAndInodeCounters) {
   cluster.require_success(make_chmod("/", 0777));
   EXPECT_GT(cluster.get_trace_point_count("grant.released"), 0);
   for (const char* path : {"/new", "/a/new", "/b/new"}) {
@@ -92,7 +93,7 @@ TEST_F(FormatVersion1Test, KeepsSharersAndInodeCounters) {
   }
 }
 
-TEST_F(FormatVersion1Test, KeepsTheResultOfTheLastCreate) {
+TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
   const ClientRequest create{.request = make_create("/a/retried")};
   const Response expected = cluster.require_success(make_stat("/a/retried"));
   std::vector<Response> responses;
@@ -109,6 +110,8 @@ TEST_F(FormatVersion1Test, KeepsTheResultOfTheLastCreate) {
   EXPECT_EQ(responses.front().attributes, expected.attributes);
   EXPECT_EQ(responses.front().handle, expected.handle);
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest, ::testing::Values(1, 2));
 
 }  // namespace
 }  // namespace canopy::simulation

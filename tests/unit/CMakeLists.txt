@@ -12,3 +12,5 @@ endforeach()
 
 # The conformance test compares a shard with the file system model.
 target_link_libraries(shard_test canopy_bench)
+set_property(SOURCE shard/golden_bytes_test.cc PROPERTY COMPILE_DEFINITIONS
+             CANOPY_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

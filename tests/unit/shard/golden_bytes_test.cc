@@ -1,0 +1,779 @@
+// Pins the encoding of every message and stored type. Never edit the bytes of a call: they stay
+// valid when a field is appended. For a new struct, field or enumerator, add a call with empty
+// bytes, and copy them from its failure. See docs/protocol.md.
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <regex>
+
+#include "balancer/balancer_messages.h"
+#include "base/ids.h"
+#include "channel/key_router.h"
+#include "channel/peer_messenger.h"
+#include "channel/range_gossip.h"
+#include "channel/redo_channels.h"
+#include "channel/shard_clocks.h"
+#include "client/admin/backup_file.h"
+#include "controller/stored_map.h"
+#include "io/wire_format.h"
+#include "migration/handoff.h"
+#include "model/admin_messages.h"
+#include "model/capacity.h"
+#include "model/client_messages.h"
+#include "model/cluster_map.h"
+#include "model/controller_messages.h"
+#include "model/duration_histogram.h"
+#include "model/file_state.h"
+#include "model/key.h"
+#include "model/link_messages.h"
+#include "model/map_update.h"
+#include "model/mount_messages.h"
+#include "model/packed_rows.h"
+#include "model/path_prediction.h"
+#include "model/range_map.h"
+#include "model/record.h"
+#include "model/repair_messages.h"
+#include "model/server_status.h"
+#include "model/shard_activity.h"
+#include "model/snapshot_messages.h"
+#include "replication/control_messages.h"
+#include "replication/messages.h"
+#include "replication/server_links.h"
+#include "server/cluster_clock.h"
+#include "storage/data_directory.h"
+#include "storage/log_records.h"
+#include "storage/log_store.h"
+#include "transaction/directory_removal.h"
+#include "transaction/directory_time.h"
+#include "transaction/grant_issuer.h"
+#include "transaction/grant_messages.h"
+#include "transaction/owned_records.h"
+#include "transaction/probe_responder.h"
+#include "transaction/request_gate.h"
+#include "transaction/retry_table.h"
+#include "transaction/segment.h"
+#include "transaction/stored_response.h"
+#include "transaction/transaction.h"
+
+namespace canopy {
+namespace {
+
+// `golden` is in hexadecimal. Compares values by their encodings, because few have an operator==.
+template <typename T>
+void expect_bytes(const std::string& golden, const T& value) {
+  const std::string expected = encode(value);
+  ASSERT_NE(golden, "") << "the bytes are " << format_key(expected);
+  EXPECT_EQ(format_key(encode(decode_strictly<T>(absl::HexStringToBytes(golden)))),
+            format_key(expected))
+      << golden;
+  EXPECT_EQ(encode(decode_strictly<T>(expected)), expected) << golden;
+}
+
+template <typename Variant, typename... Alternatives>
+std::vector<uint8_t> list_numbers() {
+  return {Variant(Alternatives{}).get_number()...};
+}
+
+TEST(GoldenBytesTest, BalancerLayer) {
+  expect_bytes("03010203", LoadReport{.shard_rate = 1, .process_rate = 2, .record_count = 3});
+  expect_bytes("020102", HeatOffer{.max_process_rate = 1, .offered_rate = 2});
+  expect_bytes("0101", SizeOffer{.record_count = 1});
+  expect_bytes("020161", MergeOffer{.boundary = "a"});
+  expect_bytes("050100020000", OfferRequest{.round_id = 1, .offer = {}});
+  expect_bytes("03010103", OfferReply{.round_id = 1, .is_admitted = true, .sweep_filter_ns = 3});
+  expect_bytes("06030000000000", BalancerMessage{.load = {}, .body = {}});
+}
+
+TEST(GoldenBytesTest, BaseLayer) {
+  expect_bytes("0102", NodeId{.kind = NodeKind::kController, .index = 2});
+}
+
+TEST(GoldenBytesTest, ChannelLayer) {
+  expect_bytes("01020301640165", KeyedMessage{.type = KeyedType::kUnlock,
+                                              .generation = 2,
+                                              .forward_count = 3,
+                                              .key = "d",
+                                              .body = "e"});
+  expect_bytes("050102030401", PeerHeader{.sender = 1,
+                                          .hybrid_time_ns = 2,
+                                          .logical_time_ms = 3,
+                                          .snapshot_number = 4,
+                                          .holds_replies = true});
+  expect_bytes("0d01000000000100000104050601", RangeHints{.rows = {RangeRowView{}},
+                                                          .placements = {PathPlacement{}},
+                                                          .kind = ChangeKind::kHot,
+                                                          .epoch = 4,
+                                                          .sequence = 5,
+                                                          .subtree_size = 6,
+                                                          .is_broadcast = true});
+  expect_bytes("020102", RangeHintsAck{.epoch = 1, .sequence = 2});
+  expect_bytes("03010162", ChannelBatch{.sequence = 1, .messages = "b"});
+  expect_bytes("0101", ChannelQuery{.sent_sequence = 1});
+  expect_bytes("020101", ChannelAck{.received_sequence = 1, .has_gap = true});
+  expect_bytes("0102", ChannelSequences{.sent = 1, .received = 2});
+  expect_bytes("01020304", ShardClocks::Values{.hybrid_time_ns = 1,
+                                               .logical_time_ms = 2,
+                                               .retry_watermark_ms = 3,
+                                               .allocated_inode_count = 4});
+}
+
+TEST(GoldenBytesTest, ClientLayer) {
+  expect_bytes(
+      "01020304",
+      BackupSummary{
+          .entry_count = 1, .hybrid_time_ns = 2, .allocated_inode_count = 3, .backup_id = 4});
+}
+
+TEST(GoldenBytesTest, IoLayer) {
+  expect_bytes("01020300000000010708", Hello{.version = 1,
+                                             .min_client_version = 2,
+                                             .min_server_version = 3,
+                                             .source = {},
+                                             .destination = {},
+                                             .traffic_class = TrafficClass::kReplication,
+                                             .incarnation = 7,
+                                             .sequence = 8});
+  expect_bytes("010162", CloseNotice{.kind = FailureKind::kRejection, .cause = "b"});
+}
+
+TEST(GoldenBytesTest, MigrationLayer) {
+  expect_bytes("12000000000103016401000001000007080109",
+               Handoff{.row = {},
+                       .reason = MoveReason::kHeat,
+                       .record_count = 3,
+                       .records = "d",
+                       .directory_times = {DirectoryTime{}},
+                       .retry_records = {KeyValue{}},
+                       .retry_watermark_ms = 7,
+                       .allocated_inode_count = 8,
+                       .evicted_clients = {9}});
+  expect_bytes("03010000", RetryRecordCopy{.records = {KeyValue{}}});
+}
+
+TEST(GoldenBytesTest, ModelLayer) {
+  expect_bytes("00000162", Pin{.range = {}, .path = "b"});
+  expect_bytes("0000016203010506070801", Export{.range = {},
+                                                .cursor = "b",
+                                                .importer = 3,
+                                                .reason = MoveReason::kHeat,
+                                                .record_count = 5,
+                                                .started_ns = 6,
+                                                .finished_ns = 7,
+                                                .move_id = 8,
+                                                .state = ExportState::kFinished});
+  expect_bytes("0a0102030405060708090a", ShardCounters{.operation_count = 1,
+                                                       .mutation_count = 2,
+                                                       .cross_shard_count = 3,
+                                                       .forward_count = 4,
+                                                       .restart_count = 5,
+                                                       .grant_fetch_count = 6,
+                                                       .revocation_count = 7,
+                                                       .export_count = 8,
+                                                       .exported_record_count = 9,
+                                                       .imported_record_count = 10});
+  expect_bytes("0400000203", MoveRange{.range = {}, .importer = 2, .move_id = 3});
+  expect_bytes("020000", CancelMoves{.range = {}});
+  expect_bytes("0101", SetBalancerPaused{.is_paused = true});
+  expect_bytes("0101", EvictClient{.client = 1});
+  expect_bytes("050300000001", SetPin{.pin = {}, .is_pinned = true});
+  expect_bytes("0401000001",
+               DumpRecords{.table = Table::kInode, .range = {}, .only_renamed_directories = true});
+  expect_bytes("050400000000", DumpOwnedRecords{.query = {}});
+  expect_bytes("03010162", AdminError{.is_retryable = true, .message = "b"});
+  expect_bytes("28010100000000010a000000000000000000000103000000010506070a00000000000000000000010a",
+               ShardStatus{.epoch = 1,
+                           .owned_rows = {RangeRow{}},
+                           .exports = {Export{}},
+                           .pins = {Pin{}},
+                           .record_counts = {5},
+                           .waiting_count = 6,
+                           .cached_grant_count = 7,
+                           .counters = {},
+                           .is_balancer_paused = true,
+                           .highest_move_id = 10});
+  expect_bytes("01610162", KeyValue{.key = "a", .value = "b"});
+  expect_bytes("050100000162", RecordPage{.records = {KeyValue{}}, .next_key = "b"});
+  expect_bytes("050000010000", OwnedRecordPage{.range = {}, .records = {KeyValue{}}});
+  expect_bytes("0102", ResourceUsage{.used_bytes = 1, .limit_bytes = 2});
+  expect_bytes("1700ffffffffffffffffff0100ffffffffffffffffff0103",
+               Capacity{.memory = {}, .disk = {}, .free_disk_bytes = 3});
+  expect_bytes("01610162", Location{.base = "a", .path = "b"});
+  expect_bytes("0401020304", InodePermissions{.inode_number = 1, .mode = 2, .uid = 3, .gid = 4});
+  expect_bytes("080101040000000001",
+               KernelApproval{.inodes = std::vector<InodePermissions>{InodePermissions{}},
+                              .includes_root_ids = true});
+  expect_bytes("080102010301020001",
+               Credentials{.uid = 1, .gid = 2, .groups = {3}, .approval = KernelApproval{}});
+  expect_bytes("1801000000000405060708090a0b016c016d0e0f0400000000",
+               Request{.operation = Operation::kAccess,
+                       .location = {},
+                       .destination = {},
+                       .flags = 4,
+                       .mode = 5,
+                       .uid = 6,
+                       .gid = 7,
+                       .size = 8,
+                       .device = 9,
+                       .atime_ns = 10,
+                       .mtime_ns = 11,
+                       .name = "l",
+                       .value = "m",
+                       .cookie = 14,
+                       .limit = 15,
+                       .credentials = {}});
+  expect_bytes("0d0102030405060708090a0b0c0d", Attributes{.inode_number = 1,
+                                                          .mode = 2,
+                                                          .link_count = 3,
+                                                          .uid = 4,
+                                                          .gid = 5,
+                                                          .size = 6,
+                                                          .device = 7,
+                                                          .atime_ns = 8,
+                                                          .mtime_ns = 9,
+                                                          .ctime_ns = 10,
+                                                          .block_count = 11,
+                                                          .content_version = 12,
+                                                          .writer_count = 13});
+  expect_bytes("15016102030164010d00000000000000000000000000",
+               DirectoryEntry{.name = "a",
+                              .inode_number = 2,
+                              .file_type = 3,
+                              .handle = "d",
+                              .attributes = Attributes{}});
+  expect_bytes("1c010d0000000000000000000000000001630101650105000000000007",
+               Response{.error = 1,
+                        .attributes = {},
+                        .handle = "c",
+                        .created = true,
+                        .value = "e",
+                        .entries = {DirectoryEntry{}},
+                        .next_cookie = 7});
+  expect_bytes("010203", RequestId{.client = 1, .lane = 2, .sequence = 3});
+  expect_bytes("00000002", AttemptId{.request = {}, .attempt = 2});
+  expect_bytes("230000000001620304010616000000000000000000000000000000000004000000000168",
+               ClientRequest{.id = {},
+                             .anchor = "b",
+                             .logical_time_ms = 3,
+                             .hybrid_time_ns = 4,
+                             .is_region_unknown = true,
+                             .hints_after_ms = 6,
+                             .request = {},
+                             .root = "h"});
+  expect_bytes("010162", PlacementHint{.path_size = 1, .placement = "b"});
+  expect_bytes("0d00000000010304050600010000", ReplyHeader{.id = {},
+                                                           .status = ReplyStatus::kNotPrimary,
+                                                           .forward_count = 3,
+                                                           .shard = 4,
+                                                           .logical_time_ms = 5,
+                                                           .hybrid_time_ns = 6,
+                                                           .range_hints = {},
+                                                           .placement_hint = PlacementHint{}});
+  expect_bytes("0400010000", PushedHints{.rows = {}, .placements = {PathPlacement{}}});
+  expect_bytes("000002", ClientRoute{.client = {}, .entry_server = 2});
+  expect_bytes("080161016201040501", ServerEntry{.address = "a",
+                                                 .failure_domain = "b",
+                                                 .is_up = true,
+                                                 .incarnation = 4,
+                                                 .changed_version = 5,
+                                                 .mode = ServerMode::kRestarting});
+  expect_bytes("0401010201", MemberChange{.leaving = 1, .joining = 2, .is_voting = true});
+  expect_bytes("120102010304010501030000000708090a010c", ShardEntry{.epoch = 1,
+                                                                    .primary = 2,
+                                                                    .members = {3},
+                                                                    .primary_incarnation = 4,
+                                                                    .preferred_members = {5},
+                                                                    .change = MemberChange{},
+                                                                    .changed_version = 7,
+                                                                    .failover_count = 8,
+                                                                    .committed_epoch = 9,
+                                                                    .committed_index = 10,
+                                                                    .is_frozen = true,
+                                                                    .salvaged_epoch = 12});
+  expect_bytes("1a010106000000000000010c000000000000000000000000040105",
+               ClusterMap{.version = 1,
+                          .servers = {ServerEntry{}},
+                          .shards = {ShardEntry{}},
+                          .active_controller = 4,
+                          .revoked_key_ids = {5}});
+  expect_bytes("020101", SetServerMode{.server = 1, .mode = ServerMode::kRestarting});
+  expect_bytes("03010102", RebuildMap{.server_count = 1, .absent_servers = {2}});
+  expect_bytes("0101", RevokeKey{.key_id = 1});
+  expect_bytes("03010101", SalvageShards{.absent_servers = {1}, .accepts_loss = true});
+  expect_bytes("0101", SetFrozen{.is_frozen = true});
+  expect_bytes("010102", DurationHistogram{.counts = {1}, .sum_us = 2});
+  expect_bytes("020102", Registration{.session = 1, .open_id = 2});
+  expect_bytes("0102", LockOwner{.kind = LockKind::kFlock, .id = 2});
+  expect_bytes("09020000000001040506", FileLock{.registration = {},
+                                                .owner = {},
+                                                .type = LockType::kShared,
+                                                .first_offset = 4,
+                                                .last_offset = 5,
+                                                .pid = 6});
+  expect_bytes("0402000001", Writer{.registration = {}, .is_privileged = true});
+  expect_bytes("03010203", ObjectState{.size = 1, .block_count = 2, .mtime_ns = 3});
+  expect_bytes("220101020000011102000000000000ffffffffffffffff7f0001040200000101060708",
+               FileState{.content_version = 1,
+                         .registrations = {Registration{}},
+                         .locks = {FileLock{}},
+                         .writers = {Writer{}},
+                         .has_object = true,
+                         .block_count = 6,
+                         .object_mtime_ns = 7,
+                         .mtime_set_ns = 8});
+  expect_bytes("01610162", KeyRange{.begin = "a", .end = "b"});
+  expect_bytes("0101", LinkPing{.is_answer = true});
+  expect_bytes("09000002010164010166", RelayedMessage{.origin = {},
+                                                      .destination = 2,
+                                                      .traffic_class = TrafficClass::kReplication,
+                                                      .message = "d",
+                                                      .role = Role::kAdministrator,
+                                                      .root = "f"});
+  expect_bytes("0106000000000000", ServerUpdate{.server = 1, .entry = {}});
+  expect_bytes("010c000000000000000000000000", ShardUpdate{.shard = 1, .entry = {}});
+  expect_bytes("1d01020301000600000000000001000c0000000000000000000000000106",
+               MapUpdate{.base_version = 1,
+                         .version = 2,
+                         .active_controller = 3,
+                         .servers = {ServerUpdate{}},
+                         .shards = {ShardUpdate{}},
+                         .revoked_key_ids = {6}});
+  expect_bytes(
+      "0401020304",
+      RenewSession{
+          .session = 1, .acknowledged_sequence = 2, .timeout_ms = 3, .data_directory_id = 4});
+  expect_bytes("06010203040106", SessionStatus{.session = 1,
+                                               .data_directory_id = 2,
+                                               .sequence = 3,
+                                               .min_acknowledged_sequence = 4,
+                                               .is_oldest = true,
+                                               .time_ns = 6});
+  expect_bytes("0101", CloseSession{.session = 1});
+  expect_bytes("0101", CheckSession{.session = 1});
+  expect_bytes("09020000010400000000", RegisterWriter{.registration = {}, .user = Credentials{}});
+  expect_bytes("080102010400000000",
+               LastWrite{.time_ns = 1, .content_version = 2, .user = Credentials{}});
+  expect_bytes("1301010300000001030000000102000005010101",
+               SettleContents{.content_version = 1,
+                              .object = ObjectState{},
+                              .last_write = LastWrite{},
+                              .ended_writers = {Registration{}},
+                              .time_granularity_ns = 5,
+                              .is_mappable = true,
+                              .is_object_predicted = true,
+                              .accepts_conflict = true});
+  expect_bytes(
+      "1401010d0000000000000000000000000001020000",
+      Settlement{
+          .has_conflict = true, .is_stored = true, .attributes = {}, .writers = {Registration{}}});
+  expect_bytes("0402000001", RegisterFile{.registration = {}, .must_exist = true});
+  expect_bytes("03020000", ReleaseFile{.registration = {}});
+  expect_bytes("0101", EvictSession{.session = 1});
+  expect_bytes("141102000000000000ffffffffffffffff7f000101",
+               SetFileLock{.lock = {}, .must_exist = true, .is_test = true});
+  expect_bytes("14011102000000000000ffffffffffffffff7f0001",
+               LockResult{.conflict = FileLock{}, .owner_has_locks = true});
+  expect_bytes("06000001020000", Orphan{.address = {}, .registrations = {Registration{}}});
+  expect_bytes("06000001020000", WrittenFile{.address = {}, .writers = {Registration{}}});
+  expect_bytes(
+      "0c010300000001620103000000",
+      OrphanPage{.orphans = {Orphan{}}, .next_cursor = "b", .written_files = {WrittenFile{}}});
+  expect_bytes("110101620d00000000000000000000000000",
+               LookupEnd{.error = 1, .symlink_target = "b", .base_attributes = {}});
+  expect_bytes("0161", PackedRows{.bytes = "a"});
+  expect_bytes("010162", PathPlacement{.path_hash = 1, .placement = "b"});
+  expect_bytes("0102", Ownership{.shard = 1, .generation = 2});
+  expect_bytes("00000000", RangeRow{.range = {}, .ownership = {}});
+  expect_bytes("016101620000", RangeRowView{.begin = "a", .end = "b", .ownership = {}});
+  expect_bytes("010162", InodeAddress{.inode_number = 1, .key = "b"});
+  expect_bytes("00000162", EntryAddress{.directory = {}, .name = "b"});
+  expect_bytes("01610162", Xattr{.name = "a", .value = "b"});
+  expect_bytes("00000203", Reference{.address = {}, .file_type = 2, .created_ns = 3});
+  expect_bytes("016102", Forwarding{.entry_key = "a", .logical_time_ms = 2});
+  expect_bytes("0161", SessionRecord{.payload = "a"});
+  expect_bytes("020102", RepairCounters{.logical_time_ms = 1, .allocated_inode_count = 2});
+  expect_bytes("09010201630102000001", RepairShard{.repair_id = 1,
+                                                   .sequence = 2,
+                                                   .records = "c",
+                                                   .reset = RepairCounters{},
+                                                   .is_continued = true});
+  expect_bytes("0402000001", RepairStatus{.counters = {}, .has_protocol_records = true});
+  expect_bytes("03010102", DigestHistory{.first_index = 1, .digests = {2}});
+  expect_bytes("0c010103040506070168020000", ReplicaStatus{.shard = 1,
+                                                           .state = ReplicaState::kBackup,
+                                                           .epoch = 3,
+                                                           .applied_index = 4,
+                                                           .committed_index = 5,
+                                                           .namespace_digest = 6,
+                                                           .entry_count = 7,
+                                                           .problem = "h",
+                                                           .executed_digests = {}});
+  expect_bytes("020102", BrokenLink{.peer = 1, .relay = 2});
+  expect_bytes(
+      "56010b00000000000000000200000203040506120000000000000000000000000000000000000001682000ffffff"
+      "ffffffffffff0100ffffffffffffffffff01ffffffffffffffffff010a0b010d016e01020000100111",
+      ServerStatus{.replicas = {ReplicaStatus{}},
+                   .busy_ns = 2,
+                   .cpu_ns = 3,
+                   .resident_bytes = 4,
+                   .log_bytes = 5,
+                   .sync_count = 6,
+                   .commit_latency = {},
+                   .problem = "h",
+                   .capacity = {},
+                   .map_version = 10,
+                   .clock_offset_ns = 11,
+                   .has_unsaved_revocations = true,
+                   .max_entry_bytes = 13,
+                   .dashboard_address = "n",
+                   .broken_links = {BrokenLink{}},
+                   .relayed_client_count = 16,
+                   .request_relay = 17});
+  expect_bytes("06010201630164",
+               RequestSample{.client = 1, .uid = 2, .anchor = "c", .directory = "d"});
+  expect_bytes("080102010400000000",
+               RequestWindow{.duration_ns = 1, .request_count = 2, .samples = {RequestSample{}}});
+  expect_bytes("03010162", ClientAddress{.client = 1, .address = "b"});
+  expect_bytes("080300000001020000", ShardActivity{.window = {}, .addresses = {ClientAddress{}}});
+  expect_bytes("080101016304010106", BlockedRequest{.client = 1,
+                                                    .operation = Operation::kAccess,
+                                                    .path = "c",
+                                                    .wait_ns = 4,
+                                                    .cause = WaitCause::kEarlierAttempt,
+                                                    .awaited_shards = {6}});
+  expect_bytes("010162", SnapshotCursor{.table_index = 1, .key = "b"});
+  expect_bytes("020101", OpenSnapshot{.number = 1, .holds_replies = true});
+  expect_bytes("050102030405", SnapshotStatus{.epoch = 1,
+                                              .highest_number = 2,
+                                              .shard_count = 3,
+                                              .hybrid_time_ns = 4,
+                                              .allocated_inode_count = 5});
+  expect_bytes("0401020000", ReadSnapshot{.number = 1, .epoch = 2, .cursor = {}});
+  expect_bytes("020161", SnapshotLost{.cause = "a"});
+  expect_bytes("0101", CloseSnapshot{.number = 1});
+  expect_bytes("0102", RestoreState{.phase = RestorePhase::kFenced, .backup_id = 2});
+  expect_bytes("080200000200000304",
+               SwapRestoreState{
+                   .expected = {}, .desired = {}, .hybrid_time_ns = 3, .allocated_inode_count = 4});
+  expect_bytes("03010162", RestoreRecords{.backup_id = 1, .records = "b"});
+  expect_bytes("06010203040165",
+               RestoreRecordsPart{
+                   .backup_id = 1, .checksum = 2, .total_size = 3, .offset = 4, .bytes = "e"});
+  expect_bytes("0101", RestoreProgress{.count = 1});
+}
+
+TEST(GoldenBytesTest, ReplicationLayer) {
+  expect_bytes("10010203010100000101080101010b010c", ReplicaReport{.shard = 1,
+                                                                   .epoch = 2,
+                                                                   .entry_version = 3,
+                                                                   .is_eligible = true,
+                                                                   .is_intact = true,
+                                                                   .last = {},
+                                                                   .suspects_primary = true,
+                                                                   .successor = 8,
+                                                                   .is_marker_durable = true,
+                                                                   .is_serving = true,
+                                                                   .ready_backups = {11},
+                                                                   .silent_backups = {12}});
+  expect_bytes("03010000", CommitReport{.shard = 1, .committed = {}});
+  expect_bytes("1f01020163016405010d0000000000000000000000000001010103000000010a",
+               ServerReport{.cluster_id = 1,
+                            .incarnation = 2,
+                            .address = "c",
+                            .failure_domain = "d",
+                            .map_version = 5,
+                            .replicas = {ReplicaReport{}},
+                            .is_registered = true,
+                            .capacity_level = CapacityLevel::kDeclining,
+                            .commits = {CommitReport{}},
+                            .revoked_key_ids = {10}});
+  expect_bytes("0401610102", ChangeRefusal{.cause = "a", .refused_incarnation = 2});
+  expect_bytes("010162", EntryView{.epoch = 1, .redo = "b"});
+  expect_bytes("0000010000", LogExcerpt{.previous = {}, .entries = {EntryView{}}});
+  expect_bytes("0401000001", SealRequest{.log = {LogPosition{}}, .is_stalled = true});
+  expect_bytes("0a01010000010000000506", SealReply{.is_eligible = true,
+                                                   .is_intact = true,
+                                                   .last = {},
+                                                   .excerpt = LogExcerpt{},
+                                                   .incarnation = 5,
+                                                   .read_lease_ns = 6});
+  expect_bytes("050101000003",
+               SessionStart{.session = 1, .log = {LogPosition{}}, .incarnation = 3});
+  expect_bytes("0c010000000304050601010169", Append{.session = 1,
+                                                    .excerpt = {},
+                                                    .committed_index = 3,
+                                                    .trim_index = 4,
+                                                    .catch_up_index = 5,
+                                                    .round = 6,
+                                                    .needs_reply = true,
+                                                    .is_stalled = true,
+                                                    .read_replies = "i"});
+  expect_bytes("06010203010106", AppendReply{.session = 1,
+                                             .durable_index = 2,
+                                             .round = 3,
+                                             .is_eligible = true,
+                                             .capacity_level = CapacityLevel::kDeclining,
+                                             .read_lease_ns = 6});
+  expect_bytes(
+      "06010203010165",
+      SnapshotChunk{
+          .session = 1, .transfer = 2, .sequence = 3, .kind = ChunkKind::kUndo, .payload = "e"});
+  expect_bytes("020102", SnapshotReply{.transfer = 1, .chunk_count = 2});
+  expect_bytes("06010203040165", Fragment{.traffic_class = TrafficClass::kReplication,
+                                          .message_id = 2,
+                                          .message_size = 3,
+                                          .offset = 4,
+                                          .bytes = "e"});
+}
+
+TEST(GoldenBytesTest, ServerLayer) {
+  expect_bytes("03010102", ClockSample{.sent_ns = 1, .wall_ns = 2});
+}
+
+TEST(GoldenBytesTest, StorageLayer) {
+  expect_bytes("010203", DirectoryIdentity{.cluster_id = 1, .server = 2, .created_ns = 3});
+  expect_bytes("010000030164",
+               EntryRecord{.shard = 1, .position = {}, .committed_index = 3, .redo = "d"});
+  expect_bytes("01020000", CheckpointReference{.file_number = 1, .file_size = 2, .start = {}});
+  expect_bytes("01010300000000",
+               CatalogRow{.shard = 1, .is_intact = true, .committed_index = 3, .checkpoint = {}});
+  expect_bytes("0101020100000000000000",
+               CatalogRecord{.log_start = 1, .cleared_shard = 2, .rows = {CatalogRow{}}});
+  expect_bytes("0102", LogPosition{.epoch = 1, .index = 2});
+}
+
+TEST(GoldenBytesTest, TransactionLayer) {
+  expect_bytes("016102", DirectoryRemoval{.placement = "a", .time_ns = 2});
+  expect_bytes("016102", DirectoryTime{.placement = "a", .time_ns = 2});
+  expect_bytes("010000", Sharer{.shard = 1, .ticket = {}});
+  expect_bytes("0401000001", GrantRequest{.sharer = 1, .ticket = {}, .is_prefetch = true});
+  expect_bytes("0b0000016201016301000000",
+               GrantReply{.ticket = {}, .key = "b", .value = "c", .blocker = TransactionId{}});
+  expect_bytes("020161", GrantPrefetch{.key = "a"});
+  expect_bytes("020161", Revocation{.key = "a"});
+  expect_bytes("03010000", GrantRelease{.sharer = 1, .ticket = {}});
+  expect_bytes("016102", RecordWrite{.value = "a", .directory_time_ns = 2});
+  expect_bytes("000000010000", Unlock{.holder = {}, .write = RecordWrite{}});
+  expect_bytes("140100000000000400000000010607010100000000",
+               Probe{.requester = 1,
+                     .ticket = {},
+                     .reader = {},
+                     .query = {},
+                     .pause = PauseCommand::kPause,
+                     .first_hash = 6,
+                     .last_hash = 7,
+                     .awaited_locks = std::vector<EntryLock>{EntryLock{}}});
+  expect_bytes("0a00000006000000000000", ProbeReply{.ticket = {}, .content = {}});
+  expect_bytes("0000000162", Completion{.request = {}, .response = "b"});
+  expect_bytes("016102030164",
+               RetryRecord{.anchor = "a", .sequence = 2, .logical_time_ms = 3, .response = "d"});
+  expect_bytes("050101620304",
+               Query{.kind = QueryKind::kTime, .key = "b", .first_hash = 3, .limit = 4});
+  expect_bytes("0101620163", ScannedEntry{.hash = 1, .name = "b", .value = "c"});
+  expect_bytes("0b0102030100000001050106", Segment{.first_hash = 1,
+                                                   .last_hash = 2,
+                                                   .time_ns = 3,
+                                                   .entries = {ScannedEntry{}},
+                                                   .next_hash = 5,
+                                                   .locked_hash = 6});
+  expect_bytes("0161000000", EntryLock{.key = "a", .holder = {}});
+  expect_bytes("010203", TransactionId{.start_time_ns = 1, .issuer_id = 2, .epoch = 3});
+  expect_bytes("050161016201", HeldLock{.key = "a", .value = "b", .has_sharers = true});
+  expect_bytes(
+      "36000000210000000000000000001600000000000000000000000000000000000400000000000000000401010108"
+      "09010300000001016b",
+      Transaction{.id = {},
+                  .client_request = {},
+                  .route = {},
+                  .forward_count = 4,
+                  .needs_range_hints = true,
+                  .is_registered = true,
+                  .has_travelled = true,
+                  .failed_read_count = 8,
+                  .revocation_timeout_count = 9,
+                  .locks = {HeldLock{}},
+                  .keys_to_lock = {"k"}});
+  expect_bytes("0102", Ticket{.epoch = 1, .number = 2});
+}
+
+TEST(GoldenBytesTest, Enumerators) {
+  expect_bytes("050001020304", std::vector{CapacityLevel::kNormal, CapacityLevel::kDeclining,
+                                           CapacityLevel::kShedding, CapacityLevel::kFull,
+                                           CapacityLevel::kExhausted});
+  expect_bytes("03000102", std::vector{ChangeKind::kCold, ChangeKind::kHot, ChangeKind::kBurst});
+  expect_bytes("03000102", std::vector{ChunkKind::kRedo, ChunkKind::kUndo, ChunkKind::kEnd});
+  expect_bytes("0400010203", std::vector{ExportState::kRunning, ExportState::kFinished,
+                                         ExportState::kReplaced, ExportState::kCancelled});
+  expect_bytes("020001", std::vector{FailureKind::kTransient, FailureKind::kRejection});
+  expect_bytes("09000102032021222324",
+               std::vector{KeyedType::kTransaction, KeyedType::kUnlock, KeyedType::kCompletion,
+                           KeyedType::kDirectoryRemoval, KeyedType::kClientRequest,
+                           KeyedType::kReadTransaction, KeyedType::kGrantRequest,
+                           KeyedType::kGrantRelease, KeyedType::kProbe});
+  expect_bytes("020001", std::vector{LockKind::kFcntl, LockKind::kFlock});
+  expect_bytes("03000102",
+               std::vector{LockType::kUnlocked, LockType::kShared, LockType::kExclusive});
+  expect_bytes("16000102030405060708090a0b0c0d0e1118191a404146",
+               std::vector{MessageType::kClientRequest,
+                           MessageType::kClientReply,
+                           MessageType::kRelayedReply,
+                           MessageType::kShardMessages,
+                           MessageType::kAdminRequest,
+                           MessageType::kAdminReply,
+                           MessageType::kSubscribeClusterMap,
+                           MessageType::kClusterMap,
+                           MessageType::kServerStatusRequest,
+                           MessageType::kServerStatus,
+                           MessageType::kReplication,
+                           MessageType::kControl,
+                           MessageType::kControllerRequest,
+                           MessageType::kControllerReply,
+                           MessageType::kClusterMapUpdate,
+                           MessageType::kClockSample,
+                           MessageType::kFragment,
+                           MessageType::kLinkPing,
+                           MessageType::kRelayed,
+                           MessageType::kSubscribeHints,
+                           MessageType::kPushedHints,
+                           MessageType::kRepliesLost});
+  expect_bytes("050001020304",
+               std::vector{MoveReason::kOperator, MoveReason::kHeat, MoveReason::kSize,
+                           MoveReason::kMerge, MoveReason::kCapacity});
+  expect_bytes("03000102",
+               std::vector{NodeKind::kServer, NodeKind::kController, NodeKind::kClient});
+  expect_bytes(
+      "13000102030405060708090a0b0c0d0e0f101112",
+      std::vector{Operation::kStat, Operation::kAccess, Operation::kReadlink, Operation::kReaddir,
+                  Operation::kGetXattr, Operation::kListXattr, Operation::kMkdir,
+                  Operation::kCreate, Operation::kMknod, Operation::kSymlink, Operation::kLink,
+                  Operation::kUnlink, Operation::kRmdir, Operation::kRename, Operation::kSetattr,
+                  Operation::kSetXattr, Operation::kRemoveXattr, Operation::kRetainHandle,
+                  Operation::kMountCall});
+  expect_bytes("03000102",
+               std::vector{PauseCommand::kNone, PauseCommand::kPause, PauseCommand::kResume});
+  expect_bytes("0e000203040607080a0d0e40414243",
+               std::vector{PeerMessageType::kKeyed, PeerMessageType::kChannelBatch,
+                           PeerMessageType::kChannelQuery, PeerMessageType::kChannelAck,
+                           PeerMessageType::kGrantReply, PeerMessageType::kRevocation,
+                           PeerMessageType::kProbeReply, PeerMessageType::kImportRefusal,
+                           PeerMessageType::kHandoff, PeerMessageType::kRetryRecordCopy,
+                           PeerMessageType::kRangeHints, PeerMessageType::kRangeHintsAck,
+                           PeerMessageType::kGrantPrefetch, PeerMessageType::kBalancer});
+  expect_bytes("0400010203", std::vector{QueryKind::kRecord, QueryKind::kTime,
+                                         QueryKind::kEmptiness, QueryKind::kPage});
+  expect_bytes("0400010203", std::vector{ReplicaState::kCatchingUp, ReplicaState::kBackup,
+                                         ReplicaState::kRecovering, ReplicaState::kServing});
+  expect_bytes("0700010203040506",
+               std::vector{ReplyStatus::kExecuted, ReplyStatus::kNotPrimary, ReplyStatus::kExpired,
+                           ReplyStatus::kOverLimit, ReplyStatus::kEvicted,
+                           ReplyStatus::kMispredicted, ReplyStatus::kForwarded});
+  expect_bytes("050001020304",
+               std::vector{RestorePhase::kNone, RestorePhase::kFenced, RestorePhase::kLoading,
+                           RestorePhase::kFinished, RestorePhase::kErasing});
+  expect_bytes("03000102", std::vector{Role::kServer, Role::kAdministrator, Role::kClient});
+  expect_bytes("03000102",
+               std::vector{ServerMode::kActive, ServerMode::kRestarting, ServerMode::kDrained});
+  expect_bytes("0e000102030405060708090a0b0c0d",
+               std::vector{Table::kEntry, Table::kInode, Table::kLock, Table::kSharers,
+                           Table::kDirectoryTime, Table::kRetry, Table::kRange, Table::kOutbox,
+                           Table::kChannel, Table::kParked, Table::kExport, Table::kPin,
+                           Table::kCounters, Table::kAdministration});
+  expect_bytes("06000102030405",
+               std::vector{TrafficClass::kControl, TrafficClass::kReplication, TrafficClass::kShard,
+                           TrafficClass::kForward, TrafficClass::kBulk, TrafficClass::kClient});
+  expect_bytes("06000102030405",
+               std::vector{WaitCause::kRecovery, WaitCause::kEarlierAttempt, WaitCause::kLock,
+                           WaitCause::kRemoteRead, WaitCause::kGrantRelease, WaitCause::kBacklog});
+  expect_bytes("13010204081020408001800280048008801080208040808001808002808004808008808010",
+               std::vector{kFollowSymlink, kExclusive, kMustExist, kNoReplace, kExchange,
+                           kWithAttributes, kSkipDirectoryTimes, kSetMode, kSetUid, kSetGid,
+                           kSetSize, kSetAtime, kSetMtime, kSetAtimeNow, kSetMtimeNow,
+                           kOpenForWriting, kWithContents, kEachName, kIsRootSquashed});
+}
+
+TEST(GoldenBytesTest, Alternatives) {
+  expect_bytes("03000102", list_numbers<Offer, HeatOffer, SizeOffer, MergeOffer>());
+  expect_bytes(
+      "0400010203",
+      list_numbers<BalancerMessage::Body, std::monostate, OfferRequest, OfferReply, LoadQuery>());
+  expect_bytes("020001", list_numbers<ControlFrame, Hello, CloseNotice>());
+  expect_bytes("13000102030405060708090a0b0c0d0e0f14151e",
+               list_numbers<AdminRequest, GetShardStatus, MoveRange, SetPin, DumpRecords,
+                            OpenSnapshot, ReadSnapshot, CloseSnapshot, SwapRestoreState,
+                            RestoreRecords, CancelMoves, GetExportHistory, GetShardActivity,
+                            GetBlockedRequests, SetBalancerPaused, EvictClient, DumpOwnedRecords,
+                            RestoreRecordsPart, EraseRestoredRecords, RepairShard>());
+  expect_bytes(
+      "0d000102030405060708090a141e",
+      list_numbers<AdminReply, AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
+                   RestoreState, RestoreRecords, std::vector<Export>, ShardActivity,
+                   std::vector<BlockedRequest>, OwnedRecordPage, RestoreProgress, RepairStatus>());
+  expect_bytes("050001020304", list_numbers<ControllerRequest, SetServerMode, RebuildMap, RevokeKey,
+                                            SalvageShards, SetFrozen>());
+  expect_bytes("0b00010205060708090a0b0c",
+               list_numbers<MountCall, RenewSession, CloseSession, CheckSession, RegisterFile,
+                            ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans,
+                            RegisterWriter, SettleContents>());
+  expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
+  expect_bytes("0700010203040506",
+               list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,
+                            SealReply, SnapshotChunk, SnapshotReply>());
+  expect_bytes("020001", list_numbers<LogRecord, EntryRecord, CatalogRecord>());
+  expect_bytes("020001", list_numbers<decltype(ProbeReply::content), Segment, TransactionId>());
+}
+
+// The types below have functions of their own instead of a macro.
+void expect_record_bytes(const std::string& golden, const auto& record) {
+  const std::string expected = format_key(encode_record(record));
+  ASSERT_NE(golden, "") << "the bytes are " << expected;
+  const auto encode_alternative = [](const auto& value) { return encode_record(value); };
+  EXPECT_EQ(
+      format_key(std::visit(encode_alternative, decode_record(absl::HexStringToBytes(golden)))),
+      expected);
+}
+
+TEST(GoldenBytesTest, Records) {
+  const Attributes file{1, S_IFREG | 0644, 2, 3, 4, 5, 6, 7, 8, 9};
+  expect_record_bytes("3701a48302020304050907080601016101620b0001020b0c000000000000010a01630164",
+                      Inode{.attributes = file,
+                            .xattrs = {{"a", "b"}},
+                            .entry_hint = {{{10, "c"}, "d"}},
+                            .file_state = FileState{.registrations = {{11, 12}}}});
+  expect_record_bytes("000180c00200000000000161",
+                      Inode{.attributes = {1, S_IFLNK}, .symlink_target = "a"});
+  expect_record_bytes(
+      "00018080010000000000016102016203",
+      Inode{.attributes = {1, S_IFDIR}, .placement = "a", .parent = {2, "b"}, .mtime_set_ns = 3});
+  expect_record_bytes("4001016180800202", Reference{{1, "a"}, S_IFREG, 2});
+  expect_record_bytes("41016101", Forwarding{"a", 1});
+  expect_record_bytes("420161", SessionRecord{"a"});
+}
+
+std::string read_source(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+TEST(GoldenBytesTest, CoversEveryEncodableStruct) {
+  const std::filesystem::path repository = CANOPY_SOURCE_DIRECTORY;
+  const std::string test = read_source(repository / "tests/unit/shard/golden_bytes_test.cc");
+  const std::regex macro(R"(\nCANOPY_\w*FIELDS\(([\w:]+),)");
+  size_t struct_count = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(repository / "src")) {
+    // The processes of a benchmark run one build.
+    const std::string path = entry.path().lexically_relative(repository);
+    if (!path.ends_with(".h") || path.starts_with("src/bench/") || path == "src/model/format1.h")
+      continue;
+    const std::string header = read_source(entry.path());
+    for (std::sregex_iterator match(header.begin(), header.end(), macro), end; match != end;
+         ++match, ++struct_count) {
+      EXPECT_NE(test.find(" " + match->str(1) + "{"), std::string::npos)
+          << "add golden bytes for " << match->str(1);
+    }
+  }
+  EXPECT_GT(struct_count, 100);
+}
+
+}  // namespace
+}  // namespace canopy

@@ -35,6 +35,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The in-memory state store](state-store.md)
 - [The log and checkpoints](durable-log.md)
 - [Log shipping and snapshots](log-shipping.md)
+- [Reads that wait for no commit](read-confirmation.md)
+- [Formats that can change](extensible-formats.md)
+- [The codec against Protocol Buffers and FlatBuffers](codec.md)
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
 - [Failover: registration, the seal and failure detection](failover.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)

@@ -1,0 +1,48 @@
+# Reads that wait for no commit
+
+## Problem
+
+Every reply waited for all earlier log entries, and under load there nearly always is one. On 32 separate machines the median read took as
+long as the median write, 7 to 9 ms, where an echo took 2.1 ms. Reads are 82% of the traffic, and a client's writes queue behind them.
+
+## Design
+
+**Bypass.** Two tables of 4,096 buckets hold the last entry that wrote each record and each directory. A run takes the maximum over its
+reads, absent records and cached path resolutions included. If that entry is committed, and so is every import, export and range
+erasure, the reply needs only a confirmed epoch. Failed mutations could qualify too, but a relayed reply can arrive twice, and a client
+counts the answers to a mutation's attempts.
+
+**Relay.** Those replies ride in the next `Append` to one eligible voter, which with the primary is a majority that was in the epoch
+after the execution. They add no `Append`: one confirmation is still outstanding at a time.
+
+**Lease.** The backup grants at most its own setting, and reports that setting when it is sealed. A new primary therefore knows how long to
+wait without any stored state. A request for a confirmation starts a new round, because the answer to an earlier `Append` of the same
+round would have extended the lease beyond its start.
+
+## Figures
+
+From the simulator only: `task-directories`, 32 servers, profile `tunneled`, **one seed**. The onsets vary too much between seeds to rank the
+modes. No mode has run on separate machines, and the bypass was not measured against the same build without it.
+
+| Mode | Median read | Median write | Packets per operation | Onset p99.9 |
+| --- | --- | --- | --- | --- |
+| Bypass, the primary replies (four hops) | 6.8 ms | 7.8 ms | 3.83 | 1,098 ms |
+| Bypass and relay (three hops), the default | 5.0 ms | 7.5 ms | 3.96 | 346 ms |
+| Bypass and a lease of 20 ms (two hops) | 2.5 ms | 7.2 ms | 3.76 | 477 ms |
+
+The lease is off because a stopped clock makes it wrong.
+
+Not built: the client asks a backup for its epoch in parallel. It takes two hops without a clock, but two more messages per read, and the
+primary may use only grants that it stored before its last confirmed round.
+
+## An open failure
+
+The random simulations first drew the mode from their generator, which shifted all later draws. Seed 85 of `RandomBackupTest` then never
+drained its workload. It had `turn_bytes=1`, `window_bytes=100`, `fragment_bytes=200`, `link_timeout_ns` and `retransmit_interval_ns` of 2 ms,
+a network delay of up to 2 ms, and no relay of reads. Links kept switching to relays, and probes and grant requests were retransmitted
+without end. One read bypassed a commit in 3 s.
+
+- A repeated grant request logged an entry. It no longer does, but the seed still failed.
+- A backoff up to 2.56 s instead of 128 ms did not help either, and was dropped.
+
+The cause is not known. The mode now comes from the cluster's seed, so existing seeds keep their settings and none in CI is known to reach this state.

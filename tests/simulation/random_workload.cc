@@ -55,14 +55,17 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
   if (random_.draw_percent(12)) {
     // In one directory, they would leave the checker too many orders for a concurrent listing.
     for (int count = random_.draw_element({2, 20}); count > 0; --count) {
-      const std::string directory = fmt::format("{}/{}", kSpoolDirectory, count);
-      add_workers(1, directory);
-      workers_.back().planned_requests = {make_mkdir(directory, 0777)};
+      add_workers(1, fmt::format("{}/{}", kSpoolDirectory, count));
     }
     setup_requests.push_back(make_mkdir(std::string(kSpoolDirectory), 0777));
   }
   for (const Request& request : setup_requests) {
     handle_response(workers_[0], request, cluster.execute_request(request));
+  }
+  for (const Worker& worker : workers_) {
+    if (worker.bulk_directory.starts_with(kSpoolDirectory)) {
+      cluster.execute_request(make_mkdir(worker.bulk_directory, 0777));
+    }
   }
   if (has_bulk_directory && scatters_directories_) {
     const std::string placement = cluster.fetch_placement("/bulk");

@@ -66,9 +66,7 @@ void LinkMonitor::handle_ping(ServerId peer, std::optional<ServerId> relay, cons
     send_through(relay, peer, TrafficClass::kShard,
                  encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
     // The peer suspects the link, which this server is about to need for its replies.
-    if (relay && timeout_ns_ != kNoDeadline && !pending_pings_.contains(peer)) {
-      send_direct_ping(peer);
-    }
+    if (relay) check_link(peer);
   } else if (!relay) {
     pending_pings_.erase(peer);
     set_relay(peer, std::nullopt);
@@ -87,7 +85,8 @@ void LinkMonitor::set_relay(ServerId peer, std::optional<ServerId> relay) {
       relay ? fmt::format("server {} does not answer directly; using server {} as a relay", peer,
                           *relay)
             : fmt::format("no longer using a relay to server {}", peer));
-  rerouted_peers_.push_back(peer);
+  // After a false suspicion nothing was lost, and repeating it would add to the congestion.
+  if (relay) rerouted_peers_.push_back(peer);
 }
 
 std::optional<ServerId> LinkMonitor::choose_next_relay(ServerId peer) {

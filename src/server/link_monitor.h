@@ -32,7 +32,7 @@ class LinkMonitor {
   void handle_ping(ServerId peer, std::optional<ServerId> relay, const LinkPing& ping);
   // A message that would precede the answer to a ping has arrived directly.
   void record_input(ServerId peer);
-  // The peers to which messages may have been lost, because their route has changed.
+  // The peers to which messages may have been lost, and which now have a new relay.
   std::vector<ServerId> take_rerouted_peers() { return std::exchange(rerouted_peers_, {}); }
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();

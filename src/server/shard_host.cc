@@ -126,6 +126,8 @@ Nanoseconds ShardHost::drain_held_inputs() {
       mark_trace_point("server.pause_drain");
       return kImmediateDeadline;
     }
+    // A shard that only waits for its commits will run the input, so none of it expires.
+    if (!is_executing_ && execution_ && is_primary_with_majority()) return kNoDeadline;
     HeldInput& held = held_inputs_.front();
     if (!is_executing_ && held.deadline_ns > context_.process.clock.get_monotonic_ns()) {
       return held.deadline_ns;

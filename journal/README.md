@@ -49,6 +49,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 - [The transport: epoll for data, a worker thread for handshakes](transport.md)
 - [Network threads, TLS records and io_uring](network-threads.md)
+- [System calls and wakeups of an unbatched operation](system-calls.md)
 - [TLS records: libssl instead of a hand-written layer](tls-records.md)
 - [Confinement, revocation and client limits](access-control.md)
 

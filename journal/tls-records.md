@@ -17,8 +17,8 @@ Its own gain had been measured once, at 4.7%. libssl together with sender thread
 | | records | the loop | a sender thread | commit |
 | --- | --- | --- | --- | --- |
 | A | hand-written | decrypts | encrypts and sends | 09a7edf |
-| B | libssl | decrypts and encrypts | sends | "Let libssl protect all records, and encrypt on the loop" |
-| **C** | libssl, a mutex per session | decrypts | encrypts and sends | the commit after it |
+| B | libssl | decrypts and encrypts | sends | 18ae423 |
+| **C** | libssl, a mutex per session | decrypts | encrypts and sends | bf3ef4a |
 
 Kernel TLS could not be measured: the kernel was built without `CONFIG_TLS`. It would need one of these as a fallback in any case.
 

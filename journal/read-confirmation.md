@@ -35,6 +35,18 @@ The lease is off because a stopped clock makes it wrong.
 Not built: the client asks a backup for its epoch in parallel. It takes two hops without a clock, but two more messages per read, and the
 primary may use only grants that it stored before its last confirmed round.
 
+## What the tests catch
+
+| Removed | Scripted tests | Random stale reads |
+| --- | --- | --- |
+| The dependency on a record | Fail | Pass |
+| The dependency on a directory | Fail | Fail |
+| The dependency of a cached path resolution | Fail | Pass |
+| The new primary's wait for a lease | Pass | Fail |
+| The check for an uncommitted change of ownership | Pass | Pass |
+
+The last one mostly overlaps with the marks that an import and a range erasure leave. No test shows the lease failing under a stopped clock.
+
 ## An open failure
 
 The random simulations first drew the mode from their generator, which shifted all later draws. Seed 85 of `RandomBackupTest` then never

@@ -34,7 +34,7 @@ TEST_F(ReadConfirmationTest, ReadWaitsForAnImportAndForCachedAncestors) {
   cache_all_paths();
   const KeyRange range = fetch_subtree_range("/b/moved");
   require_success(make_stat("/a/parent/file"));
-  // kShardA cannot commit, but its backups still relay replies.
+  // kShardA cannot commit.
   filter_messages(FilterAction::kHold, [](const MessageView& message) {
     Decoder decoder(message.bytes);
     if (decoder.read<MessageType>() != MessageType::kReplication ||
@@ -45,13 +45,13 @@ TEST_F(ReadConfirmationTest, ReadWaitsForAnImportAndForCachedAncestors) {
   });
   start_request(make_chmod("/a/parent", 0700));
   run_for(10 * kMillisecond);
+  const uint64_t bypass_count = get_trace_point_count("server.bypass_commit");
   // The first read caches the resolution of the parent for the second.
   for (int index = 0; index < 2; ++index) {
     EXPECT_TRUE(is_blocked(start_request(make_stat("/a/parent/file")))) << index;
   }
   start_move(range, kShardA);
   wait_for_trace_point("migration.imported");
-  const uint64_t bypass_count = get_trace_point_count("server.bypass_commit");
   EXPECT_TRUE(is_blocked(start_request(make_stat("/b/moved/file"))));
   EXPECT_EQ(get_trace_point_count("server.bypass_commit"), bypass_count);
 }

@@ -1,5 +1,6 @@
-"""Copies the sources and changes them as a later release might: every extensible struct gets another
-field, every connection and every pair of shards carries another hint, and the protocol version rises.
+"""Copies the sources and changes them as a later release might: every extensible struct gets
+another field, every connection and every pair of shards carries another hint, and the protocol
+version rises.
 
 Usage: write_next_release.py REPOSITORY OUTPUT_DIRECTORY
 """

@@ -133,13 +133,14 @@ const BrokenLink* find_broken_link(const ServerStatus& status, ServerId peer) {
 
 void assess_links(ServerId server, const Statuses& statuses, std::vector<HealthFinding>& findings) {
   const ServerStatus& status = *statuses[server];
-  for (const auto& [peer, relay] : status.broken_links) {
+  for (const BrokenLink& link : status.broken_links) {
+    const ServerId peer = link.peer;
     if (peer < server && statuses[peer] && find_broken_link(*statuses[peer], server)) continue;
     findings.push_back(
         {Health::kDegraded,
          fmt::format("the link between server {} and server {} is broken, so their shards "
                      "communicate through server {}",
-                     std::min(server, peer), std::max(server, peer), relay),
+                     std::min(server, peer), std::max(server, peer), link.relay),
          "check the network between the two, and stop no server until it is repaired"});
   }
   if (status.request_relay) {

@@ -60,8 +60,14 @@ The random simulations draw budgets down to one byte and assert the entry size. 
 3. Not caused by deferral: a gather was dropped at its first timeout once wait-die had restarted its task. That resumed the
    task, whose revocations then overtook the grants of the older transaction forever.
 
-A fourth failure was a wrong guess of mine: pacing fragments by the bytes sent per turn, not by the transport's queue,
-limited a link with a tiny window to 100 kB/s.
+Two more failures were my own mistakes. Pacing fragments by the replication window limited a link with a tiny window to
+100 kB/s, on which the answers to retransmitted probes never drained; fragments now have their own limit. That collapse is
+still possible on a link that cannot carry one answer per longest retransmission interval. And held input expired while
+its shard was draining it one turn at a time; it now expires only without a serving majority.
+
+Twenty publishers in one directory, and then their twenty concurrent `mkdir` calls, exceeded the linearizability
+checker's search. Each now has a directory that exists beforehand. One further inconclusive run, with five calls of unknown
+outcome, did not finish with 25 times the work limit in two minutes, and is unexplained.
 
 ## 3. A handoff may divide a slot
 

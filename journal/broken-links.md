@@ -21,7 +21,11 @@ Replication is not relayed. A primary commits with its other backup, and one tha
 A link that is in use gets a ping every 500 ms. So do four idle ones per heartbeat, which covers 120 servers within 1.5 s.
 After 50 ms without an answer the ping is repeated, directly and through a third server. The relay is used only if its
 answer comes while the direct one is still missing. A peer that is dead, paused or overloaded answers both or neither, so a
-false suspicion costs two messages. A change of route makes the shards repeat what is unanswered, as a failover does.
+false suspicion costs two messages. A new relay makes the shards repeat what is unanswered, as a failover does.
+
+With a 2 ms timeout on a congested link, a random simulation flapped forever: each side's relayed ping triggered the
+other's ping, and each change of route repeated all queries. Now a ping is triggered at most once per interval, and the
+return to the direct link repeats nothing.
 
 ## From clients: ask TCP
 

@@ -1,5 +1,7 @@
 #include "replication/server_links.h"
 
+#include <algorithm>
+
 #include "model/client_messages.h"
 #include "runtime/trace_point.h"
 
@@ -8,6 +10,9 @@ namespace {
 
 // Behind the message in transfer. Reached only while the peer does not read.
 constexpr size_t kMaxWaitingBytes = 256 << 20;
+// What may be queued in the Network.
+constexpr uint64_t kWindowFragmentCount = 8;
+constexpr uint64_t kMinWindowBytes = 64 << 10;
 // The Network does not report when its queue has drained.
 constexpr Nanoseconds kQueuePollIntervalNs = kMillisecond;
 
@@ -37,8 +42,9 @@ size_t ServerLinks::get_queued_bytes(ServerId destination, TrafficClass traffic_
 void ServerLinks::send_queued(const Link& link, SendQueue& queue) {
   const NodeId node = make_server_node(link.first);
   const TrafficClass traffic_class = link.second;
-  while (!queue.messages.empty() &&
-         network_.get_queued_bytes(node, traffic_class) < settings_.window_bytes) {
+  const uint64_t window_bytes =
+      std::max(kWindowFragmentCount * settings_.fragment_bytes, kMinWindowBytes);
+  while (!queue.messages.empty() && network_.get_queued_bytes(node, traffic_class) < window_bytes) {
     const std::string_view message = queue.messages.front();
     const std::string_view bytes = message.substr(queue.offset, settings_.fragment_bytes);
     if (bytes.size() == message.size()) {

@@ -10,7 +10,6 @@
 #include <asio/thread_pool.hpp>
 #include <asio/write.hpp>
 #include <deque>
-#include <future>
 #include <optional>
 #include <thread>
 
@@ -132,14 +131,25 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
     if (!callback_) return;
     ++state_.pool_step_count;
     asio::post(*state_.pool, [this, self = shared_from_this()]() mutable {
-      std::packaged_task<bool()> task(
-          [this] { return session_->advance_handshake(input_, output_); });
-      task();
-      asio::post(state_.io, [this, self = std::move(self), result = task.get_future()]() mutable {
-        --state_.pool_step_count;
-        state_.start_deferred_steps();
-        run_step([&] { send_output(result.get()); });
-      });
+      bool is_finished = false;
+      // Not the exception itself, whose reference count ThreadSanitizer cannot observe.
+      std::optional<std::pair<std::string, FailureKind>> failure;
+      try {
+        is_finished = session_->advance_handshake(input_, output_);
+      } catch (const ConnectionError& error) {
+        failure.emplace(error.what(), error.get_kind());
+      } catch (const std::exception& error) {
+        failure.emplace(error.what(), FailureKind::kTransient);
+      }
+      asio::post(state_.io,
+                 [this, self = std::move(self), is_finished, failure = std::move(failure)] {
+                   --state_.pool_step_count;
+                   state_.start_deferred_steps();
+                   run_step([&] {
+                     if (failure) throw ConnectionError(failure->first, failure->second);
+                     send_output(is_finished);
+                   });
+                 });
     });
   }
 

@@ -16,7 +16,7 @@ void send_read_replies(const ProcessContext& process, std::string_view bytes) {
 void HeldReads::add_replies(uint64_t round, ReadReplies replies) {
   reply_count_ += replies.count;
   byte_count_ += replies.bytes.size();
-  batches_.push_back({round, std::move(replies)});
+  batches_.push_back({round, std::move(replies), process_.clock.get_monotonic_ns()});
 }
 
 std::string_view HeldReads::relay_replies(ServerId backup, Nanoseconds deadline_ns) {
@@ -35,6 +35,8 @@ void HeldReads::erase_batches(uint64_t round, const auto& is_finished) {
   const auto end = std::ranges::upper_bound(batches_, round, {}, &Batch::round);
   const auto kept_end = std::remove_if(batches_.begin(), end, [&](const Batch& batch) {
     if (!is_finished(batch)) return false;
+    process_.commit_latency.add_values(process_.clock.get_monotonic_ns() - batch.created_ns,
+                                       batch.replies.count);
     reply_count_ -= batch.replies.count;
     byte_count_ -= batch.replies.bytes.size();
     return true;

@@ -25,7 +25,7 @@ void send_read_replies(const ProcessContext& process, std::string_view bytes);
 // Keeps a relayed reply until its backup has confirmed that round, in case the backup is stalled.
 class HeldReads {
  public:
-  explicit HeldReads(const ProcessContext& process) : process_(process) {}
+  explicit HeldReads(ProcessContext& process) : process_(process) {}
 
   size_t get_reply_count() const { return reply_count_; }
   uint64_t get_byte_count() const { return byte_count_; }
@@ -45,6 +45,7 @@ class HeldReads {
   struct Batch {
     uint64_t round = 0;
     ReadReplies replies;
+    Nanoseconds created_ns = 0;
     std::optional<ServerId> backup;
     Nanoseconds deadline_ns = 0;
   };
@@ -52,7 +53,7 @@ class HeldReads {
   // Erases the batches through `round` for which `is_finished` returns true.
   void erase_batches(uint64_t round, const auto& is_finished);
 
-  const ProcessContext& process_;
+  ProcessContext& process_;
   std::deque<Batch> batches_;  // By round. The relayed ones come first.
   size_t reply_count_ = 0;
   uint64_t byte_count_ = 0;

@@ -95,12 +95,13 @@ OutputBarrier Primary::append_turn(Changes changes, bool has_output, ReadReplies
 }
 
 void Primary::hold_read_replies(ReadReplies replies) {
-  const ProcessContext& process = context_.process;
+  ProcessContext& process = context_.process;
   const Nanoseconds remaining_ns =
       lease_expiry_ns_ == 0 ? 0 : lease_expiry_ns_ - process.read_lease_clock_ns();
   if (remaining_ns <= process.settings.read_lease_ns / 2) read_round_ = round_;
   if (remaining_ns <= 0) return held_reads_.add_replies(round_, std::move(replies));
   mark_trace_point("replication.read_under_lease");
+  process.commit_latency.add_values(0, replies.count);
   send_read_replies(process, replies.bytes);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "model/client_messages.h"
+#include "model/duration_histogram.h"
 #include "replication/detector_clock.h"
 #include "replication/messages.h"
 #include "replication/replica_store.h"
@@ -30,8 +31,9 @@ struct ProcessContext {
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.
   bool is_report_stale = true;
-  Capacity capacity;        // Measured at each heartbeat.
-  std::string send_buffer;  // Reused, to save an allocation per message.
+  Capacity capacity;                 // Measured at each heartbeat.
+  DurationHistogram commit_latency;  // As in ServerStatus.
+  std::string send_buffer;           // Reused, to save an allocation per message.
 
   Nanoseconds read_lease_clock_ns() const {
     return settings.read_lease_clock ? settings.read_lease_clock() : clock.get_monotonic_ns();

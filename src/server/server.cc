@@ -67,7 +67,7 @@ class Server::Components {
     ServerStatus status{.busy_ns = process_.clock.get_busy_ns(),
                         .log_bytes = log_store_.get_log_bytes(),
                         .sync_count = log_store_.get_sync_count(),
-                        .commit_latency = commit_latency_,
+                        .commit_latency = process_.commit_latency,
                         .problem = controller_link_.describe_problem()};
     for (const auto& [shard, host] : hosts_) {
       status.replicas.push_back(host->get_replica().get_status());
@@ -154,9 +154,9 @@ class Server::Components {
  private:
   ShardHost* add_host(RecoveredReplica replica) {
     std::unique_ptr<ShardHost>& host = hosts_[replica.shard];
-    host = std::make_unique<ShardHost>(
-        HostContext{settings_, get_map(), process_, cluster_clock_, router_, commit_latency_},
-        std::move(replica));
+    host = std::make_unique<ShardHost>(HostContext{settings_, get_map(), process_, cluster_clock_,
+                                                   router_, process_.commit_latency},
+                                       std::move(replica));
     return host.get();
   }
 
@@ -415,7 +415,6 @@ class Server::Components {
   MapPublisher publisher_;
   MessageRouter router_;
   std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
-  DurationHistogram commit_latency_;
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "balancer/burst_policy.h"
 #include "balancer/capacity_policy.h"
 #include "balancer/heat_policy.h"
 #include "balancer/merge_policy.h"
@@ -29,8 +30,7 @@ struct Balancer::State {
   }
 
   bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
-    if (context.capacity_level != CapacityLevel::kNormal) return false;
-    if (!context.settings.is_enabled || context.is_paused) return false;
+    if (!context.accepts_imports()) return false;
     if (const auto* merge = std::get_if<MergeOffer>(&offer)) {
       return merge_policy.admit_offer(*merge);
     }
@@ -81,6 +81,7 @@ struct Balancer::State {
   Reservations reservations;
   SweepFilter sweep_filter{context};
   HeatPolicy heat_policy{context, sweep_filter};
+  BurstPolicy burst_policy{context};
   SizePolicy size_policy{context};
   MergePolicy merge_policy{context};
   CapacityPolicy capacity_policy{context};
@@ -105,12 +106,21 @@ void Balancer::record_access(std::string_view key) {
   if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
 }
 
-void Balancer::record_client_arrival() { ++state_->context.client_arrival_count; }
+void Balancer::record_client_arrival(std::string_view slot, bool is_write) {
+  ++state_->context.client_arrival_count;
+  if (is_write && state_->context.settings.is_enabled) state_->burst_policy.record_write(slot);
+}
+
+void Balancer::record_linked_inode(std::string_view key) {
+  if (!state_->context.settings.is_enabled) return;
+  state_->context.sampler.record_access(key);
+  state_->burst_policy.record_linked_inode(key);
+}
 
 void Balancer::record_import(const KeyRange& range, MoveReason reason) {
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
   state_->context.holds.add_hold(range, reason, now_ns);
-  if (reason == MoveReason::kHeat) state_->heat_policy.record_import(range, now_ns);
+  if (is_hot_move(reason)) state_->heat_policy.record_import(range, now_ns);
 }
 
 void Balancer::record_operator_move(const KeyRange& range) {
@@ -140,6 +150,7 @@ void Balancer::handle_cluster_map(const ClusterMap& cluster_map) {
 Nanoseconds Balancer::finish_turn(Nanoseconds now_ns) {
   const BalancerSettings& settings = state_->context.settings;
   if (!settings.is_enabled) return kNoDeadline;
+  state_->burst_policy.finish_turn(now_ns);
   if (now_ns < state_->next_tick_ns) {
     // A later tick must account for this turn even if no more input arrives.
     return std::min(state_->deadline_ns, state_->next_tick_ns + settings.gossip_interval_ns);

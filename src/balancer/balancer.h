@@ -24,7 +24,9 @@ class Balancer {
   // record key. On the critical path.
   void record_access(std::string_view key);
   // The last access was a request of a client that had sent none for some milliseconds.
-  void record_client_arrival();
+  void record_client_arrival(std::string_view slot, bool is_write);
+  // The last access also used the inode `key`, through a link in another slot.
+  void record_linked_inode(std::string_view key);
   // A handoff made this shard the owner of `range`.
   void record_import(const KeyRange& range, MoveReason reason);
   // An operator asked to move `range`; called on every shard, repeatedly until the move is done.

@@ -6,6 +6,8 @@ namespace canopy {
 namespace {
 
 constexpr double kMaxRowFractionOfShard = 1.0 / 32;
+constexpr Nanoseconds kLatencySlackNs = kMillisecond;  // A smaller excess is noise.
+constexpr double kMaxSlowness = 8;
 
 }  // namespace
 
@@ -32,6 +34,11 @@ uint64_t BalancerContext::get_size_limit() const {
       (peer_count + 1);
   return std::max<uint64_t>(settings.max_range_record_count,
                             mean_record_count * kMaxRowFractionOfShard);
+}
+
+double BalancerContext::compute_slowness() const {
+  const double normal_ns = loads.compute_mean_latency_us() * kMicrosecond + kLatencySlackNs;
+  return std::clamp(host.get_commit_latency_ns() / normal_ns, 1.0, kMaxSlowness);
 }
 
 ShardId BalancerContext::find_previous_owner(std::string_view boundary) const {

@@ -17,7 +17,14 @@ struct BalancerContext {
     return {now_ns, sampler.get_access_count(), clock.get_busy_ns(), client_arrival_count};
   }
   bool is_saturated(const LoadWindow& window) const {
-    return window.get_busy_fraction() >= settings.saturated_busy_fraction;
+    return window.get_busy_fraction() >= settings.saturated_busy_fraction || is_congested();
+  }
+  // Whether packets queue at this machine, which the busy time of its event loop does not show.
+  bool is_congested() const { return compute_slowness() >= settings.congested_slowness; }
+  // By what factor this shard's commits are slower than is normal among its peers; at least 1.
+  double compute_slowness() const;
+  bool accepts_imports() const {
+    return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused;
   }
   LoadWindow find_burst_window() const {
     return meter.find_window(settings.burst_window_ns, settings.burst_access_count);

@@ -15,8 +15,8 @@ class BalancerHost {
   // Rows that name this shard are exact; the others are hints.
   virtual const RangeMap& get_range_map() const = 0;
   virtual const std::vector<Export>& get_exports() const = 0;
-  // The next exports relieve a burst, so clients need to learn of them at once.
-  virtual void record_burst() {}
+  // The recent mean time from a turn's end to the release of its replies.
+  virtual Nanoseconds get_commit_latency_ns() const { return 0; }
   // A hint that `range` is about to be exported.
   virtual void prepare_export(const KeyRange& /*range*/, ShardId /*importer*/) {}
   // Starts to export what the shard owns in `range`, replacing its other exports of that range.

@@ -13,8 +13,11 @@ struct LoadReport {
   uint64_t shard_rate = 0;
   uint64_t process_rate = 0;  // Of all shards that the sender's process serves.
   uint64_t record_count = 0;  // Of Table::kEntry.
+  bool refuses_imports = false;
+  uint64_t commit_latency_us = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(LoadReport, shard_rate, process_rate, record_count)
+CANOPY_EXTENSIBLE_FIELDS(LoadReport, shard_rate, process_rate, record_count, refuses_imports,
+                         commit_latency_us)
 
 // Admitted if the rate of the receiver's process is at most `max_process_rate`.
 struct HeatOffer {

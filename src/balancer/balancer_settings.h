@@ -19,11 +19,16 @@ struct BalancerSettings {
   Nanoseconds report_window_ns = 100 * kMillisecond;  // For the rates that peers are told.
   Nanoseconds sustained_window_ns = 500 * kMillisecond;
 
+  // A directory has a burst if it gets this many writes from distinct clients within this time.
+  uint32_t onset_write_count = 32;
+  Nanoseconds onset_window_ns = 4 * kMillisecond;
+
   // Splitting by heat.
   double min_hot_rate = 1000;        // A shard below this rate is never hot.
   double hot_ratio = 2;              // A shard is hot above this multiple of its peers' mean rate.
   double saturated_hot_ratio = 1.4;  // Replaces hot_ratio in a saturated process.
   double saturated_busy_fraction = 0.95;
+  double congested_slowness = 3;  // Counts as saturation; see BalancerContext::compute_slowness.
   Nanoseconds sweep_delay_ns = 48 * kMillisecond;  // See SweepFilter.
   Nanoseconds sweep_memory_ns = 2 * kSecond;
   uint32_t max_importer_count = 7;               // Per decision.
@@ -40,7 +45,7 @@ struct BalancerSettings {
   Nanoseconds import_hold_ns = 500 * kMillisecond;  // Does not bind a saturated process.
   Nanoseconds merge_hold_ns = 60 * kSecond;
   Nanoseconds operator_hold_ns = 300 * kSecond;
-  Nanoseconds overloaded_operator_hold_ns = kSecond;
+  Nanoseconds overloaded_operator_hold_ns = 50 * kMillisecond;  // Outlasts the polls of a move.
 
   // Messages.
   uint32_t max_peer_count = 32;

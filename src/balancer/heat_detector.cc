@@ -41,8 +41,10 @@ void HeatDetector::tolerate_rate(double access_rate) {
 }
 
 double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
-  return window.get_busy_fraction() >= kContendedBusyFraction ? context_.loads.sum_colocated_rates()
-                                                              : 0;
+  return (context_.compute_slowness() - 1) * window.get_access_rate() +
+         (window.get_busy_fraction() >= kContendedBusyFraction
+              ? context_.loads.sum_colocated_rates()
+              : 0);
 }
 
 double HeatDetector::get_hot_ratio(const LoadWindow& window) const {

@@ -56,12 +56,9 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   if (empty_plan_count_ == kMaxEmptyPlanCount) {
     schedule_survey(now_ns + (2 + kMaxEmptyPlanCount / 2) * context_.settings.burst_window_ns);
   }
-  const bool is_burst = hot_spot_.urgency != Urgency::kImbalance ||
-                        hot_spot_.demand_rate > kBurstThresholdRatio * hot_spot_.threshold_rate;
-  if (is_burst && !plan.exports.empty()) context_.host.record_burst();
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
-    if (is_burst) context_.host.prepare_export(planned.range, planned.importer);
+    if (is_burst()) context_.host.prepare_export(planned.range, planned.importer);
     if (proposals.empty() || proposals.back().importer != planned.importer) {
       proposals.push_back(
           {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});
@@ -90,6 +87,11 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   schedule_survey(now_ns);
 }
 
+bool HeatPolicy::is_burst() const {
+  return hot_spot_.urgency != Urgency::kImbalance ||
+         hot_spot_.demand_rate > kBurstThresholdRatio * hot_spot_.threshold_rate;
+}
+
 bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {
   if (load.process_rate > offer.max_process_rate) return false;
   admitted_rate_ = load.process_rate + offer.offered_rate;
@@ -98,7 +100,8 @@ bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {
 
 HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const {
   std::erase_if(importers, [&](ShardId peer) {
-    return context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
+    return context_.loads.get_report(peer).refuses_imports ||
+           context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
            absl::c_linear_search(context_.loads.get_colocated_shards(), peer);
   });
   std::vector<std::string_view> samples =

@@ -17,6 +17,7 @@ class HeatPolicy : public ExportPolicy {
   void handle_reading();
   std::vector<Proposal> make_proposals(Nanoseconds now_ns) override;
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
+  bool is_urgent() const override { return context_.is_congested(); }
   bool needs_current_loads() const override { return true; }
 
   // Decides on another shard's offer, given this shard's `load`.
@@ -31,6 +32,8 @@ class HeatPolicy : public ExportPolicy {
     double retained_rate = 0;       // The measured rate that stays after the exports.
   };
 
+  // Whether the importers of `hot_spot_` should fetch their grants ahead of the handoffs.
+  bool is_burst() const;
   Plan make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const;
   // Levels `demand_rate` over this shard and as few of `importers` as bring it near the mean.
   std::vector<ImporterShare> compute_shares(std::vector<ShardId> importers,

@@ -7,6 +7,7 @@ namespace canopy {
 namespace {
 
 constexpr double kRateTolerance = 0.3;
+constexpr double kMinLatencyScaleUs = 4000;
 constexpr double kRecordCountTolerance = 0.05;
 
 // Whether the values differ by more than `tolerance` times the largest of them and `min_scale`.
@@ -18,8 +19,11 @@ bool exceeds_tolerance(double first, double second, double tolerance, double min
 
 LoadReport LoadGossip::make_report(const LoadWindow& window) const {
   const auto shard_rate = static_cast<uint64_t>(window.get_access_rate());
-  return {shard_rate, shard_rate + context_.loads.sum_colocated_rates(),
-          context_.state.get_record_count(Table::kEntry)};
+  return {shard_rate,
+          static_cast<uint64_t>(shard_rate * context_.compute_slowness()) +
+              context_.loads.sum_colocated_rates(),
+          context_.state.get_record_count(Table::kEntry), !context_.accepts_imports(),
+          static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond)};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -32,7 +36,10 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
   if (entry == sent_reports_.end()) return true;
   const LoadReport& sent = entry->second;
   const BalancerSettings& settings = context_.settings;
-  return exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
+  return sent.refuses_imports != current.refuses_imports ||
+         exceeds_tolerance(sent.commit_latency_us, current.commit_latency_us, kRateTolerance,
+                           kMinLatencyScaleUs) ||
+         exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
                            settings.min_hot_rate) ||
          exceeds_tolerance(sent.process_rate, current.process_rate, kRateTolerance,
                            settings.min_hot_rate) ||

@@ -37,6 +37,7 @@ class LoadTable {
   uint64_t sum_colocated_rates() const;
   // Means over the peers; 0 if there is none.
   double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
+  double compute_mean_latency_us() const { return compute_mean(&LoadReport::commit_latency_us); }
   double compute_mean_record_count() const { return compute_mean(&LoadReport::record_count); }
 
  private:

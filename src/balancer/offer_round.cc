@@ -42,6 +42,10 @@ void OfferRound::start_round(Nanoseconds now_ns) {
   if (context_.is_paused || !policy_.is_survey_due(now_ns)) return;
   std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
   if (proposals.empty()) return;
+  if (policy_.is_urgent()) {
+    for (const Proposal& proposal : proposals) admitting_shards_.push_back(proposal.importer);
+    return finish_round(now_ns);
+  }
   mark_trace_point("balancer.sent_offers");
   ++round_id_;
   const int timeout_factor = proposals.size() >= kMinWideRoundSize ? kFirstReplyTimeoutFactor : 1;

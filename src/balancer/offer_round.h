@@ -21,6 +21,8 @@ class ExportPolicy {
   // `importers`, which is not empty, admitted the last proposals. The shard's ranges and holds may
   // have changed since.
   virtual void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) = 0;
+  // Whether the last proposals cannot wait for replies, which would queue behind the requests.
+  virtual bool is_urgent() const { return false; }
   // Whether a round also queries the peers that get no offer.
   virtual bool needs_current_loads() const { return false; }
   // Whether make_proposals may be called.

@@ -67,10 +67,17 @@ bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_n
     return age_ns < (urgency == Urgency::kOverload ? settings_.overloaded_operator_hold_ns
                                                    : settings_.operator_hold_ns);
   }
-  const bool is_hot = hold.reason == MoveReason::kHeat;
+  const bool is_hot = is_hot_move(hold.reason);
   if (urgency == Urgency::kMerge)
     return age_ns < (is_hot ? settings_.merge_hold_ns : settings_.import_hold_ns);
   return urgency == Urgency::kImbalance && is_hot && age_ns < settings_.import_hold_ns;
+}
+
+bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) const {
+  return absl::c_any_of(holds_, [&](const Hold& hold) {
+    return is_hot_move(hold.reason) && is_binding(hold, Urgency::kImbalance, now_ns) &&
+           hold.range.overlaps(range);
+  });
 }
 
 RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {

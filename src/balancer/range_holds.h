@@ -9,7 +9,7 @@
 
 namespace canopy {
 
-// Why the balancer intends to export. A higher urgency is bound by fewer holds.
+// Why the balancer intends to export. It decides which holds bind.
 enum class Urgency : uint8_t {
   kMerge,
   kImbalance,
@@ -39,6 +39,8 @@ class RangeHolds {
       : settings_(settings), state_(state), host_(host) {}
 
   void add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns);
+  // Whether a part of `range` has arrived by heat within BalancerSettings::import_hold_ns.
+  bool has_recent_import(const KeyRange& range, Nanoseconds now_ns) const;
   // The keys that are pinned, being exported, or held against `urgency`.
   RangeSet collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const;
 

@@ -8,11 +8,9 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kMaxQueuedHintCount = 32;
-// Pushes are this far apart per subscription, which bounds their share of the event loop.
-constexpr Nanoseconds kPushGapPerSubscriptionNs = 4 * kMicrosecond;
-// The exports of one split finish at different times, and must not use up the tokens.
-constexpr Nanoseconds kMinPushGapNs = 5 * kMillisecond;
+constexpr size_t kMaxQueuedHintCount = 128;
+// A push costs every server a packet per subscriber, so later hints share one.
+constexpr Nanoseconds kMinPushGapNs = 25 * kMillisecond;
 
 }  // namespace
 
@@ -28,21 +26,21 @@ void HintPublisher::add_subscription(const ClientRoute& route, uint32_t subscrip
   expiry_times_ns[subscription_id] = context_.clock.get_monotonic_ns() + kHintSubscriptionLeaseNs;
 }
 
-void HintPublisher::queue_hint(const LocationHint& hint, bool is_committed) {
+void HintPublisher::queue_hints(const PushedHints& hints) {
   if (subscribers_.empty()) return;
-  queued_hints_.push_back(hint);
-  if (queued_hints_.size() > kMaxQueuedHintCount) queued_hints_.pop_front();
-  needs_commit_ |= !is_committed;
+  unpack_rows(hints.rows, [&](const RangeRowView& row) { rows_.push_back(row.copy_row()); });
+  placements_.insert(placements_.end(), hints.placements.begin(), hints.placements.end());
+  while (rows_.size() > kMaxQueuedHintCount) rows_.pop_front();
+  while (placements_.size() > kMaxQueuedHintCount) placements_.pop_front();
 }
 
 Nanoseconds HintPublisher::finish_turn(Nanoseconds now_ns) {
   if (now_ns >= next_expiry_scan_ns_) expire_subscriptions(now_ns);
-  if (queued_hints_.empty()) return kNoDeadline;
+  if (rows_.empty() && placements_.empty()) return kNoDeadline;
   if (now_ns < next_push_ns_) return next_push_ns_;
   if (!push_tokens_.take_token(now_ns)) return push_tokens_.get_next_token_ns();
   push_hints();
-  next_push_ns_ = now_ns + std::max<Nanoseconds>(kMinPushGapNs,
-                                                 subscription_count_ * kPushGapPerSubscriptionNs);
+  next_push_ns_ = now_ns + kMinPushGapNs;
   return kNoDeadline;
 }
 
@@ -58,29 +56,21 @@ void HintPublisher::expire_subscriptions(Nanoseconds now_ns) {
 
 void HintPublisher::push_hints() {
   mark_trace_point("hints.pushed");
-  std::vector<RangeRowView> rows;
-  std::vector<PathPlacement> placements;
-  for (const LocationHint& hint : queued_hints_) {
-    if (const auto* row = std::get_if<RangeRow>(&hint)) {
-      rows.push_back(make_row_view(*row));
-    } else {
-      placements.push_back(std::get<PathPlacement>(hint));
-    }
-  }
-  const std::string body = encode(PushedHints{pack_rows(rows), std::move(placements)});
-  const auto send_message =
-      needs_commit_ ? &ShardOutput::send_to_client : &ShardOutput::reply_without_commit;
+  std::vector<RangeRowView> rows(rows_.size());
+  std::ranges::transform(rows_, rows.begin(), make_row_view);
+  const std::string body =
+      encode(PushedHints{pack_rows(rows), {placements_.begin(), placements_.end()}});
   std::string message;
   for (const auto& [client, subscriber] : subscribers_) {
     if (context_.output.has_reply_backlog(client)) continue;
     for (const auto& [subscription_id, expiry_ns] : subscriber.expiry_times_ns) {
       message.clear();
       append_encoded(message, MessageType::kPushedHints, subscription_id);
-      (context_.output.*send_message)(subscriber.route, message.append(body));
+      context_.output.reply_without_commit(subscriber.route, message.append(body));
     }
   }
-  queued_hints_.clear();
-  needs_commit_ = false;
+  rows_.clear();
+  placements_.clear();
 }
 
 }  // namespace canopy

@@ -4,14 +4,11 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
-#include <variant>
 
 #include "base/token_bucket.h"
 #include "channel/shard_context.h"
 
 namespace canopy {
-
-using LocationHint = std::variant<RangeRow, PathPlacement>;
 
 // A client that learns only from replies sends its next request to the overloaded shard. With
 // thousands of clients, those requests alone keep that shard saturated. All state is volatile. See
@@ -25,8 +22,8 @@ class HintPublisher {
 
   // Adds or renews a subscription. Ignores one beyond the limits.
   void add_subscription(const ClientRoute& route, uint32_t subscription_id);
-  // Unless `is_committed`, output commit delays the push.
-  void queue_hint(const LocationHint& hint, bool is_committed);
+  // The push does not wait for output commit.
+  void queue_hints(const PushedHints& hints);
   // Returns the time of the next push.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
@@ -42,8 +39,8 @@ class HintPublisher {
   ShardContext& context_;
   absl::btree_map<NodeId, Subscriber> subscribers_;
   size_t subscription_count_ = 0;
-  std::deque<LocationHint> queued_hints_;
-  bool needs_commit_ = false;
+  std::deque<RangeRow> rows_;
+  std::deque<PathPlacement> placements_;
   Nanoseconds next_push_ns_ = 0;
   // Bounds the pushes that a client receives.
   TokenBucket push_tokens_{/*capacity=*/8, /*interval_ns=*/100 * kMillisecond};

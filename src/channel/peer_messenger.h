@@ -27,6 +27,7 @@ enum class PeerMessageType : uint8_t {
   kRangeHintsAck = 65,
   kGrantPrefetch = 66,
   kBalancer = 67,
+  kUrgentHints = 68,
 };
 
 // Starts each payload. A sequence of (PeerMessageType, message) follows.
@@ -66,14 +67,29 @@ class PeerMessenger {
     holds_replies_ = holds_replies;
   }
 
-  void flush_messages() {
-    for (auto& [queue, messages] : pending_) {
-      if (!messages.empty()) send_payload(queue, messages);
+  // Sends the payloads that are due, and returns the time of the next one.
+  Nanoseconds flush_messages(Nanoseconds now_ns) {
+    Nanoseconds deadline_ns = kNoDeadline;
+    for (auto entry = pending_.begin(); entry != pending_.end();) {
+      auto& [queue, payload] = *entry;
+      if (payload.due_ns > now_ns && payload.messages.size() < kFullPayloadSize) {
+        if (!payload.messages.empty()) deadline_ns = std::min(deadline_ns, payload.due_ns);
+      } else if (!payload.messages.empty()) {
+        send_payload(queue, payload.messages);
+        // Further forwarded requests for this shard wait for one commit latency and share a packet.
+        if (queue.delivery == Delivery::kForward) {
+          payload.due_ns =
+              now_ns + std::min(context_.output.get_commit_latency_ns(), kMaxForwardDelayNs);
+        }
+      }
+      entry = payload.due_ns <= now_ns ? pending_.erase(entry) : std::next(entry);
     }
-    pending_.clear();
+    return deadline_ns;
   }
 
  private:
+  static constexpr Nanoseconds kMaxForwardDelayNs = 10 * kMillisecond;
+  static constexpr size_t kFullPayloadSize = 16 << 10;  // Waiting for more would save little.
   enum class Delivery : uint8_t { kWithoutCommit, kForward, kAfterCommit };
 
   struct QueueId {
@@ -83,9 +99,14 @@ class PeerMessenger {
     auto operator<=>(const QueueId&) const = default;
   };
 
+  struct Payload {
+    std::string messages;
+    Nanoseconds due_ns = 0;
+  };
+
   template <typename Message>
   void queue_message(QueueId queue, const Message& message) {
-    std::string& messages = pending_[queue];
+    std::string& messages = pending_[queue].messages;
     append_encoded(messages, Message::kType, message);
     if (messages.size() >= context_.budget.get_turn_limit()) send_payload(queue, messages);
   }
@@ -109,7 +130,7 @@ class PeerMessenger {
 
   ShardContext& context_;
   const ShardClocks& clocks_;
-  absl::btree_map<QueueId, std::string> pending_;
+  absl::btree_map<QueueId, Payload> pending_;
   uint64_t snapshot_number_ = 0;
   bool holds_replies_ = false;
 };

@@ -9,67 +9,28 @@ namespace {
 
 constexpr Nanoseconds kMinBroadcastIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kBroadcastIntervalPerShardNs = 150 * kMicrosecond;
-constexpr Nanoseconds kBurstDurationNs = kSecond;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
 constexpr size_t kMaxPendingBroadcastCount = 256;
-constexpr size_t kMaxHotRowCount = 32;
-constexpr uint64_t kHotRowLifetimeMs = 1000;
-// Shards learn a change at different times, so a client may have asked one that did not know it
-// yet.
-constexpr uint64_t kBroadcastDurationMs = 10;
 
 }  // namespace
 
-void RangeGossip::announce_range(const KeyRange& range, bool is_hot) {
-  const bool is_burst = context_.clock.get_monotonic_ns() < burst_end_ns_;
-  const ChangeKind hot_kind = is_burst ? ChangeKind::kBurst : ChangeKind::kHot;
+void RangeGossip::announce_range(const KeyRange& range) {
   ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
-    queue_change({row.copy_row(), context_.shard_count}, is_hot ? hot_kind : ChangeKind::kCold);
+    changes_.push_back({row.copy_row(), context_.shard_count});
     return true;
   });
-}
-
-void RangeGossip::announce_placement(PathPlacement hint) {
-  mark_trace_point("gossip.announced_placement");
-  queue_change({std::move(hint), context_.shard_count, /*is_committed=*/true}, ChangeKind::kBurst);
-}
-
-void RangeGossip::record_burst() {
-  burst_end_ns_ = context_.clock.get_monotonic_ns() + kBurstDurationNs;
-}
-
-void RangeGossip::queue_change(Change change, ChangeKind kind) {
-  if (kind == ChangeKind::kBurst) publisher_.queue_hint(change.hint, change.is_committed);
-  const auto* row = std::get_if<RangeRow>(&change.hint);
-  if (row != nullptr && kind != ChangeKind::kCold) {
-    hot_rows_.push_back({*row, clocks_.get_logical_time_ms()});
-    if (hot_rows_.size() > kMaxHotRowCount) hot_rows_.pop_front();
-  }
-  changes_[kind].push_back(std::move(change));
-}
-
-void RangeGossip::append_hot_rows(uint64_t after_ms, std::vector<RangeRowView>& rows) const {
-  const auto first =
-      std::partition_point(hot_rows_.begin(), hot_rows_.end(), [&](const HotRow& hot) {
-        return hot.logical_time_ms + kBroadcastDurationMs < after_ms ||
-               hot.logical_time_ms + kHotRowLifetimeMs < clocks_.get_logical_time_ms();
-      });
-  for (auto hot = first; hot != hot_rows_.end(); ++hot) {
-    rows.push_back(make_row_view(hot->row));
-  }
 }
 
 void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
   for (const RangeRowView& hint : hints.rows) {
     std::vector<RangeRow> parts = ownership_.learn_hint(hint);
+    // A message may be held for a handoff that a failover has undone.
+    for (const RangeRow& part : parts) router_.release_held_messages(part.range);
     if (hints.is_broadcast) parts = {hint.copy_row()};
     for (RangeRow& part : parts) {
-      queue_change({std::move(part), hints.subtree_size, /*is_committed=*/true}, hints.kind);
+      changes_.push_back({std::move(part), hints.subtree_size, /*is_committed=*/true});
     }
-  }
-  for (const PathPlacement& hint : hints.placements) {
-    queue_change({hint, hints.subtree_size, /*is_committed=*/true}, hints.kind);
   }
   if (hints.sequence != 0) {
     messenger_.send_message(sender, RangeHintsAck{hints.epoch, hints.sequence});
@@ -96,32 +57,19 @@ void RangeGossip::handle_disconnect(ShardId shard) {
 
 Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
   if (known_shard_count_ != context_.shard_count) reset_neighbors();
-  const Nanoseconds broadcast_deadline_ns = broadcast_due_changes(now_ns);
+  if (!changes_.empty() && next_broadcast_ns_ <= now_ns) {
+    // The rate of changes grows with the cluster, and every shard receives each. The interval grows
+    // alike, so that batches grow instead of the number of messages.
+    next_broadcast_ns_ = now_ns + std::max(kMinBroadcastIntervalNs,
+                                           context_.shard_count * kBroadcastIntervalPerShardNs);
+    broadcast_changes();
+  }
   if (next_repair_ns_ <= now_ns) {
     if (context_.shard_count > 1) send_repair_page();
     next_repair_ns_ = now_ns + kRepairIntervalNs;
   }
-  return std::min({broadcast_deadline_ns, next_repair_ns_, send_overdue_hints(now_ns)});
-}
-
-// The rate of changes grows with the cluster, and every shard receives each. The interval grows
-// alike, so that batches grow instead of the number of messages.
-Nanoseconds RangeGossip::broadcast_due_changes(Nanoseconds now_ns) {
-  Nanoseconds deadline_ns = kNoDeadline;
-  if (changes_.contains(ChangeKind::kBurst)) {
-    if (burst_tokens_.take_token(now_ns)) {
-      broadcast_changes(ChangeKind::kBurst);
-    } else {
-      mark_trace_point("gossip.delayed_burst");
-      deadline_ns = burst_tokens_.get_next_token_ns();
-    }
-  }
-  if (changes_.empty()) return kNoDeadline;
-  if (now_ns < next_broadcast_ns_) return std::min(deadline_ns, next_broadcast_ns_);
-  next_broadcast_ns_ = now_ns + std::max(kMinBroadcastIntervalNs,
-                                         context_.shard_count * kBroadcastIntervalPerShardNs);
-  while (!changes_.empty()) broadcast_changes(changes_.begin()->first);
-  return kNoDeadline;
+  return std::min({changes_.empty() ? kNoDeadline : next_broadcast_ns_, next_repair_ns_,
+                   send_overdue_hints(now_ns)});
 }
 
 void RangeGossip::reset_neighbors() {
@@ -166,33 +114,23 @@ RangeHints RangeGossip::make_hints(const PendingHints& pending, uint64_t sequenc
   return hints;
 }
 
-void RangeGossip::broadcast_changes(ChangeKind kind) {
-  const std::vector<Change> changes = std::move(changes_.extract(kind).mapped());
+void RangeGossip::broadcast_changes() {
+  const std::vector<Change> changes = std::exchange(changes_, {});
   for (auto& [shard, neighbor] : neighbors_) {
     std::vector<RangeRow> rows;
-    std::vector<PathPlacement> placements;
     uint32_t subtree_size = 0;
     bool are_committed = true;
     for (const Change& change : changes) {
       if (change.subtree_size <= neighbor.offset) continue;
-      if (const auto* row = std::get_if<RangeRow>(&change.hint)) {
-        rows.push_back(*row);
-      } else {
-        placements.push_back(std::get<PathPlacement>(change.hint));
-      }
+      rows.push_back(change.row);
       subtree_size =
           std::clamp(change.subtree_size - neighbor.offset, subtree_size, neighbor.offset);
       are_committed &= change.is_committed;
     }
-    if (rows.empty() && placements.empty()) continue;
-    RangeHints hints{.subtree_size = subtree_size};
-    if (!rows.empty()) {
-      PendingHints& pending = neighbor.pending[++last_sequence_];
-      pending = {{}, std::move(rows), start_retransmit_timer(context_)};
-      hints = make_hints(pending, last_sequence_, subtree_size);
-    }
-    hints.placements = std::move(placements);
-    hints.kind = kind;
+    if (rows.empty()) continue;
+    PendingHints& pending = neighbor.pending[++last_sequence_];
+    pending = {{}, std::move(rows), start_retransmit_timer(context_)};
+    const RangeHints hints = make_hints(pending, last_sequence_, subtree_size);
     if (are_committed) {
       messenger_.send_without_commit(shard, hints);
     } else {

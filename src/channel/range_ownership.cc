@@ -10,6 +10,16 @@ RangeOwnership::RangeOwnership(ShardContext& context) : context_(context), map_(
         map_.assign_row(RangeRowView{begin, kKeySpaceEnd, decode<Ownership>(value)}.copy_row());
         return true;
       });
+  std::vector<RangeRow> owned_rows;
+  map_.visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& row) {
+    if (row.ownership.shard == context.shard) owned_rows.push_back(row.copy_row());
+    return true;
+  });
+  for (RangeRow& row : owned_rows) {
+    row.ownership.generation += 2;
+    context.output.record_acquisition();
+    assign_row(row);
+  }
 }
 
 bool RangeOwnership::owns_key(std::string_view key) const {
@@ -72,7 +82,7 @@ void RangeOwnership::record_export(const RangeRow& row) {
 }
 
 void RangeOwnership::record_import(RangeRow row) {
-  context_.output.record_ownership_change();
+  context_.output.record_acquisition();
   assign_row(row);
   const RangeRow imported = map_.find_row(row.range.begin).copy_row();
   row = imported;

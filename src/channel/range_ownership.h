@@ -8,6 +8,11 @@
 namespace canopy {
 
 // Rows that name this shard are exact and change only by handoff. The others are hints.
+//
+// A row may be announced before its export has committed. If a failover undoes the export, that
+// hint has the next generation and a wrong shard. So each new primary raises the generation of its
+// own rows by two, which supersedes any such hint. That needs the exported row's own generation to
+// be committed.
 class RangeOwnership {
  public:
   // In a new cluster, shard 0 owns the whole key space.

@@ -50,10 +50,15 @@ class ShardOutput {
   virtual void record_ownership_change() {}
   // Whether every such turn is known to be committed, so that no failover can undo a row.
   virtual bool is_ownership_committed() const { return false; }
+  // The same two for the changes that give the shard a range, or a new generation of one.
+  virtual void record_acquisition() {}
+  virtual bool are_acquisitions_committed() const { return false; }
   // Another shard's message contradicts this primary's state. That is expected of a deposed
   // primary, whose successor has changed the state, and is a bug otherwise. So the turn is undone,
   // the shard stops, and the process aborts if a majority still confirms the epoch.
   virtual void report_conflict(std::string details) { CHECK_INVARIANT(false, "{}", details); }
+  // The recent mean time for which output commit has held a turn's replies.
+  virtual Nanoseconds get_commit_latency_ns() const { return 0; }
   // Whether so many bytes are waiting for `client` that it should get no further large reply.
   virtual bool has_reply_backlog(NodeId /*client*/) const { return false; }
 

@@ -3,6 +3,7 @@
 
 #include "channel/key_router.h"
 #include "channel/range_gossip.h"
+#include "channel/urgent_hints.h"
 
 namespace canopy {
 
@@ -14,9 +15,10 @@ struct ShardTransport {
   PeerMessenger messenger{context, clocks};
   RedoChannels channels{context, messenger};
   RangeOwnership ownership{context};
-  HintPublisher hint_publisher{context};
-  RangeGossip gossip{context, clocks, ownership, messenger, hint_publisher};
   KeyRouter router{context, ownership, messenger, channels};
+  RangeGossip gossip{context, ownership, messenger, router};
+  HintPublisher hint_publisher{context};
+  UrgentHintBroadcaster urgent_hints{context, ownership, messenger, hint_publisher};
 };
 
 }  // namespace canopy

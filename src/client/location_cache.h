@@ -37,12 +37,11 @@ class LocationCache {
   // Has generation 0 if the owner is unknown.
   Ownership find_owner(std::string_view anchor) const { return ranges_.find_owner(anchor); }
 
-  // The value for ClientRequest::hints_after_ms, given the latest known logical time. Asks at
-  // intervals, so that a pipeline of requests receives each move only a few times.
-  uint64_t advance_hint_time(uint64_t logical_time_ms, Nanoseconds now_ns) {
-    if (now_ns < next_hint_request_ns_) return 0;
-    next_hint_request_ns_ = now_ns + 10 * kMillisecond;
-    return std::exchange(hint_time_ms_, logical_time_ms);
+  // Returns the value for ClientRequest::follows_idle_period.
+  bool record_request(Nanoseconds now_ns) {
+    if (now_ns < idle_period_end_ns_) return false;
+    idle_period_end_ns_ = now_ns + 10 * kMillisecond;
+    return true;
   }
   void apply_range_hints(const PackedRows& hints) {
     if (!hints.bytes.empty()) ranges_.apply_hints(hints);
@@ -71,8 +70,7 @@ class LocationCache {
   // Keyed by a hash of the base directory's placement and the path's components.
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;
-  uint64_t hint_time_ms_ = 0;
-  Nanoseconds next_hint_request_ns_ = 0;
+  Nanoseconds idle_period_end_ns_ = 0;
   HintSubscription subscription_;
 };
 

@@ -21,11 +21,11 @@ RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& cloc
                                ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy)
     : timeout_ns_(settings.timeout_ns),
       clock_(clock),
+      network_(network),
       subscriber_(subscriber),
       retry_policy_(retry_policy),
       random_(settings.random_seed),
-      router_(subscriber.get_map(), network, random_),
-      pacer_(network) {}
+      router_(subscriber.get_map(), network, random_) {}
 
 void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                                     Callback&& callback, Nanoseconds now_ns) {
@@ -52,7 +52,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   idle_lanes_.pop_back();
   lane.state = LaneState::kUnsent;
   lane.start_ns = start_ns;
-  lane.is_anchor_corrected = false;
+  lane.is_anchor_corrected = lane.message.is_time_probe = false;
   lane.cache = cache;
   lane.callback = std::move(callback);
   ++lane.message.id.request.sequence;
@@ -82,12 +82,12 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
                                  RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
   const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
   const Ownership owner = lane.cache->find_owner(message.anchor);
-  const auto target = router_.choose_target(owner, attempt);
+  const auto target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
-    message.hints_after_ms =
-        lane.is_anchor_corrected ? 0 : lane.cache->advance_hint_time(logical_time_ms_, now_ns);
+    message.follows_idle_period =
+        !lane.is_anchor_corrected && !message.is_time_probe && lane.cache->record_request(now_ns);
   } else {
     mark_trace_point("client.retransmit");
     ++counters_.retransmission_count;
@@ -102,7 +102,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
   send_buffer_.clear();
   append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
-  pacer_.send_request(target->server, lane.send_number, send_buffer_, now_ns);
+  network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
 }
 
 void RequestTracker::schedule_transmission(Lane& lane, Nanoseconds transmit_ns) {
@@ -116,9 +116,9 @@ void RequestTracker::refresh_logical_time(const Lane& waiting_lane, Nanoseconds 
     is_refreshing_logical_time_ = false;
     if (response.error != kOutcomeUnknown) schedule_unsent_requests();
   };
-  // Any shard that holds a grant of the root directory can answer this.
-  Request stat{.location = {{}, "/"}, .flags = kSkipDirectoryTimes};
-  Lane& probe = acquire_lane(waiting_lane.cache, std::move(stat), resume_requests, now_ns);
+  // It goes to a random shard, because in a burst of idle clients all anchors have one owner.
+  Lane& probe = acquire_lane(waiting_lane.cache, {}, resume_requests, now_ns);
+  probe.message.is_time_probe = true;
   // With the mutation's anchor, the reply also names the owner of that anchor.
   probe.message.anchor = waiting_lane.message.anchor;
   send_attempt(probe, now_ns);
@@ -190,7 +190,6 @@ void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_
   ServerProgress& progress = server_progress_[lane.target.server];
   progress.last_reply_ns = now_ns;
   if (attempt != lane.message.id.attempt) return;
-  pacer_.record_reply(lane.target.server, lane.send_number, now_ns);
   progress.max_answered_send_number =
       std::max(progress.max_answered_send_number, std::exchange(lane.send_number, 0));
 }
@@ -234,7 +233,6 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
 }
 
 void RequestTracker::handle_disconnect(ServerId server) {
-  pacer_.handle_disconnect(server);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& lane : lanes_) {
     if (lane->state != LaneState::kSent || lane->target.server != server) continue;
@@ -289,7 +287,6 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
 }
 
 void RequestTracker::run_timers(Nanoseconds now_ns) {
-  pacer_.run_timers(now_ns);
   for (const Refusal& refusal : std::exchange(refusals_, {})) {
     refusal.callback({.error = refusal.error});
   }

@@ -10,7 +10,6 @@
 
 #include "client/cluster_map_subscriber.h"
 #include "client/location_cache.h"
-#include "client/request_pacer.h"
 #include "client/request_router.h"
 #include "client/retry_policy.h"
 
@@ -36,9 +35,7 @@ class RequestTracker {
   // Makes every outstanding request time out in the next `run_timers`.
   void abandon_requests();
   void run_timers(Nanoseconds now_ns);
-  Nanoseconds get_next_timer_ns() const {
-    return refusals_.empty() ? std::min(next_scan_ns_, pacer_.get_next_timer_ns()) : 0;
-  }
+  Nanoseconds get_next_timer_ns() const { return refusals_.empty() ? next_scan_ns_ : 0; }
 
   const ClientCounters& get_counters() const { return counters_; }
 
@@ -95,11 +92,11 @@ class RequestTracker {
 
   const Nanoseconds timeout_ns_;
   const Clock& clock_;
+  Network& network_;
   ClusterMapSubscriber& subscriber_;
   const RetryPolicy& retry_policy_;
   std::mt19937_64 random_;
   RequestRouter router_;
-  RequestPacer pacer_;
   ClientCounters counters_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;

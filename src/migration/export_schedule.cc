@@ -22,7 +22,7 @@ struct ExportLimits {
 // Requests queue behind the handoffs in flight. During an export by heat they queue at the exporter
 // anyway, and the queue grows until the export ends. See journal/handoff-pipeline.md.
 ExportLimits get_limits(const Export& job, uint64_t hot_handoff_count) {
-  if (job.reason == MoveReason::kHeat)
+  if (is_hot_move(job.reason))
     return {16, 4, hot_handoff_count <= kMaxPriorityHandoffCount ? 16U : 2U};
   if (is_background_move(job.reason)) return {0.125, 0.125, 2};
   if (job.record_count >= kLongExportRecordCount) return {0.5, 0.5, 2};
@@ -38,7 +38,7 @@ ExportOrder sort_exports(const StateStore& state, std::span<const Export> export
   std::vector<std::pair<uint64_t, size_t>> hot_exports;  // Remaining records, index.
   for (size_t index = 0; index < exports.size(); ++index) {
     const Export& job = exports[index];
-    if (job.reason != MoveReason::kHeat) continue;
+    if (!is_hot_move(job.reason)) continue;
     hot_exports.emplace_back(state.skip_entries(job.cursor, job.range.end, UINT64_MAX).record_count,
                              index);
   }
@@ -49,7 +49,7 @@ ExportOrder sort_exports(const StateStore& state, std::span<const Export> export
     order.hot_record_count += record_count;
   }
   for (size_t index = exports.size(); index-- > 0;) {
-    if (exports[index].reason != MoveReason::kHeat) order.indexes.push_back(index);
+    if (!is_hot_move(exports[index].reason)) order.indexes.push_back(index);
   }
   return order;
 }

@@ -115,7 +115,7 @@ std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState st
     }
     mark_trace_point("migration.cancelled");
     context_.store.erase_record(Table::kExport, job.range.end);
-    transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
+    announce_export(job);
     history_.add_export(job, job.cursor == job.range.end ? ExportState::kFinished : state);
     if (job.cursor == job.range.end) continue;
     stopped_exports.push_back(get_history().back());
@@ -244,9 +244,14 @@ void Exporter::finish_export(Export& job) {
   mark_trace_point("migration.finished");
   job.state = ExportState::kFinished;
   context_.store.erase_record(Table::kExport, job.range.end);
-  transport_.gossip.announce_range(job.range, job.reason == MoveReason::kHeat);
+  announce_export(job);
   ++context_.counters.export_count;
   history_.add_export(job, job.state);
+}
+
+void Exporter::announce_export(const Export& job) {
+  transport_.gossip.announce_range(job.range);
+  if (job.reason == MoveReason::kBurst) transport_.urgent_hints.announce_range(job.range);
 }
 
 void Exporter::update_retry_index() {

@@ -63,6 +63,7 @@ class Exporter {
   void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
   void finish_export(Export& job);
+  void announce_export(const Export& job);
   void update_retry_index();
 
   ShardTransport& transport_;

@@ -14,7 +14,18 @@
 
 namespace canopy {
 
-enum class MoveReason : uint8_t { kOperator = 0, kHeat = 1, kSize = 2, kMerge = 3, kCapacity = 4 };
+enum class MoveReason : uint8_t {
+  kOperator = 0,
+  kHeat = 1,
+  kSize = 2,
+  kMerge = 3,
+  kCapacity = 4,
+  kBurst = 5
+};
+
+inline bool is_hot_move(MoveReason reason) {
+  return reason == MoveReason::kHeat || reason == MoveReason::kBurst;
+}
 
 // A range that the balancer of the shard holding this record does not export.
 struct Pin {

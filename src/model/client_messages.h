@@ -98,17 +98,16 @@ struct ClientRequest {
   uint64_t logical_time_ms = 0;
   Nanoseconds hybrid_time_ns = 0;  // The highest value in any reply to this process.
   bool is_region_unknown = false;  // The location cache has no row for the anchor.
-  // If not 0, asks for the ranges that have moved by heat since this logical time.
-  uint64_t hints_after_ms = 0;
+  // True for at most one request of a location cache in 10 ms, so not for most of a pipeline.
+  // False once the anchor has been corrected.
+  bool follows_idle_period = false;
   Request request;
   Handle root;  // The directory that is "/". The entry server overwrites it with Peer::root.
-
-  // True for at most one request of a location cache in several milliseconds, so not for most of a
-  // pipeline, and never for a request whose anchor has been corrected.
-  bool accepts_hints() const { return hints_after_ms != 0; }
+  // Any shard answers at once, with its times and its rows around the anchor, and executes nothing.
+  bool is_time_probe = false;
 };
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
-                         is_region_unknown, hints_after_ms, request, root)
+                         is_region_unknown, follows_idle_period, request, root, is_time_probe)
 
 // A server may drop an added field of ClientRequest itself. One that matters belongs in Request.
 inline void handle_unknown_fields(ClientRequest& /*request*/) {}
@@ -121,7 +120,8 @@ enum class ReplyStatus : uint8_t {
   kOverLimit = 3,   // This attempt was not executed: its client is over a limit (docs/security.md).
   kEvicted = 4,  // This attempt was not executed: an administrator has evicted the client process.
   // This attempt was not executed: the mutation belongs to another shard, which `placement_hint`
-  // identifies. Only answers a first attempt that accepts hints, so at most once per request.
+  // identifies. Only answers a first attempt that follows an idle period, so at most once per
+  // request.
   kMispredicted = 5,
   kForwarded = 6,  // Carries only `range_hints`. Another reply will answer the attempt.
 };
@@ -141,7 +141,7 @@ struct ReplyHeader {
   ShardId shard = 0;             // The shard that replied.
   uint64_t logical_time_ms = 0;  // Cluster uptime, or 0; see has_times.
   Nanoseconds hybrid_time_ns = 0;
-  PackedRows range_hints;                       // Rows around a stale anchor, and recent moves.
+  PackedRows range_hints;                       // Rows around a stale anchor.
   std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
 
   // False for the replies that are exempt from output commit.

@@ -182,7 +182,7 @@ canopy::ClientRequest convert_value(const ClientRequest& value) {
           .logical_time_ms = value.logical_time_ms,
           .hybrid_time_ns = value.hybrid_time_ns,
           .is_region_unknown = value.is_region_unknown,
-          .hints_after_ms = value.hints_after_ms,
+          .follows_idle_period = value.hints_after_ms != 0,
           .request = convert_value(value.request),
           .root = value.root};
 }

@@ -6,6 +6,7 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kMaxSpareBytes = 4 << 20;
+constexpr Nanoseconds kLatencyTurnCount = 1024;  // Over which the mean decays.
 constexpr size_t kMaxSpareCount = 256;
 // Smaller replies are not counted, which saves their hash table updates.
 constexpr size_t kLargeReplySize = 2 << 10;
@@ -119,10 +120,13 @@ void OutputQueue::release_messages(const Primary& primary) {
       }
     }
     if (turn.reply_count > 0) {
-      commit_latency_.add_values(clock_.get_monotonic_ns() - turn.first_reply_ns, turn.reply_count);
+      const Nanoseconds latency_ns = clock_.get_monotonic_ns() - turn.first_reply_ns;
+      commit_latency_.add_values(latency_ns, turn.reply_count);
+      mean_latency_ns_ += (latency_ns - mean_latency_ns_) / kLatencyTurnCount;
     }
     held_bytes_ -= turn.bytes.size();
     held_ownership_change_count_ -= std::exchange(turn.ownership_change_count, 0);
+    held_acquisition_count_ -= std::exchange(turn.acquisition_count, 0);
     recycle_buffers(std::move(turn));
     held_turns_.pop_front();
   }

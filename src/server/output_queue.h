@@ -36,7 +36,14 @@ class OutputQueue : public ShardOutput {
     ++held_ownership_change_count_;
   }
   bool is_ownership_committed() const override { return held_ownership_change_count_ == 0; }
+  void record_acquisition() override {
+    record_ownership_change();
+    ++current_.acquisition_count;
+    ++held_acquisition_count_;
+  }
+  bool are_acquisitions_committed() const override { return held_acquisition_count_ == 0; }
   void report_conflict(std::string details) override;
+  Nanoseconds get_commit_latency_ns() const override { return mean_latency_ns_; }
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
     return network_.get_client_address(client);
@@ -71,6 +78,7 @@ class OutputQueue : public ShardOutput {
     std::string bytes;
     uint64_t reply_count = 0;
     uint64_t ownership_change_count = 0;
+    uint64_t acquisition_count = 0;
     Nanoseconds first_reply_ns = 0;
   };
 
@@ -89,9 +97,11 @@ class OutputQueue : public ShardOutput {
   bool are_replies_paused_ = false;
   std::vector<std::pair<ClientRoute, std::string>> paused_replies_;  // Committed.
   std::string conflict_;  // Of the last turn, which no other follows.
+  Nanoseconds mean_latency_ns_ = 0;
   uint64_t held_bytes_ = 0;
   size_t held_reply_count_ = 0;
   uint64_t held_ownership_change_count_ = 0;
+  uint64_t held_acquisition_count_ = 0;
   std::vector<TurnOutput> spare_turns_;
   uint64_t spare_bytes_ = 0;
 };

@@ -60,7 +60,7 @@ void PlacementAnnouncer::announce_placement(const ClientRequest& request, std::s
   if (path_hash == announced_path_hash_ && now_ns < announcement_ns_ + kWindowNs) return;
   announced_path_hash_ = path_hash;
   announcement_ns_ = now_ns;
-  gossip_.announce_placement({path_hash, std::string(placement)});
+  broadcaster_.announce_placement({path_hash, std::string(placement)});
 }
 
 }  // namespace canopy

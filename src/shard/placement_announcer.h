@@ -12,13 +12,14 @@ namespace canopy {
 // can relieve. See journal/hint-push.md.
 class PlacementAnnouncer {
  public:
-  PlacementAnnouncer(const Clock& clock, RangeGossip& gossip, const GrantIssuer& grant_issuer)
-      : clock_(clock), gossip_(gossip), grant_issuer_(grant_issuer) {}
+  PlacementAnnouncer(const Clock& clock, UrgentHintBroadcaster& broadcaster,
+                     const GrantIssuer& grant_issuer)
+      : clock_(clock), broadcaster_(broadcaster), grant_issuer_(grant_issuer) {}
 
   // Call after each run of an operation.
   void record_run(Execution& execution, Status status) {
     const ClientRequest& request = execution.get_client_request();
-    if (execution.get_placement_hint() && request.accepts_hints()) {
+    if (execution.get_placement_hint() && request.follows_idle_period) {
       record_misprediction(request, *execution.get_placement_hint());
     }
     if (request.request.operation == Operation::kRename && status.is_ok()) record_rename(execution);
@@ -34,7 +35,7 @@ class PlacementAnnouncer {
                           std::string_view placement);
 
   const Clock& clock_;
-  RangeGossip& gossip_;
+  UrgentHintBroadcaster& broadcaster_;
   const GrantIssuer& grant_issuer_;
   uint64_t misprediction_count_ = 0;
   absl::flat_hash_map<uint64_t, uint32_t> sample_counts_;  // By path hash, in the current window.

@@ -51,6 +51,8 @@ class Shard::Components : public BalancerHost {
     if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
     if (sender.role == Role::kClient) squash_root(request.request);
     if (request.root != sender.root) request.root = sender.root;
+    task->transaction.route = route;
+    task->transaction.needs_range_hints = generation == 0;
 
     if (controls_.is_evicted(route.client.index)) {
       const ReplyHeader header{.id = request.id,
@@ -59,9 +61,10 @@ class Shard::Components : public BalancerHost {
                                .logical_time_ms = transport_.clocks.get_logical_time_ms()};
       transport_.context.output.send_to_client(route, encode(MessageType::kClientReply, header));
       driver_.release_task(std::move(task));
+    } else if (request.is_time_probe) {
+      gate_.answer_time_probe(task->transaction);
+      driver_.release_task(std::move(task));
     } else if (transport_.ownership.owns_key(request.anchor)) {
-      task->transaction.route = route;
-      task->transaction.needs_range_hints = generation == 0;
       dispatcher_.start_task(std::move(task));
     } else {
       gate_.send_region_hints(route, request);
@@ -159,7 +162,9 @@ class Shard::Components : public BalancerHost {
   void prepare_export(const KeyRange& range, ShardId importer) override {
     exporter_.send_grant_prefetches(range, importer);
   }
-  void record_burst() override { transport_.gossip.record_burst(); }
+  Nanoseconds get_commit_latency_ns() const override {
+    return transport_.context.output.get_commit_latency_ns();
+  }
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     // The importer could be a new shard, which the restore has not fenced.
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
@@ -196,16 +201,17 @@ class Shard::Components : public BalancerHost {
                      snapshots_.finish_turn(now_ns)});
   }
 
-  // Emits new messages and retransmissions. Gossip feeds the publisher. The channels follow every
-  // other mutation, because they erase acknowledged batches only in a turn that is logged anyway.
+  // Emits new messages and retransmissions. Urgent hints feed the publisher. The channels follow
+  // every other mutation, because they erase acknowledged batches only in a turn that is logged
+  // anyway.
   Nanoseconds send_messages(Nanoseconds now_ns) {
     const Nanoseconds deadline_ns = std::min(
         {grant_issuer_.finish_turn(now_ns),
          grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),
          gatherer_.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
-         transport_.hint_publisher.finish_turn(now_ns), transport_.channels.finish_turn(now_ns)});
-    transport_.messenger.flush_messages();
-    return deadline_ns;
+         transport_.urgent_hints.finish_turn(now_ns), transport_.hint_publisher.finish_turn(now_ns),
+         transport_.channels.finish_turn(now_ns)});
+    return std::min(deadline_ns, transport_.messenger.flush_messages(now_ns));
   }
 
   template <typename Request>
@@ -238,7 +244,7 @@ class Shard::Components : public BalancerHost {
       if (access.was_present && !access.is_locked &&
           get_record_table(access.key) == Table::kInode &&
           !access.key.starts_with(round_down_to_boundary(accesses.front().key))) {
-        dispatcher_.record_access(access.key, execution.get_client_request());
+        balancer_.record_linked_inode(access.key);
       }
     }
   }
@@ -294,6 +300,8 @@ class Shard::Components : public BalancerHost {
         return transport_.channels.handle_ack(sender, decoder.read<ChannelAck>());
       case PeerMessageType::kRangeHints:
         return transport_.gossip.handle_hints(sender, decoder.read<RangeHints>());
+      case PeerMessageType::kUrgentHints:
+        return transport_.urgent_hints.handle_hints(decoder.read<UrgentHints>());
       case PeerMessageType::kRangeHintsAck:
         return transport_.gossip.handle_ack(sender, decoder.read<RangeHintsAck>());
       case PeerMessageType::kGrantReply:
@@ -356,7 +364,7 @@ class Shard::Components : public BalancerHost {
   RestoreService restore_{transport_, records_, changes_, namespace_};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
                               exporter_,  balancer_,  controls_,    sampler_};
-  PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.gossip,
+  PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.urgent_hints,
                                           grant_issuer_};
   std::string forward_buffer_;
 };

@@ -68,7 +68,7 @@ void RequestGate::refuse_transaction(const Transaction& transaction) {
 
 bool RequestGate::correct_anchor(const Transaction& transaction, const PlacementHint& hint) {
   const ClientRequest& request = transaction.client_request;
-  if (request.id.attempt > 0 || !request.accepts_hints()) return false;
+  if (request.id.attempt > 0 || !request.follows_idle_period) return false;
   mark_trace_point("transaction.corrected_anchor");
   const ReplyHeader header{.id = request.id,
                            .status = ReplyStatus::kMispredicted,
@@ -175,7 +175,6 @@ std::string_view RequestGate::encode_reply(const Transaction& transaction, Reply
     rows = transport_.ownership.get_map().list_rows_around(
         request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
-  if (request.accepts_hints()) transport_.gossip.append_hot_rows(request.hints_after_ms, rows);
   if (!rows.empty()) header.range_hints = pack_rows(rows);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);

@@ -31,6 +31,10 @@ class RequestGate {
   Admission admit_transaction(const Transaction& transaction);
   // Replies with kOverLimit. The caller drops the transaction, which must not be durable.
   void refuse_transaction(const Transaction& transaction);
+  // For a request with ClientRequest::is_time_probe.
+  void answer_time_probe(const Transaction& transaction) {
+    send_reply(transaction, ReplyStatus::kExecuted, {});
+  }
   // Replies with kMispredicted if the request allows that, and returns whether it did. The caller
   // then drops the transaction, which must not be durable.
   bool correct_anchor(const Transaction& transaction, const PlacementHint& hint);

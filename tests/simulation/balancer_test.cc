@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kServerCount = 8;
 constexpr uint32_t kDirectoryCount = 64;
 constexpr uint32_t kLogicalClientCount = 200;
+constexpr BalancerSettings kWithoutBurstPolicy{.onset_write_count = UINT32_MAX};
 
 // The requests of one task, which run one after another.
 using MakeTask = std::function<std::vector<Request>(const std::string& root, uint64_t index)>;
@@ -111,7 +112,7 @@ class BalancerTest : public testing::Test {
 
 // This server needs 13 ms for the accesses of one burst window, and the next survey is 16 ms later.
 TEST_F(BalancerTest, SlowServerSplitsANewDirectoryInItsFirstSurvey) {
-  start_cluster({}, /*message_ns=*/25 * kMicrosecond);
+  start_cluster(kWithoutBurstPolicy, /*message_ns=*/25 * kMicrosecond);
   cluster->require_success(make_mkdir("/job"));
   run_tasks(make_flat_task, "/job", 200, 1000);  // Fills each client's location cache.
   cluster->get_scheduler().schedule_after(25 * kMillisecond, [this] {
@@ -169,7 +170,7 @@ TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
 }
 
 TEST_F(BalancerTest, ImportersOfSaturatedShardGetAncestorGrantsBeforeTheirHandoffs) {
-  start_cluster();
+  start_cluster(kWithoutBurstPolicy);
   create_tree("/job");
   std::set<NodeId> sharers;
   size_t early_sharer_count = 0;

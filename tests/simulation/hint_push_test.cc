@@ -123,8 +123,10 @@ TEST_F(BurstPushTest, IdleClientNeedsNoForwardAfterASplit) {
                                                            TrafficClass::kClient);
     }
   });
-  run_burst("/job", 10'000);
-  run_for(2 * kSecond);  // Replies carry a split for only one second.
+  move_subtree("/job", kServerCount - 1);  // An exporter does not push to its own subscribers.
+  run_for(kSecond);
+  run_burst("/job", 1000);  // Later moves by heat are not pushed.
+  run_for(2 * kSecond);
   ASSERT_GT(fetch_owners(fetch_subtree_range("/job")).size(), 2);
   for (int index = 0; index < 32; ++index) {
     ASSERT_EQ(idle_client.execute_request(make_stat(fmt::format("/job/f{}", index))).error, 0);

@@ -322,7 +322,7 @@ TEST_P(RandomSalvageTest, RepairYieldsConsistentClusterThatWorks) {
   wait_for_workload();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range<uint64_t>(1, 17));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range<uint64_t>(1, 49));
 
 }  // namespace
 }  // namespace canopy::simulation

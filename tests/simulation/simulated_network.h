@@ -30,7 +30,6 @@ class SimulatedNetwork final : public Network {
   void open_connection(NodeId node, TrafficClass traffic_class) override;
   bool is_connected(NodeId node, TrafficClass traffic_class) const override;
   bool is_stalled(NodeId node, Nanoseconds duration_ns) const override;
-  // Overestimates, so that the random simulations with a slow network cover RequestPacer.
   Nanoseconds get_min_round_trip_ns(NodeId server) const override {
     return is_connected(server, TrafficClass::kClient) ? fabric_.get_settings().maximum_delay_ns
                                                        : 0;

@@ -64,6 +64,7 @@ class CounterWorkload {
   CounterWorkload(SimulatedCluster& cluster, Random& random, const CounterKind& kind)
       : cluster_(cluster), random_(random), kind_(kind) {}
 
+  uint64_t get_started_count() const { return started_count_; }
   uint64_t get_read_count() const { return read_count_; }
 
   void start_writer(SimulatedClient& client, uint64_t value = 2, size_t step = 0) {
@@ -91,6 +92,7 @@ class CounterWorkload {
 
  private:
   void start_read(SimulatedClient& client, const std::function<void()>& on_finish) {
+    ++started_count_;
     client.submit_request(
         kind_.read, [this, on_finish, min_value = max_value_](const Response& response) {
           ASSERT_EQ(response.error, 0);
@@ -106,6 +108,7 @@ class CounterWorkload {
   Random& random_;
   const CounterKind& kind_;
   uint64_t max_value_ = 0;
+  uint64_t started_count_ = 0;
   uint64_t read_count_ = 0;
 };
 
@@ -182,7 +185,9 @@ void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clo
     cluster.get_network().heal_partitions();
     ASSERT_TRUE(cluster.run_until([&] { return cluster.is_healthy(); }));
   }
-  EXPECT_GT(workload.get_read_count(), 100);
+  // The reads that the last fault delayed are checked too.
+  const uint64_t min_read_count = std::max<uint64_t>(workload.get_started_count(), 101);
+  EXPECT_TRUE(cluster.run_until([&] { return workload.get_read_count() >= min_read_count; }));
 }
 
 class RandomStaleReadTest : public testing::TestWithParam<uint64_t> {

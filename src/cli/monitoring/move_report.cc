@@ -35,7 +35,7 @@ std::string format_range(const KeyRange& range, const RangePath& location) {
 }
 
 const char* get_reason_name(MoveReason reason) {
-  return get_enumerator_name(reason, {"operator", "heat", "size", "merge", "capacity"});
+  return get_enumerator_name(reason, {"operator", "heat", "size", "merge", "capacity", "burst"});
 }
 
 ReportJson make_move_json(const Move& move) {

@@ -97,7 +97,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
       return;
     }
     balancer.record_access(request.key);
-    if (request.is_client_arrival) balancer.record_client_arrival();
+    if (request.is_client_arrival) balancer.record_client_arrival(request.key, /*is_write=*/true);
     state.put_record(Table::kEntry, request.key, "value");
     Statistics& statistics = cluster.statistics_;
     ++statistics.served_counts[context.shard];

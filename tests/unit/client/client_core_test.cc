@@ -308,6 +308,7 @@ TEST_F(ClientCoreTest, SkipsOnlyOptionalMessagesAndRetriesAfterUnknownStatus) {
 }
 
 TEST_F(ClientCoreTest, ServerStatusFailsOnDisconnectOrTimeout) {
+  map.servers[2].is_up = false;  // A server that is up is asked again, through a relay.
   publish_map();
   std::vector<ServerId> failed_servers;
   for (const ServerId server : {1, 2}) {

@@ -15,6 +15,7 @@
 #include "channel/range_gossip.h"
 #include "channel/redo_channels.h"
 #include "channel/shard_clocks.h"
+#include "channel/urgent_hints.h"
 #include "client/admin/backup_file.h"
 #include "controller/stored_map.h"
 #include "io/wire_format.h"
@@ -78,6 +79,7 @@ std::vector<uint8_t> list_numbers() {
 
 TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("03010203", LoadReport{.shard_rate = 1, .process_rate = 2, .record_count = 3});
+  expect_bytes("050000000105", LoadReport{.refuses_imports = true, .commit_latency_us = 5});
   expect_bytes("020102", HeatOffer{.max_process_rate = 1, .offered_rate = 2});
   expect_bytes("0101", SizeOffer{.record_count = 1});
   expect_bytes("020161", MergeOffer{.boundary = "a"});
@@ -101,14 +103,15 @@ TEST(GoldenBytesTest, ChannelLayer) {
                                           .logical_time_ms = 3,
                                           .snapshot_number = 4,
                                           .holds_replies = true});
-  expect_bytes("0d01000000000100000104050601", RangeHints{.rows = {RangeRowView{}},
-                                                          .placements = {PathPlacement{}},
-                                                          .kind = ChangeKind::kHot,
-                                                          .epoch = 4,
-                                                          .sequence = 5,
-                                                          .subtree_size = 6,
-                                                          .is_broadcast = true});
+  expect_bytes("09010000000004050601", RangeHints{.rows = {RangeRowView{}},
+                                                  .epoch = 4,
+                                                  .sequence = 5,
+                                                  .subtree_size = 6,
+                                                  .is_broadcast = true});
+  expect_bytes("0402000002", UrgentHints{.hints = {}, .subtree_size = 2});
   expect_bytes("020102", RangeHintsAck{.epoch = 1, .sequence = 2});
+  expect_bytes("44", PeerMessageType::kUrgentHints);
+  expect_bytes("05", MoveReason::kBurst);
   expect_bytes("03010162", ChannelBatch{.sequence = 1, .messages = "b"});
   expect_bytes("0101", ChannelQuery{.sent_sequence = 1});
   expect_bytes("020101", ChannelAck{.received_sequence = 1, .has_gap = true});
@@ -252,13 +255,13 @@ TEST(GoldenBytesTest, ModelLayer) {
                         .next_cookie = 7});
   expect_bytes("010203", RequestId{.client = 1, .lane = 2, .sequence = 3});
   expect_bytes("00000002", AttemptId{.request = {}, .attempt = 2});
-  expect_bytes("230000000001620304010616000000000000000000000000000000000004000000000168",
+  expect_bytes("230000000001620304010116000000000000000000000000000000000004000000000168",
                ClientRequest{.id = {},
                              .anchor = "b",
                              .logical_time_ms = 3,
                              .hybrid_time_ns = 4,
                              .is_region_unknown = true,
-                             .hints_after_ms = 6,
+                             .follows_idle_period = true,
                              .request = {},
                              .root = "h"});
   expect_bytes("010162", PlacementHint{.path_size = 1, .placement = "b"});
@@ -601,7 +604,6 @@ TEST(GoldenBytesTest, Enumerators) {
   expect_bytes("050001020304", std::vector{CapacityLevel::kNormal, CapacityLevel::kDeclining,
                                            CapacityLevel::kShedding, CapacityLevel::kFull,
                                            CapacityLevel::kExhausted});
-  expect_bytes("03000102", std::vector{ChangeKind::kCold, ChangeKind::kHot, ChangeKind::kBurst});
   expect_bytes("03000102", std::vector{ChunkKind::kRedo, ChunkKind::kUndo, ChunkKind::kEnd});
   expect_bytes("0400010203", std::vector{ExportState::kRunning, ExportState::kFinished,
                                          ExportState::kReplaced, ExportState::kCancelled});

@@ -11,7 +11,7 @@ class HintPublisherTest : public testing::Test, public Clock, public ShardOutput
   Nanoseconds get_wall_ns() const override { return now_ns; }
   Nanoseconds get_busy_ns() const override { return 0; }
   void send_to_shard(ShardId, std::string_view) override {}
-  void send_to_client(const ClientRoute&, std::string_view) override { ++held_count; }
+  void send_to_client(const ClientRoute&, std::string_view) override { ADD_FAILURE(); }
   void reply_without_commit(const ClientRoute&, std::string_view) override { ++sent_count; }
   bool has_reply_backlog(NodeId client) const override { return client == slow_client; }
 
@@ -22,15 +22,14 @@ class HintPublisherTest : public testing::Test, public Clock, public ShardOutput
   }
 
   // Queues a hint after `delay_ns`. Returns the number of messages that leave at once.
-  size_t push_after(Nanoseconds delay_ns, bool is_committed = true) {
+  size_t push_after(Nanoseconds delay_ns) {
     now_ns += delay_ns;
-    publisher.queue_hint(PathPlacement{}, is_committed);
+    publisher.queue_hints({.placements = {PathPlacement{}}});
     publisher.finish_turn(now_ns);
     return std::exchange(sent_count, 0);
   }
 
   Nanoseconds now_ns = kSecond;
-  size_t held_count = 0;
   size_t sent_count = 0;
   NodeId slow_client;
   StateStore state;
@@ -38,13 +37,6 @@ class HintPublisherTest : public testing::Test, public Clock, public ShardOutput
   ShardContext context{.clock = *this, .store = store, .output = *this};
   HintPublisher publisher{context};
 };
-
-TEST_F(HintPublisherTest, UncommittedHintWaitsForOutputCommit) {
-  add_subscriptions(1, 3);
-  EXPECT_EQ(push_after(0, /*is_committed=*/false), 0);
-  EXPECT_EQ(held_count, 3);
-  EXPECT_EQ(push_after(kSecond), 3);
-}
 
 TEST_F(HintPublisherTest, SubscriptionExpiresUnlessRenewed) {
   add_subscriptions(1, 3);

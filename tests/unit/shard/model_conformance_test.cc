@@ -22,10 +22,12 @@ class SingleShard : private ShardOutput, private Clock {
                    ShardSettings{}, BalancerSettings{});
   }
 
-  Response execute_request(const Request& request) {
+  Response execute_request(const Request& request, Nanoseconds hybrid_time_ns = 0) {
     // Any slot is a valid anchor.
-    const ClientRequest message{
-        .id = {{.sequence = ++sequence_}}, .anchor = make_slot("", 0), .request = request};
+    const ClientRequest message{.id = {{.sequence = ++sequence_}},
+                                .anchor = make_slot("", 0),
+                                .hybrid_time_ns = hybrid_time_ns,
+                                .request = request};
     response_.reset();
     shard_->handle_client_request({}, {.role = Role::kAdministrator}, encode(uint64_t{0}, message));
     for (shard_->finish_turn(); !messages_.empty(); shard_->finish_turn()) {
@@ -62,6 +64,13 @@ class SingleShard : private ShardOutput, private Clock {
   std::optional<Response> response_;
   std::optional<Shard> shard_;
 };
+
+TEST(ClientTimeTest, TimeFarAheadOfTheWallClockIsIgnored) {
+  SingleShard shard;
+  const Request request{Operation::kCreate, {.path = "/file"}};
+  EXPECT_NEAR(shard.execute_request(request, 100'000 * kSecond).attributes.mtime_ns, 1000 * kSecond,
+              kMillisecond);
+}
 
 class ConformanceRun {
  public:

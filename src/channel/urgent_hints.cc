@@ -1,0 +1,61 @@
+#include "channel/urgent_hints.h"
+
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+constexpr uint32_t kFanOut = 64;
+
+}  // namespace
+
+void UrgentHintBroadcaster::announce_range(const KeyRange& range) {
+  ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
+    rows_.push_back(row.copy_row());
+    return true;
+  });
+}
+
+void UrgentHintBroadcaster::announce_placement(PathPlacement hint) {
+  mark_trace_point("hints.announced_placement");
+  placements_.push_back(std::move(hint));
+}
+
+void UrgentHintBroadcaster::handle_hints(const UrgentHints& message) {
+  unpack_rows(message.hints.rows, [&](const RangeRowView& row) { ownership_.learn_hint(row); });
+  publisher_.queue_hints(message.hints);
+  relay_hints(message, /*needs_commit=*/false);
+}
+
+Nanoseconds UrgentHintBroadcaster::finish_turn(Nanoseconds now_ns) {
+  if (rows_.empty() && placements_.empty()) return kNoDeadline;
+  if (!tokens_.take_token(now_ns)) return tokens_.get_next_token_ns();
+  mark_trace_point("hints.broadcast");
+  std::ranges::sort(
+      rows_, {}, [](const RangeRow& row) -> const auto& { return row.range.begin; });
+  std::vector<RangeRowView> views(rows_.size());
+  std::ranges::transform(rows_, views.begin(), make_row_view);
+  // An overloaded exporter has no packets to spare. Its own subscribers learn the rows from
+  // replies.
+  publisher_.queue_hints({.placements = placements_});
+  relay_hints({{pack_rows(views), std::exchange(placements_, {})}, context_.shard_count},
+              !views.empty() && !context_.output.are_acquisitions_committed());
+  rows_.clear();
+  return kNoDeadline;
+}
+
+void UrgentHintBroadcaster::relay_hints(UrgentHints message, bool needs_commit) {
+  const uint32_t size = message.subtree_size;
+  const uint32_t step = (size + kFanOut - 2) / kFanOut;
+  for (uint32_t offset = 1; offset < size; offset += step) {
+    message.subtree_size = std::min(step, size - offset);
+    const ShardId child = (context_.shard + offset) % context_.shard_count;
+    if (needs_commit) {
+      messenger_.send_message(child, message);
+    } else {
+      messenger_.send_without_commit(child, message);
+    }
+  }
+}
+
+}  // namespace canopy

@@ -1,0 +1,45 @@
+// Carries the hints that relieve an overloaded shard to every shard, and from there to the clients.
+#pragma once
+
+#include "base/token_bucket.h"
+#include "channel/hint_publisher.h"
+#include "channel/peer_messenger.h"
+#include "channel/range_ownership.h"
+
+namespace canopy {
+
+struct UrgentHints {
+  static constexpr PeerMessageType kType = PeerMessageType::kUrgentHints;
+  PushedHints hints;
+  uint32_t subtree_size = 0;  // The receiver relays to the shards at offsets [1, subtree_size).
+};
+CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size)
+
+// Each millisecond by which clients learn later of a split adds several to its exporter's backlog.
+// So these hints wait for no commit (see RangeOwnership), and take one hop to 64 shards and two to
+// 4,096. They are sent once; RangeGossip repeats the rows reliably. See journal/burst-split.md.
+class UrgentHintBroadcaster {
+ public:
+  UrgentHintBroadcaster(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
+                        HintPublisher& publisher)
+      : context_(context), ownership_(ownership), messenger_(messenger), publisher_(publisher) {}
+
+  void announce_range(const KeyRange& range);
+  void announce_placement(PathPlacement hint);
+  void handle_hints(const UrgentHints& message);
+  // Returns the time of the next broadcast.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  void relay_hints(UrgentHints message, bool needs_commit);
+
+  ShardContext& context_;
+  RangeOwnership& ownership_;
+  PeerMessenger& messenger_;
+  HintPublisher& publisher_;
+  std::vector<RangeRow> rows_;
+  std::vector<PathPlacement> placements_;
+  TokenBucket tokens_{/*capacity=*/16, /*interval_ns=*/20 * kMillisecond};
+};
+
+}  // namespace canopy

@@ -194,7 +194,7 @@ TEST_F(LifecycleTest, ServerAndControllerSurviveInvalidMessages) {
   client.network.set_address(make_server_node(0), configuration.servers[0]);
   client.network.set_address(make_controller_node(0), configuration.controllers[0]);
   const std::vector<std::string> messages = {
-      "",         "\x7f",     std::string("\0\0\xff", 3),
+      "",         "\x3f",     std::string("\0\0\xff", 3),
       "\x0a\x01", "\x0b\x01", std::string(kMaxClientMessageSize + 1, '\0')};
   for (const NodeId node : {make_server_node(0), make_controller_node(0)}) {
     for (const std::string& message : messages) {

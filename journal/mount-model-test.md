@@ -33,3 +33,5 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
 - **0.1 on NFS** (two `nosharecache` mounts in a guest with Linux 6.12) lost closed appends and stripes, returned zeros, and read old values under a lock. No round of `appends` passed.
 - **An early build of the redesign** inverted mtimes by 1 to 5 ms in 5 of 57 rounds; the earlier write had a tick of the kernel's coarse clock.
 - **In an emulated guest** the cluster never started. Repeated requests to a slow etcd each opened a TLS connection, and etcd did nothing but handshakes.
+- **One hour each at 2fe2a32**, which precedes the last fixes of the mount, found no violation. Each run had as many mount crashes as server crashes: 375 on ext4, 48 on NFS and 51 on Linux 6.1.
+  The last two ran in emulated guests, and so passed far fewer rounds.

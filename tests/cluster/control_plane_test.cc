@@ -52,7 +52,9 @@ TEST_F(ControlPlaneTest, StatusIsDegradedWithoutEtcdOrControllers) {
   wait_until_healthy();
 
   send_signal("controller-1", SIGKILL);
-  EXPECT_THAT(wait_for_status("controller 1 does not"), HasSubstr("health: healthy"));
+  // Two working controllers are healthy, so controller 0 or 2 may still be reconnecting to etcd.
+  const char* const expected_status = "health: healthy\n  controller 1 does not";
+  EXPECT_THAT(wait_for_status(expected_status), HasSubstr(expected_status));
   send_signal("controller-2", SIGKILL);
   EXPECT_THAT(wait_for_status("controller 1, 2 does not"),
               AllOf(HasSubstr("health: degraded"), testing::Not(HasSubstr("no failover"))));

@@ -22,7 +22,7 @@ round would have extended the lease beyond its start.
 ## Figures
 
 From the simulator only: `task-directories`, 32 servers, profile `tunneled`, **one seed**. The onsets vary too much between seeds to rank the
-modes. No mode has run on separate machines, and the bypass was not measured against the same build without it.
+modes. [Separate machines](burst-series.md) did not confirm the gain of the relay. The bypass was not measured against the same build without it.
 
 | Mode | Median read | Median write | Packets per operation | Onset p99.9 |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,7 @@
 #include <array>
 #include <cstring>
 
-#include "io/file_descriptor.h"
+#include "io/files.h"
 
 namespace canopy::fuse {
 namespace {
@@ -36,7 +36,10 @@ InitReply capture_reply(fuse_session* session, const fuse_buf& request) {
   check_system_call(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "pipe2");
   const FileDescriptor reader(ends[0]);
   const FileDescriptor writer(ends[1]);
-  const FileDescriptor saved_device(check_system_call(fcntl(device, F_DUPFD_CLOEXEC, 0), "fcntl"));
+  // ThreadSanitizer does not follow F_DUPFD_CLOEXEC. After that call it would miss that a reply on
+  // the device precedes the next request.
+  const FileDescriptor saved_device = open_file("/dev/null", O_RDONLY);
+  check_system_call(dup3(device, saved_device.get(), O_CLOEXEC), "dup3");
   check_system_call(dup3(writer.get(), device, O_CLOEXEC), "dup3");
   fuse_session_process_buf(session, &request);
   check_system_call(dup3(saved_device.get(), device, O_CLOEXEC), "dup3");

@@ -230,3 +230,9 @@ waking the disk thread 5% and executing requests 14%. What reduces that is fewer
 Pinning each of the 16 servers to two cores took 84.8 and 81.7 µs to 79.3 and 74.0 µs. It was not kept, because it would confine a hot
 server's threads. Not built: shipping entries to the second backup in larger batches, which would save an estimated eighth of the messages
 but make each commit wait for one particular backup.
+
+## 0.2 against 0.1
+
+Three alternating runs of 09a7edf and 2605982 gave [the figures in the manual](../docs/performance.md#02-against-01): 18 to 20% less peak rate per shard, and 21% more CPU time per operation
+in `task-directories`. The ranges do not overlap. [libssl's records](tls-records.md) explain 6 to 8%. One profile of `pipelined` on a loaded machine, with none of 0.1 beside it, had no
+function of Canopy above 5%. Untested candidates: decoding an entry before its acknowledgement, the turn budget, and the extensible encoding. No bisection has run.

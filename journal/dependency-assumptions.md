@@ -66,3 +66,11 @@ device for that one call, and the mount adds the flags that the kernel has offer
 - etcd 3.4 logs one warning for each request through the gateway.
 - On a file system without `O_DIRECT`, a restart after a failed sync may read pages that never reached the disk. That is one corrupt disk,
   which the fault model covers.
+
+## ThreadSanitizer and the FUSE device
+
+ThreadSanitizer orders a reply before the next request through the descriptor of `/dev/fuse`. The negotiation of features saved and restored that descriptor with `F_DUPFD_CLOEXEC`, and
+more than ten mount tests then reported races. Others hung, because the reports filled the pipe of the mount's stderr.
+
+The first guess was the lifetime of a description, so each request now holds a reference to it. Races between two `readdir` requests remained. With `dup3`, all 152 tests of the rerun passed.
+The reference costs a mutex and a hash lookup per request. It is unnecessary if no handler uses a description after its reply, which has not been checked.

@@ -111,3 +111,8 @@ With `FUSE_HANDLE_KILLPRIV` the kernel sends none.
 
 `OnlyOneOfTwoIdenticalRenamesSucceeds` failed once on a loaded machine: exactly one rename succeeded, but it was the one that a stopped mount should have blocked.
 The inferred cause is that SIGSTOP takes effect asynchronously. The fixture now waits until every thread has stopped; the assertions are unchanged.
+
+## An open failure
+
+`MountRenameTest.EachSuccessOfRacingRenamesMovesAnOpenDirectory/SystemCall` failed once on a loaded machine: `rename` returned ESTALE twice. 61 further runs passed. The test
+uses real threads, so it has no seed. The cause is unknown.

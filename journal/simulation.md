@@ -105,3 +105,7 @@ Planning the blocked listing at each earlier step resolved neither. [Repairing t
 | a3e2bea | 4,000,001 to 4,020,000 | All passed |
 | 43ee980 | 5,000,001 to 5,060,000 | All passed |
 | 5756c88 | 6,000,001 to 6,050,000 | All passed |
+
+## An open result
+
+Seed 946 of the random simulation at c1cd092 was inconclusive. It has not been explained.

@@ -39,16 +39,19 @@ testing::Matcher<CommandResult> fails_with(int exit_code, const std::string& err
                testing::Field("errors", &CommandResult::errors, testing::HasSubstr(error_text)));
 }
 
+void expect_no_crash_report(const std::string& log) {
+  for (const char* symptom : {"invariant violated", "Sanitizer", "runtime error:"}) {
+    EXPECT_EQ(log.find(symptom), std::string::npos) << log.substr(log.find(symptom));
+  }
+}
+
 void ClusterTest::TearDown() {
   if (!std::filesystem::exists(get_cluster_directory() / "cluster.toml")) return;
   stop_cluster();
   for (const auto& entry : std::filesystem::directory_iterator(get_cluster_directory())) {
     if (!std::filesystem::exists(entry.path() / "log")) continue;
     const std::string log = read_log(entry.path().filename());
-    // A failover would otherwise hide the crash of a process.
-    for (const char* symptom : {"invariant violated", "Sanitizer", "runtime error:"}) {
-      EXPECT_EQ(log.find(symptom), std::string::npos) << log.substr(log.find(symptom));
-    }
+    expect_no_crash_report(log);  // A failover would otherwise hide it.
     if (!HasFailure()) continue;
     fmt::print("==> {}/log <==\n{}\n", entry.path().filename().string(),
                log.substr(log.size() - std::min(log.size(), kPrintedLogSize)));

@@ -27,6 +27,9 @@ inline constexpr bool kHasSanitizers = false;
 // Matches a CommandResult whose stderr contains `error_text`.
 testing::Matcher<CommandResult> fails_with(int exit_code, const std::string& error_text);
 
+// Fails the test if `log` has a violated invariant or a sanitizer's report.
+void expect_no_crash_report(const std::string& log);
+
 // Each test has a scratch directory. A cluster that the test starts is stopped afterwards; if the
 // test fails, the ends of the cluster's logs are printed.
 class ClusterTest : public testing::Test {

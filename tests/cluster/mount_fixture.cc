@@ -83,7 +83,9 @@ void MountTest::signal_mount(const std::filesystem::path& mount_point, int signa
 }
 
 CommandResult MountTest::wait_for_mount_exit(const std::filesystem::path& mount_point) {
-  return mounts_.extract(mount_point).mapped().wait_for_exit();
+  CommandResult result = mounts_.extract(mount_point).mapped().wait_for_exit();
+  expect_no_crash_report(result.errors);  // The exit code of a killed mount does not show it.
+  return result;
 }
 
 void MountTest::remove_mount(const std::filesystem::path& mount_point) {

@@ -1,7 +1,6 @@
 // Runs programs from tests.
 #pragma once
 
-#include <array>
 #include <ostream>
 #include <string>
 #include <vector>
@@ -17,7 +16,8 @@ struct CommandResult {
 };
 std::ostream& operator<<(std::ostream& stream, const CommandResult& result);
 
-// A child process whose stdout and stderr are captured. The destructor kills it.
+// A child process whose stdout and stderr are captured. The destructor kills it. stderr is a file,
+// so a process that runs in the background never blocks on its log or on a sanitizer's report.
 class Subprocess {
  public:
   // Searches PATH for command[0].
@@ -25,16 +25,17 @@ class Subprocess {
   ~Subprocess();
 
   pid_t get_pid() const { return pid_; }
-  // Returns false if the process closes its output before it has written `text` to stderr.
+  // Returns false if the process closes stdout before it has written `text` to stderr.
   [[nodiscard]] bool wait_for_error_text(std::string_view text);
-  // Waits for the end of both streams, and for the exit. Call it at most once.
+  // Waits for the end of stdout, and for the exit. Call it at most once.
   CommandResult wait_for_exit();
 
  private:
-  bool read_output();
+  bool read_streams(int timeout_ms);
 
   pid_t pid_ = 0;  // 0 once reaped.
-  std::array<FileDescriptor, 2> pipes_;
+  FileDescriptor output_pipe_;
+  FileDescriptor error_file_;
   CommandResult result_;
 };
 

@@ -36,9 +36,11 @@ struct ReplicaStatus {
   uint64_t entry_count = 0;
   std::string problem;             // Why the replica cannot make progress and what to do, or empty.
   DigestHistory executed_digests;  // Of the last entries that the replica executed as primary.
+  // What a primary enforces. It lags behind the levels that the members measure.
+  CapacityLevel capacity_level = CapacityLevel::kNormal;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
-                         namespace_digest, entry_count, problem, executed_digests)
+                         namespace_digest, entry_count, problem, executed_digests, capacity_level)
 
 // A controller answers with one too, in which it sets only `problem`, `map_version` and
 // `dashboard_address`.

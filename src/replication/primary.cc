@@ -273,6 +273,7 @@ void Primary::fill_report(ReplicaReport& report) const {
 void Primary::fill_status(ReplicaStatus& status) const {
   const bool is_available = is_serving_ && has_majority_ && context_.store.is_eligible();
   status.state = is_available ? ReplicaState::kServing : ReplicaState::kRecovering;
+  status.capacity_level = get_capacity_level();
   if (!has_majority_) {
     std::vector<ServerId> backups = voters_;
     std::erase(backups, context_.process.server);

@@ -1,5 +1,6 @@
 // Servers near their limits. Shard N is on servers N, N + 1 and N + 2 of five.
 #include "client/admin/server_lifecycle.h"
+#include "simulation/link_checks.h"
 #include "simulation/replication_fixture.h"
 
 namespace canopy::simulation {
@@ -46,6 +47,29 @@ TEST_F(CapacityTest, FullBackupMakesShardRefuseOnlyGrowth) {
 
   set_memory_percent(2, 99);
   cluster->require_success(make_create("/new"));
+}
+
+TEST_F(CapacityTest, StatusIsDegradedUntilPrimaryAcceptsCreates) {
+  options.records_history = false;
+  start_cluster();
+  set_memory_percent(2, 100);
+  const FilterId replies = hold_messages([](const MessageView& message) {
+    return message.sender == make_server_node(2) &&
+           decode_replication_message<AppendReply>(message);
+  });
+  cluster->set_memory_percent(2, 0);
+  wait_until([&] {
+    return cluster->find_server(2)->get_status().capacity.get_level() == CapacityLevel::kNormal;
+  });
+  ASSERT_EQ(get_error(make_create("/file")), ENOSPC);
+  EXPECT_THAT(list_findings(*cluster, cluster->get_client()),
+              testing::Contains(testing::HasSubstr("shard 0 refuses creates")));
+
+  release_messages(replies);
+  wait_until([&] { return get_status(0).capacity_level == CapacityLevel::kNormal; });
+  cluster->require_success(make_create("/file"));
+  cluster->run_for(kSecond);
+  EXPECT_THAT(list_findings(*cluster, cluster->get_client()), testing::IsEmpty());
 }
 
 TEST_F(CapacityTest, ShedsOnlyToShardsWithoutLimitedServer) {

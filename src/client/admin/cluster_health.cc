@@ -34,10 +34,30 @@ std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statu
              : "a failover takes under a second; if this persists, check the controllers and etcd";
 }
 
+// A server's own limit has its finding in `assess_capacity`.
+void assess_enforced_capacity(const ReplicaStatus& primary, const ShardEntry& entry,
+                              const Statuses& statuses, std::vector<HealthFinding>& findings) {
+  const auto is_limited = [&](ServerId server) {
+    return server < statuses.size() && statuses[server] &&
+           statuses[server]->capacity.get_level() >= CapacityLevel::kShedding;
+  };
+  if (primary.capacity_level < CapacityLevel::kShedding ||
+      absl::c_any_of(entry.members, is_limited))
+    return;
+  findings.push_back(
+      {Health::kDegraded,
+       fmt::format(
+           "shard {} {}, because a member last reported a lack of memory or disk space",
+           primary.shard,
+           primary.capacity_level >= CapacityLevel::kFull ? "refuses creates" : "sheds ranges"),
+       "wait for that member's next heartbeat"});
+}
+
 void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& statuses,
                   std::vector<HealthFinding>& findings) {
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
-  if (primary != nullptr && primary->state == ReplicaState::kServing) return;
+  if (primary != nullptr && primary->state == ReplicaState::kServing)
+    return assess_enforced_capacity(*primary, entry, statuses, findings);
   const std::string cause = primary != nullptr && !primary->problem.empty()
                                 ? primary->problem
                                 : fmt::format("its primary, server {}, is {}", entry.primary,
@@ -185,6 +205,13 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
   }
   assess_capacity(server, status->capacity, findings);
   assess_links(server, statuses, findings);
+  for (ShardId shard = 0; shard < map.shards.size() && status->problem.empty(); ++shard) {
+    if (absl::c_linear_search(map.shards[shard].members, server) &&
+        find_replica_status(statuses, server, shard) == nullptr) {
+      add_finding(fmt::format("has no replica of shard {} yet", shard),
+                  "wait, and stop no other member of that shard meanwhile");
+    }
+  }
   for (const ReplicaStatus& replica : status->replicas) {
     // Its own advice would be to start the primary.
     if (replica.shard < map.shards.size() &&

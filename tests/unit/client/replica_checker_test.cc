@@ -94,6 +94,12 @@ TEST_F(ReplicaStatusTest, HealthNamesServersToRestart) {
   EXPECT_EQ(finding.next_step, "restart servers 0, 2");
 }
 
+TEST_F(ReplicaStatusTest, HealthNamesMemberWithoutReplica) {
+  statuses[2].value().replicas.clear();
+  EXPECT_THAT(assess_health(map, statuses),
+              ElementsAre(Field(&HealthFinding::cause, "server 2 has no replica of shard 0 yet")));
+}
+
 TEST_F(ReplicaStatusTest, HealthPredictsNoFailoverThatCannotHappen) {
   statuses[0]->replicas[0].state = ReplicaState::kRecovering;
   statuses[0]->replicas[0].problem = "restore a data directory";

@@ -403,18 +403,21 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                    .is_continued = true});
   expect_bytes("0402000001", RepairStatus{.counters = {}, .has_protocol_records = true});
   expect_bytes("03010102", DigestHistory{.first_index = 1, .digests = {2}});
-  expect_bytes("0c010103040506070168020000", ReplicaStatus{.shard = 1,
-                                                           .state = ReplicaState::kBackup,
-                                                           .epoch = 3,
-                                                           .applied_index = 4,
-                                                           .committed_index = 5,
-                                                           .namespace_digest = 6,
-                                                           .entry_count = 7,
-                                                           .problem = "h",
-                                                           .executed_digests = {}});
+  expect_bytes("0d01010304050607016802000003",
+               ReplicaStatus{.shard = 1,
+                             .state = ReplicaState::kBackup,
+                             .epoch = 3,
+                             .applied_index = 4,
+                             .committed_index = 5,
+                             .namespace_digest = 6,
+                             .entry_count = 7,
+                             .problem = "h",
+                             .executed_digests = {},
+                             .capacity_level = CapacityLevel::kFull});
   expect_bytes("020102", BrokenLink{.peer = 1, .relay = 2});
   expect_bytes(
-      "56010b00000000000000000200000203040506120000000000000000000000000000000000000001682000ffffff"
+      "57010c0000000000000000020000000203040506120000000000000000000000000000000000000001682000ffff"
+      "ff"
       "ffffffffffff0100ffffffffffffffffff01ffffffffffffffffff010a0b010d016e01020000100111",
       ServerStatus{.replicas = {ReplicaStatus{}},
                    .busy_ns = 2,

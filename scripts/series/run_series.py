@@ -18,7 +18,7 @@ from pathlib import Path
 
 from call_tracer import Record
 from machine_group import GroupDisconnected, MachineGroup, RunFailure
-from series_plan import CONTROLLER_PORTS, ETCD_PORT, GROUP_PORT, SERVER_PORT, Plan, Run
+from series_plan import CONTROLLER_PORTS, ETCD_PORT, GROUP_PORT, Plan, Run
 from series_report import format_run_details, format_table, make_run_row
 from series_run import Directories, SeriesRun
 
@@ -26,13 +26,13 @@ BATCH_SIZE = 3  # Workloads that are generated at the same time, and kept in mem
 
 
 def write_site(plan: Plan) -> None:
-    def join_addresses(hosts: list[str], ports: tuple[int, ...]) -> str:
-        return ",".join(plan.format_address(host, port) for host in hosts for port in ports)
+    def join_addresses(*ports: int) -> str:
+        return ",".join(plan.format_address(plan.coordinator, port) for port in ports)
 
     command = [str(plan.tools / "canopy"), "cluster", "init", str(plan.site), "--dedicated-etcd"]
-    command += ["--servers", join_addresses(plan.servers, (SERVER_PORT,)), "--data-root", "data"]
-    command += ["--controllers", join_addresses([plan.coordinator], CONTROLLER_PORTS)]
-    command += ["--etcd", join_addresses([plan.coordinator], (ETCD_PORT,))]
+    command += ["--servers", ",".join(plan.list_server_addresses()), "--data-root", "data"]
+    command += ["--controllers", join_addresses(*CONTROLLER_PORTS)]
+    command += ["--etcd", join_addresses(ETCD_PORT)]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -9,6 +9,7 @@ SERVER_PORT = 7000
 CONTROLLER_PORTS = (7100, 7101, 7102)
 ETCD_PORT = 7200
 GROUP_PORT = 7300
+MAX_SERVERS_PER_MACHINE = CONTROLLER_PORTS[0] - SERVER_PORT
 ECHO = "echo"
 
 
@@ -49,6 +50,11 @@ class Plan:
         try:
             values = tomllib.loads(text)
             self.servers: list[str] = values.pop("servers").split()
+            self.servers_per_machine: int = values.pop("servers_per_machine", 1)
+            if self.servers_per_machine not in range(1, MAX_SERVERS_PER_MACHINE + 1):
+                raise ValueError(f"servers_per_machine is {self.servers_per_machine!r}, "
+                                 f"expected 1 to {MAX_SERVERS_PER_MACHINE}")
+            self.server_count = len(self.servers) * self.servers_per_machine
             self.clients: list[str] = values.pop("clients").split()
             self.coordinator: str = values.pop("coordinator")
             self.port_offset: int = values.pop("port_offset", 0)
@@ -78,8 +84,12 @@ class Plan:
         candidates: list[str],
         repeat: int = 1,
         fault: dict[str, str] | None = None,
-        trace: bool = True,
+        trace: bool | None = None,
     ) -> None:
+        # A capture identifies a server by its address.
+        if trace and self.servers_per_machine > 1:
+            raise ValueError("trace = true needs servers_per_machine = 1")
+        is_traced = self.servers_per_machine == 1 and trace is not False
         kind, *options = shlex.split(workload)
         # An option of the group replaces the common one.
         common = dict(zip(self.workload_options[::2], self.workload_options[1::2]))
@@ -87,11 +97,25 @@ class Plan:
         parsed_fault = Fault(**fault) if fault else None  # type: ignore[arg-type]
         if parsed_fault and (parsed_fault.action not in ("kill", "pause") or ECHO in candidates):
             raise ValueError("a fault needs the action kill or pause, and no echo among candidates")
+        if parsed_fault and parsed_fault.server not in range(self.server_count):
+            raise ValueError(f"a fault's server is {parsed_fault.server!r}, "
+                             f"expected 0 to {self.server_count - 1}")
         for name in candidates * repeat:
             if name != ECHO and name not in self.candidates:
                 raise ValueError(f"unknown candidate {name!r}")
             run_name = f"{len(self.runs):02}-{kind}-{name}"
-            self.runs.append(Run(run_name, (kind, *options), name, parsed_fault, trace))
+            self.runs.append(Run(run_name, (kind, *options), name, parsed_fault, is_traced))
 
     def format_address(self, host: str, port: int) -> str:
         return f"{host}:{port + self.port_offset}"
+
+    def list_machine_servers(self, machine_index: int) -> range:
+        """The ids of the servers that the machine runs."""
+        if machine_index >= len(self.servers):
+            return range(0)
+        return range(machine_index, self.server_count, len(self.servers))
+
+    def list_server_addresses(self) -> list[str]:
+        """In the order of the ids."""
+        ports = range(SERVER_PORT, SERVER_PORT + self.servers_per_machine)
+        return [self.format_address(host, port) for port in ports for host in self.servers]

@@ -21,11 +21,12 @@ def format_table(rows: list[Record]) -> str:
     return "".join("  ".join(map(str.ljust, line, widths)).rstrip() + "\n" for line in lines)
 
 
-def make_run_row(result: Record, server_count: int) -> Record:
+def make_run_row(result: Record, server_machine_count: int) -> Record:
     report, machines = result["report"], result["machines"]
     run, worst = report["run"], report["worst_burst"]
     quiet = report["between_bursts"] or run
-    costs = machines[server_count]["replay"].get("servers", {})
+    first_part = machines[server_machine_count]["replay"]
+    costs = first_part.get("servers", {})
     packet_count = sum(machine.get("packet_count", 0) for machine in machines)
     return {
         "onset": worst.get("onset_p999_ms"),
@@ -41,6 +42,8 @@ def make_run_row(result: Record, server_count: int) -> Record:
         "forwards": costs.get("forwards_per_op"),
         "packets": packet_count / run["operations"] or None,
         "cpu_us": costs.get("cpu_us_per_op"),
+        "before_cpu_us": first_part.get("before_bursts", {}).get("cpu_us_per_op"),
+        "failovers": len(machines[-1]["failovers"]),
         "errors": run["wrong_results"] + run["unknown_results"],
         "tree_differences": report.get("final_tree", {}).get("differences"),
     }
@@ -92,6 +95,7 @@ def list_outliers(machine_rows: list[Record]) -> list[str]:
 def format_run_details(result: Record) -> str:
     rows = [make_machine_row(result, index) for index in range(len(result["machines"]))]
     text = format_table(result["report"]["bursts"]) + f"outliers: {list_outliers(rows)}\n"
+    text += "".join(f"{line}\n" for line in result["machines"][-1]["failovers"])
     classes = call_tracer.summarize_operations(result["operations"], result["machines"])
     for name, figures in classes.items():
         text += f"{name}\n" + "".join(f"  {key}: {value}\n" for key, value in figures.items())

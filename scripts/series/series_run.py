@@ -48,6 +48,7 @@ class SeriesRun:
         self.probe = str(plan.tools / "canopy_probe")
         self.host = plan.hosts[group.index]
         self.is_server = group.index < len(plan.servers)
+        self.server_ids = plan.list_machine_servers(group.index)
         self.is_client = not self.is_server and not group.is_coordinator
         self.part_index = group.index - len(plan.servers)
         self.part = f"{self.part_index}/{len(plan.clients)}"
@@ -61,7 +62,7 @@ class SeriesRun:
 
     def start_process(self, name: str, command: list[str], directory: Path | None = None) -> None:
         environment = os.environ | self.candidate.environment
-        if name == "server" and self.run.is_traced:
+        if name.startswith("server-") and self.run.is_traced:
             environment["SPDLOG_LEVEL"] = "debug"
         scratch = self.directories.scratch
         prefix = scratch / name
@@ -107,15 +108,15 @@ class SeriesRun:
             path.write_text(f"{settings}\n{path.read_text()}")
         return Path(directory)
 
-    def start_server(self) -> None:
+    def start_server(self, server: int) -> None:
         command = [self.candidate.program, "server", "run", "--config", "server.toml"]
-        self.start_process("server", command, self.directories.data / f"server-{self.group.index}")
+        self.start_process(f"server-{server}", command, self.directories.data / f"server-{server}")
 
     def start_cluster(self) -> None:
         self.copy_configuration("administrator", self.candidate.client_settings)
-        if self.is_server:
-            self.copy_configuration(f"server-{self.group.index}", self.candidate.server_settings)
-            self.start_server()
+        for server in self.server_ids:
+            self.copy_configuration(f"server-{server}", self.candidate.server_settings)
+            self.start_server(server)
         if self.group.is_coordinator:
             command = ["etcd", "--config-file", "etcd.json"]
             self.start_process("etcd", command, self.copy_configuration("etcd-0"))
@@ -169,7 +170,7 @@ class SeriesRun:
     def start_replay(self) -> None:
         options = ["--processes", str(self.plan.process_count)]
         if self.is_echo:
-            servers = [self.plan.format_address(host, SERVER_PORT) for host in self.plan.servers]
+            servers = self.plan.list_server_addresses()
             command = [self.probe, "echo-client", self.workload, "--servers", *servers]
             options += ["--part-index", str(self.part_index), "--part-count"]
             options += [str(len(self.plan.clients)), "--start-at-ns", str(self.start_us * 1000)]
@@ -195,25 +196,34 @@ class SeriesRun:
             command = self.make_client_command("subtree", "owner", fault.owner_of)
             return self.run_command("owner", command)["servers"][0]
 
-        if self.group.broadcast_value(find_server) != self.group.index or not self.is_server:
+        server = self.group.broadcast_value(find_server)
+        if server not in self.server_ids:
             return
+        name = f"server-{server}"
         self.sleep_until(fault.at_seconds)
-        self.figures["fault"] = f"{fault.action} at {(get_wall_us() - self.start_us) / 1e6:.3f} s"
+        seconds = (get_wall_us() - self.start_us) / 1e6
+        self.figures["fault"] = f"{fault.action} of server {server} at {seconds:.3f} s"
         if fault.action == "kill":
-            self.stop_process("server")
+            self.stop_process(name)
         else:
-            self.processes["server"].send_signal(signal.SIGSTOP)
+            self.processes[name].send_signal(signal.SIGSTOP)
         if fault.seconds > 0:
             self.sleep_until(fault.at_seconds + fault.seconds)
             if fault.action == "kill":
-                self.start_server()
+                self.start_server(server)
             else:
-                self.processes["server"].send_signal(signal.SIGCONT)
+                self.processes[name].send_signal(signal.SIGCONT)
 
     def record_connections(self) -> None:
         if self.is_client and self.run.is_traced:
             for process_id, flows in list_child_connections(self.processes["replay"].pid).items():
                 self.connections.setdefault(process_id, set()).update(flows)
+
+    def read_failovers(self) -> set[str]:
+        """Those that the controllers on this machine have logged."""
+        logs = self.directories.scratch.glob("controller-*.log")
+        lines = (line for log in logs for line in log.read_text(errors="replace").splitlines())
+        return {line for line in lines if ": failover from server " in line}
 
     def measure_replay(self, duration_seconds: float) -> None:
         offset_us = self.group.measure_clock_offset_us()
@@ -229,10 +239,12 @@ class SeriesRun:
         self.sleep_until(-0.2)
         self.record_connections()
         initial_counters = read_counters()
+        initial_failovers = self.read_failovers()
         if self.run.fault:
             self.inject_fault(self.run.fault)
         self.sleep_until(duration_seconds - SAMPLE_LEAD_SECONDS)
         self.figures["counters"] = dict(read_counters() - initial_counters)
+        self.figures["failovers"] = sorted(self.read_failovers() - initial_failovers)
         if self.run.fault or "--cold-connections" in self.candidate.replay_options:
             self.record_connections()
         if self.is_client:
@@ -242,7 +254,7 @@ class SeriesRun:
         self.drift = drift_us / (get_wall_us() - probe_us)
         self.figures |= {"clock_offset_us": offset_us, "clock_drift_us": drift_us}
         self.figures["start_error_us"] = round(self.drift * (self.start_us - probe_us))
-        for name in ("pauses", "capture", "server"):
+        for name in ("pauses", "capture", *(f"server-{server}" for server in self.server_ids)):
             self.require_running(name)
         self.stop_process("pauses")
         self.stop_process("capture", signal.SIGINT)
@@ -304,7 +316,7 @@ class SeriesRun:
             self.figures["backups"] = links["backups"]
             self.figures["incidents"] |= links["incidents"]
             self.figures["incidents"] |= call_tracer.read_slow_steps(
-                scratch / "server.log", self.convert_time
+                scratch / f"server-{self.group.index}.log", self.convert_time
             )
             self.figures["packet_count"] = capture.packet_count
         # A system call is any number of requests, so only the library's calls match packets.
@@ -337,11 +349,13 @@ class SeriesRun:
 
     def perform_run(self, duration_seconds: float) -> Record:
         """Returns the report, each machine's figures and the traces on the coordinator."""
-        if not self.is_echo:
+        if self.is_echo:
+            addresses = self.plan.list_server_addresses()
+            for server in self.server_ids:
+                command = [self.probe, "echo-server", addresses[server]]
+                self.start_process(f"server-{server}", command)
+        else:
             self.start_cluster()
-        elif self.is_server:
-            address = self.plan.format_address(self.host, SERVER_PORT)
-            self.start_process("server", [self.probe, "echo-server", address])
         self.measure_replay(duration_seconds)
         is_verifying = self.group.is_coordinator and self.start_verification()
         report = self.reduce_histories()

@@ -36,10 +36,29 @@ fault = {action = "pause", at_seconds = 1.05, seconds = 0.7, owner_of = "/projec
 """
 
 
-def write_plan(directory: Path, runs: str) -> Path:
+def write_plan(directory: Path, runs: str, settings: str = "") -> Path:
     path = directory / "plan.toml"
-    path.write_text(PLAN.format(tools=Path(os.environ["CANOPY_PROGRAM"]).parent) + runs)
+    path.write_text(settings + PLAN.format(tools=Path(os.environ["CANOPY_PROGRAM"]).parent) + runs)
     return path
+
+
+def perform_series(plan: Path) -> int:
+    """Runs all machines in one network namespace. Returns the coordinator's exit code."""
+    if subprocess.run(["unshare", "--net", "chrt", "--fifo", "1", "true"]).returncode != 0:
+        pytest.skip("needs a network namespace and real-time scheduling")
+    command = [sys.executable, run_series.__file__, str(plan)]
+    subprocess.run([*command, "--write-site"], check=True)
+    script = """ip link set lo up
+        for index in 0 1 2 3 4; do "$@" --index $index --output output-$index & done
+        "$@" --index 5 --output output; status=$?; wait; exit $status"""
+    command = ["unshare", "--net", "bash", "-c", script, "bash", *command]
+    return subprocess.run([*command, "--data", str(plan.parent)], cwd=plan.parent).returncode
+
+
+def read_result(directory: Path, run_name: str) -> Record:
+    path = directory / "output" / run_name / "result.json.gz"
+    result: Record = json.loads(gzip.decompress(path.read_bytes()))
+    return result
 
 
 def test_plan_alternates_candidates_and_overrides_common_options(tmp_path: Path) -> None:
@@ -51,6 +70,20 @@ def test_plan_alternates_candidates_and_overrides_common_options(tmp_path: Path)
         Plan(write_plan(tmp_path, runs.replace("good", "god")))
     with pytest.raises(ValueError, match="repaet"):
         Plan(write_plan(tmp_path, runs.replace("repeat", "repaet")))
+
+
+def test_plan_assigns_each_server_one_machine_and_port(tmp_path: Path) -> None:
+    plan = Plan(write_plan(tmp_path, RUNS, "servers_per_machine = 2"))
+    servers = [list(plan.list_machine_servers(index)) for index in range(4)]
+    assert servers == [[0, 3], [1, 4], [2, 5], []]
+    assert plan.list_server_addresses()[1::3] == ["127.0.0.3:7000", "127.0.0.3:7001"]
+    assert not any(run.is_traced for run in plan.runs)
+    with pytest.raises(ValueError, match="expected 1 to 100"):
+        Plan(write_plan(tmp_path, RUNS, "servers_per_machine = 101"))
+    with pytest.raises(ValueError, match="needs servers_per_machine = 1"):
+        Plan(write_plan(tmp_path, RUNS + "trace = true", "servers_per_machine = 2"))
+    with pytest.raises(ValueError, match="expected 0 to 2"):
+        Plan(write_plan(tmp_path, RUNS.replace("owner_of", "server = 3, owner_of")))
 
 
 def test_write_is_excused_only_by_a_pause_that_covers_its_excess() -> None:
@@ -92,25 +125,27 @@ def test_transit_samples_reveal_a_congested_receiver() -> None:
 
 
 def test_series_continues_after_a_failed_run_and_pauses_a_server(tmp_path: Path) -> None:
-    if subprocess.run(["unshare", "--net", "chrt", "--fifo", "1", "true"]).returncode != 0:
-        pytest.skip("needs a network namespace and real-time scheduling")
-    command = [sys.executable, run_series.__file__, str(write_plan(tmp_path, RUNS))]
-    subprocess.run([*command, "--write-site"], check=True)
-    script = """ip link set lo up
-        for index in 0 1 2 3 4; do "$@" --index $index --output output-$index & done
-        "$@" --index 5 --output output; status=$?; wait; exit $status"""
-    command = ["unshare", "--net", "bash", "-c", script, "bash", *command, "--data", str(tmp_path)]
-    assert subprocess.run(command, cwd=tmp_path).returncode == 1
+    assert perform_series(write_plan(tmp_path, RUNS)) == 1
 
     summary = (tmp_path / "output/summary.txt").read_text().splitlines()
     assert ["FileNotFoundError" in line for line in summary[1:]] == [True, False, False]
-    echo, result = (
-        json.loads(gzip.decompress((tmp_path / "output" / name / "result.json.gz").read_bytes()))
-        for name in ("01-creates-echo", "02-creates-good")
-    )
+    echo, result = (read_result(tmp_path, name) for name in ("01-creates-echo", "02-creates-good"))
     assert echo["report"]["run"]["operations"] == result["report"]["run"]["operations"] > 3000
     assert result["report"]["run"]["wrong_results"] == 0
     assert result["report"]["final_tree"]["differences"] == 0
     assert sum("fault" in machine for machine in result["machines"]) == 1
     calls = [call for operation in result["operations"] for call in operation["chain"]]
     assert any(call_tracer.list_hop_boundaries(call) for call in calls)
+
+
+def test_series_kills_one_of_two_servers_on_a_machine(tmp_path: Path) -> None:
+    runs = """[[runs]]
+        workload = "creates --burst-rate 500 --burst-seconds 0.2"
+        candidates = ["good"]
+        fault = {action = "kill", at_seconds = 1.05, server = 4}"""
+    assert perform_series(write_plan(tmp_path, runs, "servers_per_machine = 2")) == 0
+    result = read_result(tmp_path, "00-creates-good")
+    assert result["report"]["final_tree"]["differences"] == 0
+    assert result["machines"][1]["fault"].startswith("kill of server 4 ")
+    logs = (tmp_path / "output-1/00-creates-good").glob("server-*")
+    assert sorted(log.name for log in logs) == ["server-1.log.gz", "server-4.log.gz"]

@@ -37,6 +37,15 @@ Report make_call_section(const CallLatencies& calls) {
           {"longest_write_ms", make_quantile(calls.writes, 1000)}};
 }
 
+Report make_baseline_section(const ReplaySummary& summary) {
+  Report section = make_call_section(summary.before_bursts);
+  if (section.empty()) return section;
+  const int64_t end_us = summary.get_first_burst_us();
+  section.update(
+      make_server_figures(summary.load, std::max<int64_t>(end_us - kBaselineUs, 0), end_us));
+  return section;
+}
+
 Report make_burst_row(const ReplaySummary& summary, const BurstSummary& burst) {
   const int64_t relative_threshold_us =
       std::max(kReliefLatencyUs, summary.before_bursts.writes.get_quantile_us(500) * 3 / 2);
@@ -167,7 +176,7 @@ Report make_replay_report(const ReplaySummary& summary, size_t slowest_count) {
           {"results", make_result_section(summary)},
           {"servers", make_server_section(summary.load)},
           {"replayer", make_replayer_section(summary)},
-          {"before_bursts", make_call_section(summary.before_bursts)},
+          {"before_bursts", make_baseline_section(summary)},
           {"between_bursts", make_call_section(summary.between_bursts)},
           {"bursts", bursts},
           {"worst_burst", make_worst_section(bursts)},

@@ -6,8 +6,6 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
-#include <array>
-
 namespace canopy {
 
 std::ostream& operator<<(std::ostream& stream, const CommandResult& result) {

@@ -1,6 +1,7 @@
 // Runs programs from tests.
 #pragma once
 
+#include <array>
 #include <ostream>
 #include <string>
 #include <vector>

@@ -33,7 +33,7 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
     const KeyRange& row = rows[index];
     const uint64_t record_count = context_.count_records(row);
     const double access_rate = sample_rate * find_samples(samples, row.begin, row.end).size();
-    if (!row.begin.empty() && record_count <= max_record_count && !blocked.overlaps(row) &&
+    if (!row.begin.empty() && record_count <= max_record_count && !blocked.overlaps_range(row) &&
         access_rate <= kColdFractionOfHotRate * context_.settings.min_hot_rate) {
       candidates.emplace_back(record_count, index);
     }
@@ -67,7 +67,7 @@ void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_
     const KeyRange& fragment = offered_fragments_.at(importer);
     const RangeRow row = context_.host.get_range_map().find_row(fragment.begin).copy_row();
     if (row.range != fragment || row.ownership.shard != context_.shard ||
-        blocked.overlaps(fragment))
+        blocked.overlaps_range(fragment))
       continue;
     mark_trace_point("balancer.merge");
     context_.host.start_export(fragment, importer, MoveReason::kMerge);

@@ -40,7 +40,7 @@ std::vector<KeyRange> RangeSet::subtract_from(KeyRange range) const {
   return parts;
 }
 
-bool RangeSet::overlaps(const KeyRange& range) const {
+bool RangeSet::overlaps_range(const KeyRange& range) const {
   const auto member = find_first_ending_after(range.begin);
   return member != ranges_.end() && member->begin < range.end;
 }
@@ -76,7 +76,7 @@ bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_n
 bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) const {
   return absl::c_any_of(holds_, [&](const Hold& hold) {
     return is_hot_move(hold.reason) && is_binding(hold, Urgency::kImbalance, now_ns) &&
-           hold.range.overlaps(range);
+           hold.range.overlaps_range(range);
   });
 }
 

@@ -54,7 +54,7 @@ void ClientSession::run_with_progress(const std::function<bool()>& is_done,
 }
 
 ClusterSample ClientSession::take_sample(const std::vector<AdminRequest>& requests) {
-  runtime_.wait_for_cluster_map(kClusterMapTimeout);
+  runtime_.wait_for_cluster_map(kClusterMapTimeoutNs);
   return take_cluster_sample(client_, requests);
 }
 

@@ -13,7 +13,7 @@
 
 namespace canopy {
 
-inline constexpr Nanoseconds kClusterMapTimeout = 10 * kSecond;  // For diagnostic commands.
+inline constexpr Nanoseconds kClusterMapTimeoutNs = 10 * kSecond;  // For diagnostic commands.
 
 class ClientSession {
  public:

@@ -18,7 +18,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxKeyNameSize = 64;  // The limit of an X.509 common name.
-constexpr Nanoseconds kConfirmationTimeout = 10 * kSecond;
+constexpr Nanoseconds kConfirmationTimeoutNs = 10 * kSecond;
 
 struct KeyArguments {
   bool is_json = false;
@@ -89,7 +89,7 @@ void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   }
 
   const ClientConfiguration& configuration = session.get_configuration();
-  session.get_runtime().wait_for_cluster_map(kClusterMapTimeout);
+  session.get_runtime().wait_for_cluster_map(kClusterMapTimeoutNs);
   const std::vector<std::string> servers =
       list_server_addresses(session.get_client().wait_for_cluster_map());
   create_directories(output);
@@ -153,7 +153,7 @@ std::vector<ServerId> wait_for_revocation(BlockingClient& client, uint64_t key_i
                                                  : map.servers[server].is_drained();
       if (!is_confirmed) unconfirmed.push_back(server);
     }
-    if (unconfirmed.empty() || client.get_monotonic_ns() - start_ns > kConfirmationTimeout) {
+    if (unconfirmed.empty() || client.get_monotonic_ns() - start_ns > kConfirmationTimeoutNs) {
       return unconfirmed;
     }
     client.wait_poll_interval(start_ns);

@@ -137,9 +137,9 @@ void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
 ClusterStatus fetch_cluster_status(ClientSession& session) {
   BlockingClient& client = session.get_client();
   const auto has_map = [&] { return client.get_core().get_cluster_map().version != 0; };
-  client.wait_until(has_map, client.get_monotonic_ns() + kPollTimeout);
+  client.wait_until(has_map, client.get_monotonic_ns() + kPollTimeoutNs);
   if (!has_map()) {
-    const auto [servers, controllers] = client.fetch_process_statuses(kPollTimeout);
+    const auto [servers, controllers] = client.fetch_process_statuses(kPollTimeoutNs);
     uint64_t map_version = 0;
     bool has_answer = false;
     for (const auto* statuses : {&servers, &controllers}) {

@@ -15,7 +15,7 @@ void AdminCallTracker::submit_admin_request(ShardId shard, const AdminRequest& r
   call.message = encode(MessageType::kAdminRequest, shard, call_id, request);
   call.callback = std::move(callback);
   call.start_ns = clock_.get_monotonic_ns();
-  next_scan_ns_ = std::min(next_scan_ns_, call.start_ns + ClusterMapSubscriber::kStallThreshold);
+  next_scan_ns_ = std::min(next_scan_ns_, call.start_ns + ClusterMapSubscriber::kStallThresholdNs);
   send_attempt(call, call.start_ns);
 }
 
@@ -88,7 +88,7 @@ void AdminCallTracker::handle_disconnect(NodeId node, std::string_view cause) {
   for (auto& [call_id, call] : status_calls_) {
     if (call.node != node) continue;
     Nanoseconds& time_ns = is_up ? call.transmit_ns : call.deadline_ns;
-    time_ns = clock_.get_monotonic_ns() + (is_up ? RetryPolicy::kFailoverTimeout : 0);
+    time_ns = clock_.get_monotonic_ns() + (is_up ? RetryPolicy::kFailoverTimeoutNs : 0);
     next_scan_ns_ = std::min(next_scan_ns_, time_ns);
   }
 }
@@ -126,8 +126,8 @@ void AdminCallTracker::scan_admin_calls(Nanoseconds now_ns) {
     }
     if (now_ns >= call.transmit_ns) send_attempt(call, now_ns);
     subscriber_.report_stall(now_ns - call.start_ns, now_ns);
-    next_scan_ns_ =
-        std::min({next_scan_ns_, call.transmit_ns, now_ns + ClusterMapSubscriber::kStallThreshold});
+    next_scan_ns_ = std::min(
+        {next_scan_ns_, call.transmit_ns, now_ns + ClusterMapSubscriber::kStallThresholdNs});
     ++position;
   }
 }

@@ -31,10 +31,10 @@ void BlockingClient::wait_poll_interval(Nanoseconds start_ns) {
 
 const ClusterMap& BlockingClient::wait_for_cluster_map() {
   const auto has_map = [&] { return !core_.get_cluster_map().shards.empty(); };
-  if (!has_map()) run_until_(has_map, get_monotonic_ns() + kProgressTimeout);
+  if (!has_map()) run_until_(has_map, get_monotonic_ns() + kProgressTimeoutNs);
   if (!has_map()) {
     throw UnavailableError(fmt::format("no server or controller sent the cluster map within {} s",
-                                       kProgressTimeout / kSecond));
+                                       kProgressTimeoutNs / kSecond));
   }
   return core_.get_cluster_map();
 }

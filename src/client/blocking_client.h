@@ -36,7 +36,7 @@ struct ProcessStatuses {
 class BlockingClient {
  public:
   // How long a task waits for a condition while the cluster makes no progress toward it.
-  static constexpr Nanoseconds kProgressTimeout = 120 * kSecond;
+  static constexpr Nanoseconds kProgressTimeoutNs = 120 * kSecond;
 
   BlockingClient(ClientCore& core, const Clock& clock, RunUntil run_until)
       : core_(core), clock_(clock), run_until_(std::move(run_until)) {}

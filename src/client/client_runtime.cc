@@ -12,7 +12,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kConclusiveRejectionCount = 3;
-constexpr Nanoseconds kReconnectInterval = 100 * kMillisecond;
+constexpr Nanoseconds kReconnectIntervalNs = 100 * kMillisecond;
 
 std::set<ServerId> list_gaps(const std::vector<std::string>& addresses) {
   std::set<ServerId> servers;
@@ -113,7 +113,7 @@ void ClientRuntime::connect_to_all_primaries(Nanoseconds timeout_ns) {
     for (const ShardEntry& shard : shards) {
       network_.open_connection(make_server_node(shard.primary), TrafficClass::kClient);
     }
-    run_until(are_all_connected, now_ns + kReconnectInterval);
+    run_until(are_all_connected, now_ns + kReconnectIntervalNs);
   }
 }
 

@@ -7,9 +7,9 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kAnswerTimeout = 100 * kMillisecond;
+constexpr Nanoseconds kAnswerTimeoutNs = 100 * kMillisecond;
 // After this long, the sources are suspected to be partitioned from the controllers.
-constexpr Nanoseconds kRotationInterval = kSecond;
+constexpr Nanoseconds kRotationIntervalNs = kSecond;
 constexpr size_t kServersBeforeControllers = 3;
 
 void validate_map(const ClusterMap& map) {
@@ -88,9 +88,9 @@ void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
 }
 
 void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now_ns) {
-  if (duration_ns < kStallThreshold || map_.version == 0) return;
+  if (duration_ns < kStallThresholdNs || map_.version == 0) return;
   required_source_count_ = std::min<size_t>(2, candidates_.size());
-  if (std::min(duration_ns, now_ns - last_subscription_ns_) >= kRotationInterval) {
+  if (std::min(duration_ns, now_ns - last_subscription_ns_) >= kRotationIntervalNs) {
     subscribe_to_next_candidate(now_ns);
   }
 }
@@ -108,7 +108,7 @@ void ClusterMapSubscriber::subscribe_to_next_candidate(Nanoseconds now_ns) {
   pending_source_ = candidate;
   ++unanswered_count_;
   last_subscription_ns_ = now_ns;
-  next_subscription_ns_ = now_ns + kAnswerTimeout;
+  next_subscription_ns_ = now_ns + kAnswerTimeoutNs;
   network_.send(candidate, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
 }
 

@@ -16,7 +16,7 @@ namespace canopy {
 class ClusterMapSubscriber {
  public:
   // A request without a reply for this long is stalled.
-  static constexpr Nanoseconds kStallThreshold = 100 * kMillisecond;
+  static constexpr Nanoseconds kStallThresholdNs = 100 * kMillisecond;
 
   ClusterMapSubscriber(const ClientSettings& settings, Network& network);
 

@@ -10,10 +10,10 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kLogicalTimeLifetime = 30 * kSecond;
+constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
 // Lanes are scanned instead of kept in a timer queue, which would cost every request.
-constexpr Nanoseconds kMinScanInterval = 2 * kMillisecond;
-constexpr Nanoseconds kMaxScanInterval = ClusterMapSubscriber::kStallThreshold;
+constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
+constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
 
 }  // namespace
 
@@ -60,7 +60,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   lane.send_number = 0;
   lane.message.request = std::move(request);
   cache->predict_anchor(lane.message.request, lane.message.anchor);
-  next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanInterval);
+  next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanIntervalNs);
   return lane;
 }
 
@@ -68,7 +68,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
 void RequestTracker::transmit_request(Lane& lane, Nanoseconds now_ns) {
   if (lane.state == LaneState::kUnsent && now_ns >= logical_time_expiry_ns_ &&
       is_mutation(lane.message.request.operation)) {
-    schedule_transmission(lane, now_ns + kMaxScanInterval);
+    schedule_transmission(lane, now_ns + kMaxScanIntervalNs);
     refresh_logical_time(lane, now_ns);
   } else {
     send_attempt(lane, now_ns);
@@ -142,7 +142,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
       hybrid_time_ns_ = header.hybrid_time_ns;
     }
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
-    logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetime;
+    logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetimeNs;
   }
   if (header.id.request.lane >= lanes_.size()) return;
   Lane& lane = *lanes_[header.id.request.lane];
@@ -250,7 +250,7 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
     const bool is_target_replaced =
         std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard);
     if (is_target_replaced) lane->send_number = 0;
-    const Nanoseconds delay_ns = is_target_replaced ? 0 : RetryPolicy::kFailoverTimeout;
+    const Nanoseconds delay_ns = is_target_replaced ? 0 : RetryPolicy::kFailoverTimeoutNs;
     schedule_transmission(*lane, std::min(lane->transmit_ns, now_ns + delay_ns));
   }
   schedule_unsent_requests();
@@ -280,7 +280,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
     if (now_ns >= lane.transmit_ns) transmit_request(lane, now_ns);
     oldest_start_ns = std::min(oldest_start_ns, lane.start_ns);
     const Nanoseconds delay_ns =
-        std::clamp(lane.transmit_ns - now_ns, kMinScanInterval, kMaxScanInterval);
+        std::clamp(lane.transmit_ns - now_ns, kMinScanIntervalNs, kMaxScanIntervalNs);
     next_scan_ns_ = std::min(next_scan_ns_, now_ns + delay_ns);
   }
   subscriber_.report_stall(now_ns - oldest_start_ns, now_ns);

@@ -13,16 +13,16 @@ namespace canopy {
 // new primary later than the client does. `start_ns` is when the request was submitted.
 class RetryPolicy {
  public:
-  static constexpr Nanoseconds kFailoverTimeout = 25 * kMillisecond;
+  static constexpr Nanoseconds kFailoverTimeoutNs = 25 * kMillisecond;
   // Covers the time in which a new primary answers the backlog of the outage.
-  static constexpr Nanoseconds kMinReplyTimeout = 150 * kMillisecond;
+  static constexpr Nanoseconds kMinReplyTimeoutNs = 150 * kMillisecond;
 
   void record_failover(Nanoseconds now_ns) { failover_ns_ = now_ns; }
 
   // When to repeat an attempt that is sent at `now_ns` and gets no reply.
   Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
     const Nanoseconds timeout_ns = std::clamp(now_ns - start_ns, kSecond, 4 * kSecond);
-    return now_ns + std::clamp(now_ns - failover_ns_, kMinReplyTimeout, timeout_ns);
+    return now_ns + std::clamp(now_ns - failover_ns_, kMinReplyTimeoutNs, timeout_ns);
   }
 
   // When to repeat an attempt that was refused, or whose connection failed, at `now_ns`.

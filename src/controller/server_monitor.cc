@@ -41,7 +41,7 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
 }
 
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
-  heard_ns_[server] = detector_clock_.read_ns();
+  last_heard_ns_[server] = detector_clock_.read_ns();
   bool has_new_epoch = false;
   for (const CommitReport& commit : std::exchange(report.commits, {})) {
     LogPosition& position = committed_positions_[commit.shard];
@@ -96,12 +96,12 @@ LogPosition ServerMonitor::get_committed_position(ShardId shard) const {
 }
 
 Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {
-  const auto heard = heard_ns_.find(server);
-  return checked_ns_ - (heard == heard_ns_.end() ? 0 : heard->second);
+  const auto heard = last_heard_ns_.find(server);
+  return checked_ns_ - (heard == last_heard_ns_.end() ? 0 : heard->second);
 }
 
 bool ServerMonitor::is_down(ServerId server) const {
-  return !is_up(server) && (heard_ns_.contains(server) || has_waited_for_reports());
+  return !is_up(server) && (last_heard_ns_.contains(server) || has_waited_for_reports());
 }
 
 bool ServerMonitor::is_lost(ServerId server) const {

@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kFirstSkippingExponent = 4;
 constexpr uint32_t kMaxBackoffExponent = kFirstSkippingExponent + 6;
 // A poll that takes this long has lost its core to another thread for a time slice.
-constexpr Nanoseconds kMinPreemptionDuration = 2 * kMillisecond;
+constexpr Nanoseconds kMinPreemptionDurationNs = 2 * kMillisecond;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done) {
   for (Nanoseconds now_ns = start_ns; now_ns - start_ns < timeout_ns_;) {
     const bool result = is_done();
     const Nanoseconds previous_ns = std::exchange(now_ns, clock_.get_monotonic_ns());
-    if (now_ns - previous_ns >= kMinPreemptionDuration) {
+    if (now_ns - previous_ns >= kMinPreemptionDurationNs) {
       start_backoff(kMaxBackoffExponent);
       return result;
     }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
 // Longer than most commits on a local network.
-constexpr Nanoseconds kBusyPollTimeout = 1500 * kMicrosecond;
+constexpr Nanoseconds kBusyPollTimeoutNs = 1500 * kMicrosecond;
 
 bool is_ready(const PendingResponse& pending) {
   return pending.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -18,7 +18,7 @@ bool is_ready(const PendingResponse& pending) {
 ClusterService::ClusterService(const ClientConfiguration& configuration,
                                const TlsContext& tls_context, Nanoseconds connect_timeout_ns)
     : runtime_(configuration, tls_context, kRequestTimeout),
-      poller_(runtime_.get_clock(), kBusyPollTimeout) {
+      poller_(runtime_.get_clock(), kBusyPollTimeoutNs) {
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });
 }

@@ -4,7 +4,7 @@ namespace canopy::fuse {
 namespace {
 
 // A time that is further ahead comes from a wrong clock.
-constexpr Nanoseconds kMaxTimeLead = 600 * kSecond;
+constexpr Nanoseconds kMaxTimeLeadNs = 600 * kSecond;
 
 // Only a settlement, which raises the version, removes writers.
 auto get_order(const Attributes& attributes) {
@@ -30,7 +30,7 @@ Attributes InodeTable::find_attributes(uint64_t inode_number) const {
 
 Nanoseconds InodeTable::issue_time(Nanoseconds wall_time_ns) {
   const std::lock_guard lock(mutex_);
-  if (latest_time_ns_ > wall_time_ns + kMaxTimeLead) latest_time_ns_ = 0;
+  if (latest_time_ns_ > wall_time_ns + kMaxTimeLeadNs) latest_time_ns_ = 0;
   return latest_time_ns_ = std::max(latest_time_ns_ + 1, wall_time_ns);
 }
 

@@ -12,8 +12,8 @@
 namespace canopy::fuse {
 namespace {
 
-constexpr Nanoseconds kStartTimeout = 30 * kSecond;
-constexpr Nanoseconds kShutdownTimeout = 5 * kSecond;
+constexpr Nanoseconds kStartTimeoutNs = 30 * kSecond;
+constexpr Nanoseconds kShutdownTimeoutNs = 5 * kSecond;
 constexpr std::chrono::milliseconds kScanPageInterval{2};
 
 class DeadlineCaller : public Caller {
@@ -72,14 +72,14 @@ void check_proc_namespace() {
 }
 
 KnownInode fetch_root(MetadataService& metadata, const std::string& path) {
-  DeadlineCaller caller(kStartTimeout);
+  DeadlineCaller caller(kStartTimeoutNs);
   Result<Response> root = metadata.execute_request(caller, {Operation::kStat, {{}, path + "/"}});
   check_start_status(root.get_status(), "look up the directory " + path);
   return {root.get_value().handle, root.get_value().attributes};
 }
 
 void open_session(Session& session, const DataDirectory& data, const MountOptions& options) {
-  DeadlineCaller caller(kStartTimeout);
+  DeadlineCaller caller(kStartTimeoutNs);
   const int error = session.renew_session(caller).error;
   if (error == EXDEV) {
     throw ConfigurationError(fmt::format(
@@ -116,7 +116,7 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const TlsContext tls_context(configuration.tls);
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
   const SystemClock clock;
-  ClusterService metadata(configuration, tls_context, kStartTimeout);
+  ClusterService metadata(configuration, tls_context, kStartTimeoutNs);
   InodeTable inodes(fetch_root(metadata, options.subtree));
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());
   open_session(session, data, options);
@@ -126,7 +126,7 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
                          tls_context.get_role() == Role::kClient};
   OpenFileTable& files = file_system.files;
   const absl::Cleanup close_session = [&] {
-    DeadlineCaller caller(kShutdownTimeout);
+    DeadlineCaller caller(kShutdownTimeoutNs);
     if (!files.settle_open_files(caller, /*is_unmounting=*/true).is_ok() ||
         !session.close_session(caller).is_ok())
       spdlog::warn("cannot close session {}; it will expire", session.get_status().session);

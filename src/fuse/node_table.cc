@@ -20,7 +20,7 @@ NodeTable::NodeTable() : nodes_{{kRootNode, {kRootInodeNumber, {}, 1}}} {
   inodes_[kRootInodeNumber].nodes = {kRootNode};
 }
 
-uint64_t NodeTable::get_inode_number(NodeId node) const {
+uint64_t NodeTable::get_inode_number(KernelNodeId node) const {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   return entry == nodes_.end() ? 0 : entry->second.inode_number;
@@ -35,7 +35,7 @@ void NodeTable::begin_lookup(pid_t thread, const EntryName& name) {
   lookups.previous = std::exchange(lookups.latest, {name});
 }
 
-void NodeTable::begin_permission_check(pid_t thread, NodeId node) {
+void NodeTable::begin_permission_check(pid_t thread, KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = threads_.find(thread);
   if (entry == threads_.end()) return;
@@ -43,17 +43,17 @@ void NodeTable::begin_permission_check(pid_t thread, NodeId node) {
   entry->second.previous = entry->second.latest = {};
 }
 
-void NodeTable::begin_other_request(pid_t thread, NodeId node) {
+void NodeTable::begin_other_request(pid_t thread, KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   if (auto entry = threads_.extract(thread)) confirm_move(entry.mapped(), node);
 }
 
-NodeId NodeTable::add_reference(const LookupContext& context, const EntryName& name,
-                                const Attributes& attributes) {
+KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryName& name,
+                                      const Attributes& attributes) {
   const std::lock_guard lock(mutex_);
   InodeNodes& inode = inodes_[attributes.inode_number];
   const bool is_directory = S_ISDIR(attributes.mode);
-  NodeId node =
+  KernelNodeId node =
       is_directory ? select_directory_node(inode, name, context.version) : select_file_node(inode);
 
   // A request that creates a name has no lookups.
@@ -79,7 +79,7 @@ NodeId NodeTable::add_reference(const LookupContext& context, const EntryName& n
   return node;
 }
 
-void NodeTable::remove_references(NodeId node, uint64_t count) {
+void NodeTable::remove_references(KernelNodeId node, uint64_t count) {
   const std::lock_guard lock(mutex_);
   Node& removed = nodes_.at(node);
   if ((removed.reference_count -= count) > 0 || node == kRootNode) return;
@@ -94,8 +94,8 @@ void NodeTable::remove_references(NodeId node, uint64_t count) {
 void NodeTable::record_rename(const EntryName& source, const EntryName& destination,
                               bool is_exchange) {
   const std::lock_guard lock(mutex_);
-  const NodeId moved = erase_name(source);
-  const NodeId replaced = erase_name(destination);
+  const KernelNodeId moved = erase_name(source);
+  const KernelNodeId replaced = erase_name(destination);
   if (moved != 0) set_name(moved, destination);
   if (replaced != 0 && is_exchange) set_name(replaced, source);
 }
@@ -111,35 +111,36 @@ std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) cons
   return above_source ? above_source : find_ancestor(source.node, destination.name.parent);
 }
 
-void NodeTable::supersede_node(NodeId node) {
+void NodeTable::supersede_node(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   if (nodes_.contains(node)) set_name(node, {});
 }
 
-std::array<NodeId, 2> NodeTable::list_possible_parents(NodeId directory) const {
+std::array<KernelNodeId, 2> NodeTable::list_possible_parents(KernelNodeId directory) const {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(directory);
   if (entry == nodes_.end()) return {};
   return {entry->second.unconfirmed_parent, entry->second.last_parent};
 }
 
-NodeId NodeTable::find_named_node(const EntryName& name) const {
+KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = names_.find(name);
   return entry == names_.end() ? 0 : entry->second;
 }
 
-void NodeTable::report_permissions(pid_t thread, NodeId node, const InodePermissions& permissions) {
+void NodeTable::report_permissions(pid_t thread, KernelNodeId node,
+                                   const InodePermissions& permissions) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end()) entry->second.permissions.add_report(thread, permissions);
 }
 
 std::vector<InodePermissions> NodeTable::list_checked_permissions(
-    pid_t thread, std::span<const NodeId> nodes) const {
+    pid_t thread, std::span<const KernelNodeId> nodes) const {
   const std::lock_guard lock(mutex_);
   std::vector<InodePermissions> result;
-  for (const NodeId node : nodes) {
+  for (const KernelNodeId node : nodes) {
     const auto entry = nodes_.find(node);
     if (entry == nodes_.end()) continue;
     if (const auto checked = entry->second.permissions.find_checked_permissions(thread))
@@ -148,7 +149,7 @@ std::vector<InodePermissions> NodeTable::list_checked_permissions(
   return result;
 }
 
-Status NodeTable::add_open(NodeId node) {
+Status NodeTable::add_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   InodeNodes& inode = inodes_.at(nodes_.at(node).inode_number);
   if (inode.open_count > 0 && inode.opened_node != node) return {ESTALE};
@@ -157,37 +158,38 @@ Status NodeTable::add_open(NodeId node) {
   return {};
 }
 
-void NodeTable::remove_open(NodeId node) {
+void NodeTable::remove_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end()) --inodes_.at(entry->second.inode_number).open_count;
 }
 
-NodeId NodeTable::find_file_node(uint64_t inode_number) const {
+KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
   const std::lock_guard lock(mutex_);
   const auto entry = inodes_.find(inode_number);
   return entry == inodes_.end() ? 0 : select_file_node(entry->second);
 }
 
-NodeId NodeTable::select_file_node(const InodeNodes& inode) {
+KernelNodeId NodeTable::select_file_node(const InodeNodes& inode) {
   if (inode.nodes.empty()) return 0;
   return inode.opened_node != 0 ? inode.opened_node : inode.nodes.front();
 }
 
-NodeId NodeTable::select_directory_node(const InodeNodes& inode, const EntryName& name,
-                                        uint64_t version) const {
+KernelNodeId NodeTable::select_directory_node(const InodeNodes& inode, const EntryName& name,
+                                              uint64_t version) const {
   const auto named = names_.find(name);
   if (named != names_.end() && absl::c_linear_search(inode.nodes, named->second))
     return named->second;
   // The kernel needs no further lock to move a dentry within its parent.
-  const auto sibling = std::find_if(inode.nodes.rbegin(), inode.nodes.rend(), [&](NodeId node) {
-    const Node& candidate = nodes_.at(node);
-    return candidate.name.parent == name.parent && candidate.name_version <= version;
-  });
+  const auto sibling =
+      std::find_if(inode.nodes.rbegin(), inode.nodes.rend(), [&](KernelNodeId node) {
+        const Node& candidate = nodes_.at(node);
+        return candidate.name.parent == name.parent && candidate.name_version <= version;
+      });
   return sibling == inode.nodes.rend() ? 0 : *sibling;
 }
 
-bool NodeTable::conflicts_with_source(const InodeNodes& inode, NodeId node,
+bool NodeTable::conflicts_with_source(const InodeNodes& inode, KernelNodeId node,
                                       const Attributes& attributes, const Lookup& previous) {
   // The kernel would treat a directory that is renamed onto another of its nodes as removed.
   if (S_ISDIR(attributes.mode)) return absl::c_linear_search(inode.nodes, previous.node);
@@ -196,8 +198,8 @@ bool NodeTable::conflicts_with_source(const InodeNodes& inode, NodeId node,
   return node == previous.node && !is_hard_link;
 }
 
-NodeId NodeTable::create_node(InodeNodes& inode, const Attributes& attributes) {
-  const NodeId node = next_node_++;
+KernelNodeId NodeTable::create_node(InodeNodes& inode, const Attributes& attributes) {
+  const KernelNodeId node = next_node_++;
   nodes_[node].inode_number = attributes.inode_number;
   inode.nodes.push_back(node);
   // The kernel opens these without a request.
@@ -207,10 +209,11 @@ NodeId NodeTable::create_node(InodeNodes& inode, const Attributes& attributes) {
 }
 
 // Refuses a move below `node` itself, which fails with ELOOP, and below a superseded node.
-bool NodeTable::can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const {
+bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
+                                   uint64_t version) const {
   const Node& moved = nodes_.at(node);
   if (moved.name.parent == 0 || moved.name_version > version) return false;
-  NodeId ancestor = new_parent;
+  KernelNodeId ancestor = new_parent;
   for (int depth = 0; depth < kMaxMoveDepth && ancestor != kRootNode; ++depth) {
     const auto entry = nodes_.find(ancestor);
     if (ancestor == node || entry == nodes_.end() ||
@@ -222,16 +225,18 @@ bool NodeTable::can_move_directory(NodeId node, NodeId new_parent, uint64_t vers
   return ancestor == kRootNode;
 }
 
-std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId descendant) const {
+std::optional<CachedAncestor> NodeTable::find_ancestor(KernelNodeId ancestor,
+                                                       KernelNodeId descendant) const {
   if (ancestor == 0) return std::nullopt;
   // A breadth-first search, because a node has two possible parents after an unconfirmed move.
-  std::deque<std::pair<NodeId, int>> queue = {{descendant, 0}};
-  absl::flat_hash_set<NodeId> visited;
+  std::deque<std::pair<KernelNodeId, int>> queue = {{descendant, 0}};
+  absl::flat_hash_set<KernelNodeId> visited;
   for (; !queue.empty(); queue.pop_front()) {
     const auto [node, distance] = queue.front();
     const auto entry = nodes_.find(node);
     if (entry == nodes_.end() || !visited.insert(node).second) continue;
-    for (const NodeId parent : {entry->second.last_parent, entry->second.unconfirmed_parent}) {
+    for (const KernelNodeId parent :
+         {entry->second.last_parent, entry->second.unconfirmed_parent}) {
       if (parent == ancestor) return CachedAncestor{ancestor, descendant, distance + 1};
       if (parent != 0) queue.emplace_back(parent, distance + 1);
     }
@@ -239,7 +244,7 @@ std::optional<CachedAncestor> NodeTable::find_ancestor(NodeId ancestor, NodeId d
   return std::nullopt;
 }
 
-void NodeTable::confirm_move(ThreadLookups& lookups, NodeId node) {
+void NodeTable::confirm_move(ThreadLookups& lookups, KernelNodeId node) {
   if (!lookups.unconfirmed_move) return;
   // A later request than the next one may reach the node through a descriptor.
   if (std::exchange(lookups.unconfirmed_move->node, 0) != node || !nodes_.contains(node)) return;
@@ -247,7 +252,7 @@ void NodeTable::confirm_move(ThreadLookups& lookups, NodeId node) {
   lookups.unconfirmed_move.reset();
 }
 
-void NodeTable::set_name(NodeId node, const EntryName& name) {
+void NodeTable::set_name(KernelNodeId node, const EntryName& name) {
   Node& renamed = nodes_.at(node);
   if (renamed.name != name) {
     const auto old = names_.find(renamed.name);
@@ -261,7 +266,7 @@ void NodeTable::set_name(NodeId node, const EntryName& name) {
   renamed.unconfirmed_parent = 0;
 }
 
-NodeId NodeTable::erase_name(const EntryName& name) {
+KernelNodeId NodeTable::erase_name(const EntryName& name) {
   const auto entry = names_.extract(name);
   return entry ? entry.mapped() : 0;
 }

@@ -22,11 +22,11 @@
 
 namespace canopy::fuse {
 
-using NodeId = uint64_t;
-constexpr NodeId kRootNode = 1;
+using KernelNodeId = uint64_t;
+constexpr KernelNodeId kRootNode = 1;
 
 struct EntryName {
-  NodeId parent = 0;  // 0 if unknown.
+  KernelNodeId parent = 0;  // 0 if unknown.
   std::string name;
 
   bool operator==(const EntryName&) const = default;
@@ -46,8 +46,8 @@ struct LookupContext {
 
 // A directory whose dentry is `distance` levels above that of `descendant`.
 struct CachedAncestor {
-  NodeId node = 0;
-  NodeId descendant = 0;
+  KernelNodeId node = 0;
+  KernelNodeId descendant = 0;
   int distance = 0;
 };
 
@@ -59,63 +59,63 @@ class NodeTable {
   // Increases whenever a node is given a name.
   uint64_t get_version() const { return version_; }
   // Returns 0 for a node without references.
-  uint64_t get_inode_number(NodeId node) const;
+  uint64_t get_inode_number(KernelNodeId node) const;
 
   // Call for each request that `thread` waits for, before the other functions.
   void begin_lookup(pid_t thread, const EntryName& name);
   // For a getattr within the system call of the thread's previous one.
-  void begin_permission_check(pid_t thread, NodeId node);
-  void begin_other_request(pid_t thread, NodeId node);
+  void begin_permission_check(pid_t thread, KernelNodeId node);
+  void begin_other_request(pid_t thread, KernelNodeId node);
 
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
-  NodeId add_reference(const LookupContext& context, const EntryName& name,
-                       const Attributes& attributes);
-  void remove_references(NodeId node, uint64_t count);
+  KernelNodeId add_reference(const LookupContext& context, const EntryName& name,
+                             const Attributes& attributes);
+  void remove_references(KernelNodeId node, uint64_t count);
   // Call after a rename on this mount, which moves the kernel's dentries.
   void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
   // If the last two lookups of `thread` belong to a rename: whether the node of one is above the
   // parent of the other.
   std::optional<CachedAncestor> find_rename_ancestor(pid_t thread) const;
   // Makes the next lookup of this directory yield a new node.
-  void supersede_node(NodeId node);
+  void supersede_node(KernelNodeId node);
 
   // The nodes below one of which the dentry of a directory is; 0 stands for none.
-  std::array<NodeId, 2> list_possible_parents(NodeId directory) const;
+  std::array<KernelNodeId, 2> list_possible_parents(KernelNodeId directory) const;
   // The node that was last given `name`, or 0.
-  NodeId find_named_node(const EntryName& name) const;
+  KernelNodeId find_named_node(const EntryName& name) const;
 
   // See ReportedPermissions. Both ignore nodes without references.
-  void report_permissions(pid_t thread, NodeId node, const InodePermissions& permissions);
+  void report_permissions(pid_t thread, KernelNodeId node, const InodePermissions& permissions);
   std::vector<InodePermissions> list_checked_permissions(pid_t thread,
-                                                         std::span<const NodeId> nodes) const;
+                                                         std::span<const KernelNodeId> nodes) const;
 
   // All opens of a regular file share one page cache. So this fails with ESTALE if the file is open
   // through another node; the kernel then repeats its lookup, which yields that node.
-  Status add_open(NodeId node);
-  void remove_open(NodeId node);
+  Status add_open(KernelNodeId node);
+  void remove_open(KernelNodeId node);
   // The node that has the page cache of a regular file. Returns 0 for an inode without references.
-  NodeId find_file_node(uint64_t inode_number) const;
+  KernelNodeId find_file_node(uint64_t inode_number) const;
 
  private:
   struct Node {
     uint64_t inode_number = 0;
     EntryName name;  // For a directory, the location of its dentry.
     uint64_t reference_count = 0;
-    NodeId last_parent = 0;         // Outlives `name`, like the parent of an invalidated dentry.
-    NodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
+    KernelNodeId last_parent = 0;  // Outlives `name`, like the parent of an invalidated dentry.
+    KernelNodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
   };
 
   struct InodeNodes {
-    absl::InlinedVector<NodeId, 1> nodes;  // Oldest first.
-    NodeId opened_node = 0;                // The last one that was opened.
+    absl::InlinedVector<KernelNodeId, 1> nodes;  // Oldest first.
+    KernelNodeId opened_node = 0;                // The last one that was opened.
     uint64_t open_count = 0;
   };
 
   struct Lookup {
     EntryName name;
-    NodeId node = 0;
+    KernelNodeId node = 0;
     int64_t ctime_ns = 0;
   };
 
@@ -131,26 +131,26 @@ class NodeTable {
   };
 
   // These require `mutex_`. The selections return 0 if the inode needs a new node.
-  static NodeId select_file_node(const InodeNodes& inode);
-  NodeId select_directory_node(const InodeNodes& inode, const EntryName& name,
-                               uint64_t version) const;
+  static KernelNodeId select_file_node(const InodeNodes& inode);
+  KernelNodeId select_directory_node(const InodeNodes& inode, const EntryName& name,
+                                     uint64_t version) const;
   // Whether answering with `node` would break a rename whose source is `previous`.
-  static bool conflicts_with_source(const InodeNodes& inode, NodeId node,
+  static bool conflicts_with_source(const InodeNodes& inode, KernelNodeId node,
                                     const Attributes& attributes, const Lookup& previous);
-  NodeId create_node(InodeNodes& inode, const Attributes& attributes);
-  bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
-  std::optional<CachedAncestor> find_ancestor(NodeId ancestor, NodeId descendant) const;
-  void confirm_move(ThreadLookups& lookups, NodeId node);
-  void set_name(NodeId node, const EntryName& name);
-  NodeId erase_name(const EntryName& name);
+  KernelNodeId create_node(InodeNodes& inode, const Attributes& attributes);
+  bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version) const;
+  std::optional<CachedAncestor> find_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
+  void confirm_move(ThreadLookups& lookups, KernelNodeId node);
+  void set_name(KernelNodeId node, const EntryName& name);
+  KernelNodeId erase_name(const EntryName& name);
   void remove_ended_threads();
 
   mutable std::mutex mutex_;
   std::atomic<uint64_t> version_ = 0;
-  NodeId next_node_ = kRootNode + 1;
-  absl::flat_hash_map<NodeId, Node> nodes_;
+  KernelNodeId next_node_ = kRootNode + 1;
+  absl::flat_hash_map<KernelNodeId, Node> nodes_;
   absl::flat_hash_map<uint64_t, InodeNodes> inodes_;
-  absl::flat_hash_map<EntryName, NodeId> names_;  // The last node that was given each name.
+  absl::flat_hash_map<EntryName, KernelNodeId> names_;  // The last node that was given each name.
   absl::flat_hash_map<pid_t, ThreadLookups> threads_;
   size_t thread_cleanup_size_ = 0;
 };

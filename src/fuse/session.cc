@@ -4,7 +4,7 @@ namespace canopy::fuse {
 namespace {
 
 // Synchronized clocks agree with each other more closely than a renewal can measure.
-constexpr Nanoseconds kMaxClockError = 10 * kMillisecond;
+constexpr Nanoseconds kMaxClockErrorNs = 10 * kMillisecond;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ Status Session::renew_session(Caller& caller) {
   // The cluster read its clock during the request. The offset changes as little as that permits.
   const Nanoseconds min_offset_ns = status_.time_ns - clock_.get_wall_ns();
   const Nanoseconds max_offset_ns = min_offset_ns + clock_.get_monotonic_ns() - sent_ns;
-  const bool is_clock_right = min_offset_ns < kMaxClockError && max_offset_ns > -kMaxClockError;
+  const bool is_clock_right = min_offset_ns < kMaxClockErrorNs && max_offset_ns > -kMaxClockErrorNs;
   clock_offset_ns_ =
       is_clock_right ? 0 : std::clamp(clock_offset_ns_.load(), min_offset_ns, max_offset_ns);
   lease_end_ns_ = sent_ns + timeout_ns_ / 2;

@@ -28,14 +28,14 @@ class ByteQueue {
   // Valid until the next non-const call.
   std::string_view get_bytes() const { return {data_.get() + begin_, get_size()}; }
 
-  // Returns at least `size` writable bytes after the end. `commit` appends a prefix of them.
-  std::span<char> reserve(size_t size) {
+  // Returns at least `size` writable bytes after the end. `commit_bytes` appends a prefix of them.
+  std::span<char> reserve_bytes(size_t size) {
     if (capacity_ - end_ < size) reallocate(size);
     return {data_.get() + end_, capacity_ - end_};
   }
-  void commit(size_t size) { end_ += size; }
+  void commit_bytes(size_t size) { end_ += size; }
   void append(std::string_view bytes) {
-    commit(bytes.copy(reserve(bytes.size()).data(), bytes.size()));
+    commit_bytes(bytes.copy(reserve_bytes(bytes.size()).data(), bytes.size()));
   }
 
   // Removes the first `size` bytes.

@@ -100,8 +100,8 @@ bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     record_count_ = 0;
   }
-  output.reserve(plaintext.size() +
-                 (plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1) * kRecordOverheadSize);
+  output.reserve_bytes(plaintext.size() +
+                       (plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1) * kRecordOverheadSize);
   size_t size = 0;
   const bool is_written = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1;
   record_count_ += bio_buffers.write_count;
@@ -114,10 +114,10 @@ void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext
   // Without read-ahead, libssl holds at most one record, so no call is needed to find the end.
   for (size_t pending_size = 0; pending_size + bio_buffers.input.size() > 0;
        pending_size = SSL_pending(ssl_.get())) {
-    const std::span<char> buffer = plaintext.reserve(pending_size + bio_buffers.input.size());
+    const std::span<char> buffer = plaintext.reserve_bytes(pending_size + bio_buffers.input.size());
     size_t size = 0;
     if (SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size) == 1) {
-      plaintext.commit(size);
+      plaintext.commit_bytes(size);
     } else if (!SSL_want_read(ssl_.get())) {
       throw_error();
     }

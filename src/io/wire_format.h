@@ -51,9 +51,9 @@ using ControlFrame = NumberedVariant<Alternative<0, Hello>, Alternative<1, Close
 
 inline void append_frame(ByteQueue& output, std::string_view body, FrameHeader flags = 0) {
   const FrameHeader header = static_cast<FrameHeader>(body.size()) | flags;
-  char* frame = output.reserve(sizeof header + body.size()).data();
+  char* frame = output.reserve_bytes(sizeof header + body.size()).data();
   std::memcpy(frame, &header, sizeof header);
-  output.commit(sizeof header + body.copy(frame + sizeof header, body.size()));
+  output.commit_bytes(sizeof header + body.copy(frame + sizeof header, body.size()));
 }
 
 struct Frame {

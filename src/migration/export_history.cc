@@ -23,17 +23,17 @@ ExportHistory::ExportHistory(ShardContext& context) : context_(context) {
                                  });
 }
 
-void ExportHistory::add_export(Export job, ExportState state) {
+void ExportHistory::add_export(Export migration, ExportState state) {
   if (exports_.size() == kCapacity) {
     exports_.pop_front();
     context_.store.erase_record(Table::kAdministration,
                                 make_history_key(next_sequence_ - kCapacity));
   }
-  job.state = state;
-  job.finished_ns = context_.clock.get_wall_ns();
+  migration.state = state;
+  migration.finished_ns = context_.clock.get_wall_ns();
   context_.store.put_record(Table::kAdministration, make_history_key(next_sequence_++),
-                            encode(job));
-  exports_.push_back(std::move(job));
+                            encode(migration));
+  exports_.push_back(std::move(migration));
 }
 
 }  // namespace canopy

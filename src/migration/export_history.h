@@ -13,7 +13,7 @@ class ExportHistory {
 
   explicit ExportHistory(ShardContext& context);
 
-  void add_export(Export job, ExportState state);
+  void add_export(Export migration, ExportState state);
   // Oldest first.
   const std::deque<Export>& get_exports() const { return exports_; }
 

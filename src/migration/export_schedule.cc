@@ -21,11 +21,11 @@ struct ExportLimits {
 
 // Requests queue behind the handoffs in flight. During an export by heat they queue at the exporter
 // anyway, and the queue grows until the export ends. See journal/handoff-pipeline.md.
-ExportLimits get_limits(const Export& job, uint64_t hot_handoff_count) {
-  if (is_hot_move(job.reason))
+ExportLimits get_limits(const Export& migration, uint64_t hot_handoff_count) {
+  if (is_hot_move(migration.reason))
     return {16, 4, hot_handoff_count <= kMaxPriorityHandoffCount ? 16U : 2U};
-  if (is_background_move(job.reason)) return {0.125, 0.125, 2};
-  if (job.record_count >= kLongExportRecordCount) return {0.5, 0.5, 2};
+  if (is_background_move(migration.reason)) return {0.125, 0.125, 2};
+  if (migration.record_count >= kLongExportRecordCount) return {0.5, 0.5, 2};
   return {1, 1, 2};
 }
 
@@ -37,10 +37,10 @@ struct ExportOrder {
 ExportOrder sort_exports(const StateStore& state, std::span<const Export> exports) {
   std::vector<std::pair<uint64_t, size_t>> hot_exports;  // Remaining records, index.
   for (size_t index = 0; index < exports.size(); ++index) {
-    const Export& job = exports[index];
-    if (!is_hot_move(job.reason)) continue;
-    hot_exports.emplace_back(state.skip_entries(job.cursor, job.range.end, UINT64_MAX).record_count,
-                             index);
+    const Export& migration = exports[index];
+    if (!is_hot_move(migration.reason)) continue;
+    hot_exports.emplace_back(
+        state.skip_entries(migration.cursor, migration.range.end, UINT64_MAX).record_count, index);
   }
   absl::c_sort(hot_exports);
   ExportOrder order;

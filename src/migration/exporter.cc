@@ -44,10 +44,11 @@ Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
 void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason reason,
                             uint64_t move_id) {
   const auto owned_part = transport_.ownership.find_owned_part(range.begin, range.end);
-  const bool is_running = std::any_of(exports_.begin(), exports_.end(), [&](const Export& job) {
-    return job.range == range && job.importer == importer &&
-           (!owned_part || job.cursor <= owned_part->range.begin);
-  });
+  const bool is_running =
+      std::any_of(exports_.begin(), exports_.end(), [&](const Export& migration) {
+        return migration.range == range && migration.importer == importer &&
+               (!owned_part || migration.cursor <= owned_part->range.begin);
+      });
   if (is_running) return;
   stop_exports(range, ExportState::kReplaced);
   if (importer == context_.shard || !owned_part) return;
@@ -56,9 +57,9 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
 }
 
 void Exporter::cancel_exports_to(ShardId importer) {
-  for (const Export& job : std::vector(exports_)) {
-    if (job.importer == importer && job.cursor < job.range.end)
-      stop_exports({job.cursor, job.range.end}, ExportState::kReplaced);
+  for (const Export& migration : std::vector(exports_)) {
+    if (migration.importer == importer && migration.cursor < migration.range.end)
+      stop_exports({migration.cursor, migration.range.end}, ExportState::kReplaced);
   }
 }
 
@@ -78,7 +79,8 @@ bool Exporter::send_handoffs() {
     has_more_work = true;
     break;
   }
-  std::erase_if(exports_, [](const Export& job) { return job.state == ExportState::kFinished; });
+  std::erase_if(exports_,
+                [](const Export& migration) { return migration.state == ExportState::kFinished; });
   if (exports_.empty()) update_retry_index();
   return has_more_work;
 }
@@ -89,102 +91,107 @@ bool Exporter::has_reached_limit(const ScheduledExport& scheduled, const TurnUsa
 }
 
 void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage) {
-  Export& job = exports_[scheduled.index];
+  Export& migration = exports_[scheduled.index];
   const auto get_window_usage = [&] {
-    return transport_.channels.get_unacknowledged_bytes(job.importer);
+    return transport_.channels.get_unacknowledged_bytes(migration.importer);
   };
   const auto may_send = [&] {
     return !has_reached_limit(scheduled, usage) && get_window_usage() <= scheduled.window_bytes;
   };
   if (!may_send()) return;
-  while (const auto owned_part = transport_.ownership.find_owned_part(job.cursor, job.range.end)) {
+  while (const auto owned_part =
+             transport_.ownership.find_owned_part(migration.cursor, migration.range.end)) {
     if (!may_send()) return;
     const size_t previous_bytes = get_window_usage();
-    usage.record_count += kHandoffOverheadRecordCount + send_next_message(job, *owned_part);
+    usage.record_count += kHandoffOverheadRecordCount + send_next_message(migration, *owned_part);
     usage.byte_count += get_window_usage() - previous_bytes;
   }
-  finish_export(job);
+  finish_export(migration);
 }
 
 std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {
   std::vector<Export> stopped_exports;
-  for (Export& job : std::exchange(exports_, {})) {
-    if (job.cursor < job.range.end && !range.overlaps({job.cursor, job.range.end})) {
-      exports_.push_back(std::move(job));
+  for (Export& migration : std::exchange(exports_, {})) {
+    if (migration.cursor < migration.range.end &&
+        !range.overlaps_range({migration.cursor, migration.range.end})) {
+      exports_.push_back(std::move(migration));
       continue;
     }
     mark_trace_point("migration.cancelled");
-    context_.store.erase_record(Table::kExport, job.range.end);
-    announce_export(job);
-    history_.add_export(job, job.cursor == job.range.end ? ExportState::kFinished : state);
-    if (job.cursor == job.range.end) continue;
+    context_.store.erase_record(Table::kExport, migration.range.end);
+    announce_export(migration);
+    history_.add_export(migration,
+                        migration.cursor == migration.range.end ? ExportState::kFinished : state);
+    if (migration.cursor == migration.range.end) continue;
     stopped_exports.push_back(get_history().back());
-    if (range.end < job.range.end) {
-      add_export({{range.end, job.range.end},
+    if (range.end < migration.range.end) {
+      add_export({{range.end, migration.range.end},
                   range.end,
-                  job.importer,
-                  job.reason,
+                  migration.importer,
+                  migration.reason,
                   0,
-                  job.started_ns,
+                  migration.started_ns,
                   0,
-                  job.move_id});
+                  migration.move_id});
     }
-    if (job.cursor < range.begin) {
-      job.range.end = range.begin;
-      job.record_count = 0;
-      add_export(std::move(job));
+    if (migration.cursor < range.begin) {
+      migration.range.end = range.begin;
+      migration.record_count = 0;
+      add_export(std::move(migration));
     }
   }
   if (exports_.empty()) update_retry_index();
   return stopped_exports;
 }
 
-void Exporter::add_export(Export job) {
-  log_export(job);
-  unindexed_exports_.insert(job.range.end);
-  exports_.push_back(std::move(job));
+void Exporter::add_export(Export migration) {
+  log_export(migration);
+  unindexed_exports_.insert(migration.range.end);
+  exports_.push_back(std::move(migration));
 }
 
-void Exporter::log_export(const Export& job) {
-  context_.store.put_record(Table::kExport, job.range.end, encode(job));
+void Exporter::log_export(const Export& migration) {
+  context_.store.put_record(Table::kExport, migration.range.end, encode(migration));
 }
 
-uint64_t Exporter::send_next_message(Export& job, RangeRow owned_part) {
+uint64_t Exporter::send_next_message(Export& migration, RangeRow owned_part) {
   const size_t record_limit = kRetryRecordFactor * settings_.handoff_record_count;
-  if (!retries_.limit_range(owned_part.range, record_limit)) return send_handoff(job, owned_part);
+  if (!retries_.limit_range(owned_part.range, record_limit))
+    return send_handoff(migration, owned_part);
   mark_trace_point("migration.copied_retry_records");
   bool has_more = false;
   const RetryRecordCopy copy{retries_.copy_records(owned_part.range.begin, record_limit, has_more)};
-  if (!copy.records.empty()) transport_.channels.send_message(job.importer, copy);
-  return has_more ? settings_.handoff_record_count : send_handoff(job, owned_part);
+  if (!copy.records.empty()) transport_.channels.send_message(migration.importer, copy);
+  return has_more ? settings_.handoff_record_count : send_handoff(migration, owned_part);
 }
 
-uint64_t Exporter::send_handoff(Export& job, const RangeRow& owned_part) {
+uint64_t Exporter::send_handoff(Export& migration, const RangeRow& owned_part) {
   mark_trace_point("migration.exported");
   const auto add_sharers = [&](const KeyRange& range) {
-    if (!is_background_move(job.reason)) retain_ancestor_grants(range);
+    if (!is_background_move(migration.reason)) retain_ancestor_grants(range);
   };
   Slice slice =
       extract_slice(context_.store, owned_part.range,
                     {settings_.handoff_record_count, settings_.handoff_table_bytes}, add_sharers);
-  CHECK_INVARIANT(job.cursor <= slice.range.begin && slice.range.end <= job.range.end,
+  CHECK_INVARIANT(migration.cursor <= slice.range.begin && slice.range.end <= migration.range.end,
                   "the handoff [{}, {}) is outside the export [{}, {})",
                   format_key(slice.range.begin), format_key(slice.range.end),
-                  format_key(job.cursor), format_key(job.range.end));
-  const RangeRow row{slice.range, {job.importer, owned_part.ownership.generation + 1}};
+                  format_key(migration.cursor), format_key(migration.range.end));
+  const RangeRow row{slice.range, {migration.importer, owned_part.ownership.generation + 1}};
   transport_.channels.send_message(
-      job.importer,
-      Handoff{row, job.reason, slice.record_count, slice.records, std::move(slice.directory_times),
-              retries_.export_records(row.range), transport_.clocks.get_retry_watermark_ms(),
-              transport_.clocks.get_allocated_inode_count(), take_evictions_(job.importer)});
+      migration.importer,
+      Handoff{row, migration.reason, slice.record_count, slice.records,
+              std::move(slice.directory_times), retries_.export_records(row.range),
+              transport_.clocks.get_retry_watermark_ms(),
+              transport_.clocks.get_allocated_inode_count(), take_evictions_(migration.importer)});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
   changes_.record_export();
   scheduler_.notify_export(row.range);
 
-  job.cursor = row.range.end;
-  job.record_count += slice.record_count;
-  log_export(job);
+  migration.cursor = row.range.end;
+  migration.record_count += slice.record_count;
+  log_export(migration);
   context_.counters.exported_record_count += slice.record_count;
   return slice.record_count;
 }
@@ -240,24 +247,26 @@ void Exporter::erase_unused_directory_times(const KeyRange& exported) {
   }
 }
 
-void Exporter::finish_export(Export& job) {
+void Exporter::finish_export(Export& migration) {
   mark_trace_point("migration.finished");
-  job.state = ExportState::kFinished;
-  context_.store.erase_record(Table::kExport, job.range.end);
-  announce_export(job);
+  migration.state = ExportState::kFinished;
+  context_.store.erase_record(Table::kExport, migration.range.end);
+  announce_export(migration);
   ++context_.counters.export_count;
-  history_.add_export(job, job.state);
+  history_.add_export(migration, migration.state);
 }
 
-void Exporter::announce_export(const Export& job) {
-  transport_.gossip.announce_range(job.range);
-  if (job.reason == MoveReason::kBurst) transport_.urgent_hints.announce_range(job.range);
+void Exporter::announce_export(const Export& migration) {
+  transport_.gossip.announce_range(migration.range);
+  if (migration.reason == MoveReason::kBurst)
+    transport_.urgent_hints.announce_range(migration.range);
 }
 
 void Exporter::update_retry_index() {
   std::vector<KeyRange> ranges;
   ranges.reserve(exports_.size());
-  for (const Export& job : exports_) ranges.push_back({job.cursor, job.range.end});
+  for (const Export& migration : exports_)
+    ranges.push_back({migration.cursor, migration.range.end});
   retries_.index_ranges(std::move(ranges));
   unindexed_exports_.clear();
 }

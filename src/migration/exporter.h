@@ -50,20 +50,20 @@ class Exporter {
     uint64_t byte_count = 0;
   };
 
-  void add_export(Export job);
-  void log_export(const Export& job);
+  void add_export(Export migration);
+  void log_export(const Export& migration);
   void advance_export(const ScheduledExport& scheduled, TurnUsage& usage);
   bool has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const;
   // Sends a handoff of a prefix of `owned_part`, or retry records that have to precede it. Returns
   // the number of records sent.
-  uint64_t send_next_message(Export& job, RangeRow owned_part);
-  uint64_t send_handoff(Export& job, const RangeRow& owned_part);
+  uint64_t send_next_message(Export& migration, RangeRow owned_part);
+  uint64_t send_handoff(Export& migration, const RangeRow& owned_part);
   // The first records within `range` of the directories that enclose `boundary`.
   std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
   void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
-  void finish_export(Export& job);
-  void announce_export(const Export& job);
+  void finish_export(Export& migration);
+  void announce_export(const Export& migration);
   void update_retry_index();
 
   ShardTransport& transport_;

@@ -52,7 +52,7 @@ void read_transaction(Decoder& decoder, Transaction& transaction) {
   transaction.forward_count = progress.forward_count;
   transaction.needs_range_hints = progress.needs_range_hints;
   transaction.is_registered = progress.is_registered;
-  transaction.has_travelled = progress.has_visited_other_shard;
+  transaction.is_distributed = progress.has_visited_other_shard;
   transaction.failed_read_count = progress.failed_read_count;
   transaction.revocation_timeout_count = progress.revocation_timeout_count;
   for (const HeldLock& lock : progress.locks) {

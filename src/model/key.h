@@ -38,7 +38,9 @@ struct KeyRange {
   std::string end;
 
   bool contains(std::string_view key) const { return begin <= key && key < end; }
-  bool overlaps(const KeyRange& other) const { return begin < other.end && other.begin < end; }
+  bool overlaps_range(const KeyRange& other) const {
+    return begin < other.end && other.begin < end;
+  }
   bool operator==(const KeyRange&) const = default;
 };
 CANOPY_FIELDS(KeyRange, begin, end)

@@ -35,7 +35,7 @@ class PathCache {
     ReadStamp stamp;
     Node directory;
 
-    bool matches(const PathKey& key) const {
+    bool has_key(const PathKey& key) const {
       return path == key.path && base == key.base && user == key.user &&
              root_inode_number == key.root_inode_number;
     }

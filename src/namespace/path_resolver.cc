@@ -97,7 +97,7 @@ Result<PathResolver::Resolution> PathResolver::resolve_directory(const PathKey& 
                                                                  int prefix_count) {
   const uint64_t hash = key.compute_hash();
   const Resolution& cached = cache_.find_entry(hash);
-  if (cached && cached->matches(key) && execution_.reuse_reads(cached->stamp)) {
+  if (cached && cached->has_key(key) && execution_.reuse_reads(cached->stamp)) {
     symlink_count_ = cached->symlink_count;
     return cached;
   }

@@ -39,7 +39,7 @@ class Backup : public ReplicaRole {
   ServerId primary_;
   uint32_t& unserved_epoch_count_;
 
-  Nanoseconds heard_ns_;  // On the DetectorClock.
+  Nanoseconds last_heard_ns_;  // On the DetectorClock.
   bool is_disconnected_ = false;
   bool suspects_primary_ = false;
 

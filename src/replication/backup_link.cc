@@ -9,18 +9,20 @@
 namespace canopy {
 
 BackupLink::BackupLink(ReplicaContext& context, ServerId backup)
-    : context_(context), backup_(backup), heard_ns_(context.process.detector_clock.read_ns()) {}
+    : context_(context),
+      backup_(backup),
+      last_heard_ns_(context.process.detector_clock.read_ns()) {}
 
 bool BackupLink::is_ready() const {
   const ReplicationSettings& settings = context_.process.settings;
   const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
   return can_confirm() && current_since_ns_ &&
          now_ns - *current_since_ns_ >= settings.handover_delay_ns &&
-         now_ns - heard_ns_ < settings.failure_timeout_ns / 2;
+         now_ns - last_heard_ns_ < settings.failure_timeout_ns / 2;
 }
 
 void BackupLink::record_reply() {
-  heard_ns_ = context_.process.detector_clock.read_ns();
+  last_heard_ns_ = context_.process.detector_clock.read_ns();
   is_connected_ = true;
 }
 

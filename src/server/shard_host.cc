@@ -12,8 +12,8 @@
 namespace canopy {
 
 // What exists for one epoch of service.
-struct ShardHost::Execution {
-  Execution(const HostContext& context, ShardId shard_id, Replica& replica)
+struct ShardHost::PrimaryState {
+  PrimaryState(const HostContext& context, ShardId shard_id, Replica& replica)
       : store(replica.get_state()),
         output(context.process.clock, context.process.network, context.router,
                context.commit_latency),
@@ -49,41 +49,41 @@ bool ShardHost::is_primary_with_majority() const {
 uint64_t ShardHost::get_pending_bytes() const {
   return replica_.find_primary()->get_uncommitted_bytes() +
          replica_.find_primary()->get_held_reads().get_byte_count() +
-         execution_->output.get_held_bytes();
+         primary_state_->output.get_held_bytes();
 }
 
 // A shard without a majority refuses requests instead, so that the server stays reachable.
 bool ShardHost::is_overloaded() const {
-  return execution_ && is_primary_with_majority() &&
+  return primary_state_ && is_primary_with_majority() &&
          (get_pending_bytes() > context_.settings.max_pending_bytes ||
           (is_executing_ && !held_inputs_.empty()));
 }
 
 // The log entry grows with the input itself, whatever the shard defers.
 bool ShardHost::is_entry_full() const {
-  return execution_->store.get_redo_size() >= 2 * context_.settings.work.turn_bytes;
+  return primary_state_->store.get_redo_size() >= 2 * context_.settings.work.turn_bytes;
 }
 
 size_t ShardHost::get_held_reply_count() const {
-  return execution_ ? execution_->output.get_held_reply_count() +
-                          replica_.find_primary()->get_held_reads().get_reply_count()
-                    : 0;
+  return primary_state_ ? primary_state_->output.get_held_reply_count() +
+                              replica_.find_primary()->get_held_reads().get_reply_count()
+                        : 0;
 }
 
 std::optional<ShardMetrics> ShardHost::get_metrics() const {
-  return execution_ ? std::optional(execution_->shard.get_metrics()) : std::nullopt;
+  return primary_state_ ? std::optional(primary_state_->shard.get_metrics()) : std::nullopt;
 }
 
 void ShardHost::execute_input(const ShardInput& input) {
   const ClientRoute route{input.sender.node, context_.settings.server};
   if (input.type == MessageType::kClientRequest) {
-    execution_->shard.handle_client_request(route, input.sender, input.payload);
+    primary_state_->shard.handle_client_request(route, input.sender, input.payload);
   } else if (input.type == MessageType::kAdminRequest) {
-    execution_->shard.handle_admin_request(route, input.payload);
+    primary_state_->shard.handle_admin_request(route, input.payload);
   } else if (input.type == MessageType::kSubscribeHints) {
-    execution_->shard.handle_hint_subscription(route, input.payload);
+    primary_state_->shard.handle_hint_subscription(route, input.payload);
   } else {
-    execution_->shard.handle_shard_messages(input.payload);
+    primary_state_->shard.handle_shard_messages(input.payload);
   }
 }
 
@@ -127,7 +127,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
       return kImmediateDeadline;
     }
     // A shard that only waits for its commits will run the input, so none of it expires.
-    if (!is_executing_ && execution_ && is_primary_with_majority()) return kNoDeadline;
+    if (!is_executing_ && primary_state_ && is_primary_with_majority()) return kNoDeadline;
     HeldInput& held = held_inputs_.front();
     if (!is_executing_ && held.deadline_ns > context_.process.clock.get_monotonic_ns()) {
       return held.deadline_ns;
@@ -151,43 +151,45 @@ Nanoseconds ShardHost::drain_held_inputs() {
 }
 
 void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) {
-  if (!execution_) return;
+  if (!primary_state_) return;
   if (context_.map.shards[shard_].is_frozen) return stop_execution();
-  execution_->shard.handle_cluster_map(context_.map);
-  for (const ShardId shard : new_epoch_shards) execution_->shard.handle_epoch_change(shard);
+  primary_state_->shard.handle_cluster_map(context_.map);
+  for (const ShardId shard : new_epoch_shards) primary_state_->shard.handle_epoch_change(shard);
 }
 
 void ShardHost::handle_disconnect(ServerId server) {
   replica_.handle_disconnect(server);
-  if (!execution_) return;
+  if (!primary_state_) return;
   for (ShardId shard = 0; shard < context_.map.shards.size(); ++shard) {
-    if (context_.map.shards[shard].primary == server) execution_->shard.handle_disconnect(shard);
+    if (context_.map.shards[shard].primary == server)
+      primary_state_->shard.handle_disconnect(shard);
   }
 }
 
 // As after a failover, everything that is unanswered is repeated at once.
 void ShardHost::handle_route_change(ServerId server) {
-  if (!execution_) return;
+  if (!primary_state_) return;
   for (ShardId shard = 0; shard < context_.map.shards.size(); ++shard) {
-    if (context_.map.shards[shard].primary == server) execution_->shard.handle_epoch_change(shard);
+    if (context_.map.shards[shard].primary == server)
+      primary_state_->shard.handle_epoch_change(shard);
   }
 }
 
 void ShardHost::start_execution() {
   mark_trace_point("server.start_shard");
-  execution_ = std::make_unique<Execution>(context_, shard_, replica_);
-  execution_->shard.handle_cluster_map(context_.map);
-  execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
+  primary_state_ = std::make_unique<PrimaryState>(context_, shard_, replica_);
+  primary_state_->shard.handle_cluster_map(context_.map);
+  primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
 }
 
 void ShardHost::stop_execution() {
   if (replica_.is_candidate() || replica_.find_primary() != nullptr) {
     for (HeldInput& held : held_inputs_) held.deadline_ns = kImmediateDeadline;
   }
-  if (!execution_ && !frozen_) return;
-  const Changes unlogged = (frozen_ ? frozen_->store : execution_->store).take_changes();
+  if (!primary_state_ && !frozen_) return;
+  const Changes unlogged = (frozen_ ? frozen_->store : primary_state_->store).take_changes();
   frozen_.reset();
-  execution_.reset();
+  primary_state_.reset();
   is_executing_ = false;
   if (unlogged.redo.empty()) return;
   mark_trace_point("server.undo_unfinished_turn");
@@ -196,32 +198,32 @@ void ShardHost::stop_execution() {
 
 Nanoseconds ShardHost::run_shard() {
   if (!is_executing_) return kNoDeadline;
-  execution_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
-  const Nanoseconds deadline_ns = execution_->shard.finish_turn();
-  max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, execution_->store.get_redo_size());
-  Changes changes = execution_->store.take_changes();
-  if (execution_->output.has_conflict()) {
+  primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
+  const Nanoseconds deadline_ns = primary_state_->shard.finish_turn();
+  max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, primary_state_->store.get_redo_size());
+  Changes changes = primary_state_->store.take_changes();
+  if (primary_state_->output.has_conflict()) {
     apply_undo(replica_.get_state(), std::exchange(changes, {}).undo);
   }
-  const OutputBarrier barrier =
-      replica_.find_primary()->append_turn(std::move(changes), execution_->output.has_turn_output(),
-                                           execution_->output.take_read_replies());
-  execution_->output.finish_turn(barrier);
-  if (const uint64_t work_bytes = execution_->shard.get_budget().get_finished_turn_bytes()) {
-    execution_->uncommitted_turns.emplace_back(barrier, work_bytes);
-    execution_->uncommitted_work_bytes += work_bytes;
+  const OutputBarrier barrier = replica_.find_primary()->append_turn(
+      std::move(changes), primary_state_->output.has_turn_output(),
+      primary_state_->output.take_read_replies());
+  primary_state_->output.finish_turn(barrier);
+  if (const uint64_t work_bytes = primary_state_->shard.get_budget().get_finished_turn_bytes()) {
+    primary_state_->uncommitted_turns.emplace_back(barrier, work_bytes);
+    primary_state_->uncommitted_work_bytes += work_bytes;
   }
   return deadline_ns;
 }
 
 bool ShardHost::refill_budget(const Primary& primary) {
-  auto& turns = execution_->uncommitted_turns;
+  auto& turns = primary_state_->uncommitted_turns;
   for (; !turns.empty() && primary.has_passed(turns.front().first); turns.pop_front()) {
-    execution_->uncommitted_work_bytes -= turns.front().second;
+    primary_state_->uncommitted_work_bytes -= turns.front().second;
   }
-  TurnBudget& budget = execution_->shard.get_budget();
-  budget.set_uncommitted_bytes(execution_->uncommitted_work_bytes);
-  return !budget.is_spent() && execution_->shard.has_backlog();
+  TurnBudget& budget = primary_state_->shard.get_budget();
+  budget.set_uncommitted_bytes(primary_state_->uncommitted_work_bytes);
+  return !budget.is_spent() && primary_state_->shard.has_backlog();
 }
 
 void ShardHost::log_frozen_turn() {
@@ -251,7 +253,7 @@ Nanoseconds ShardHost::finish_turn() {
     return deadline_ns;
   }
 
-  if (!execution_) {
+  if (!primary_state_) {
     // The local clock alone could be wrong. A voter that gave this primary its majority answers.
     if (!context_.clock.has_sample() && list_voters(context_.map.shards[shard_]).size() > 1) {
       return deadline_ns;
@@ -260,12 +262,12 @@ Nanoseconds ShardHost::finish_turn() {
     is_executing_ = true;
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
   }
-  execution_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
-  execution_->output.release_messages(*primary);
+  primary_state_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
+  primary_state_->output.release_messages(*primary);
   const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
   const bool was_executing = std::exchange(
-      is_executing_, primary->has_majority() && !execution_->output.has_conflict() &&
+      is_executing_, primary->has_majority() && !primary_state_->output.has_conflict() &&
                          get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
   if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
   return is_executing_ && (!was_executing || has_runnable_backlog) ? kImmediateDeadline

@@ -54,7 +54,7 @@ class ShardHost {
   std::optional<ShardMetrics> get_metrics() const;
 
  private:
-  struct Execution;
+  struct PrimaryState;
   struct HeldInput {
     ShardInput input;  // Without its payload.
     std::string payload;
@@ -78,9 +78,9 @@ class ShardHost {
   HostContext context_;
   ShardId shard_;
   Replica replica_;
-  std::unique_ptr<Execution> execution_;
-  std::unique_ptr<FrozenShard> frozen_;  // Instead of `execution_`.
-  // False also while an Execution is suspended, because its output could only accumulate. Only
+  std::unique_ptr<PrimaryState> primary_state_;
+  std::unique_ptr<FrozenShard> frozen_;  // Instead of `primary_state_`.
+  // False also while an PrimaryState is suspended, because its output could only accumulate. Only
   // finish_turn sets it, so no suspension divides a turn.
   bool is_executing_ = false;
   std::deque<HeldInput> held_inputs_;

@@ -37,8 +37,8 @@ AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) cons
     return true;
   });
   status.highest_move_id = moves_.get_highest_id();
-  for (const Export& job : exporter_.get_history()) {
-    status.highest_move_id = std::max(status.highest_move_id, job.move_id);
+  for (const Export& migration : exporter_.get_history()) {
+    status.highest_move_id = std::max(status.highest_move_id, migration.move_id);
   }
   return status;
 }
@@ -56,10 +56,10 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
             "shard {} accepts no import: one of its servers is near its memory or disk limit",
             context_.shard)};
   }
-  for (const Export& job : exporter_.get_history()) {
-    if (job.state == ExportState::kCancelled && job.move_id != 0 &&
-        job.move_id == request.move_id) {
-      return ShardStatus{.exports = {job}};
+  for (const Export& migration : exporter_.get_history()) {
+    if (migration.state == ExportState::kCancelled && migration.move_id != 0 &&
+        migration.move_id == request.move_id) {
+      return ShardStatus{.exports = {migration}};
     }
   }
   if (const std::optional<ShardId> importer = moves_.find_later_importer(request)) {
@@ -132,7 +132,7 @@ AdminReply AdminService::execute_request(const CancelMoves& request) {
   if (!is_valid_range(request.range)) return make_range_error(request.range);
   ShardStatus status{.exports = exporter_.stop_exports(request.range, ExportState::kCancelled)};
   // Otherwise the balancer would start the same export again.
-  for (const Export& job : status.exports) balancer_.record_operator_move(job.range);
+  for (const Export& migration : status.exports) balancer_.record_operator_move(migration.range);
   return status;
 }
 
@@ -192,8 +192,8 @@ ShardStatus AdminService::describe_range(const KeyRange& range) const {
     if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
     return true;
   });
-  for (const Export& job : exporter_.get_exports()) {
-    if (job.range.overlaps(range)) status.exports.push_back(job);
+  for (const Export& migration : exporter_.get_exports()) {
+    if (migration.range.overlaps_range(range)) status.exports.push_back(migration);
   }
   return status;
 }

@@ -46,7 +46,7 @@ void TaskBatch::prefetch_paths() {
     footprint.other_path_hash.reset();
     if (is_link || request.operation == Operation::kRename) {
       footprint.other_path_hash = add_path(is_link ? request.location : request.destination);
-      if (transaction.has_travelled)
+      if (transaction.is_distributed)
         footprint.path_hash = *std::exchange(footprint.other_path_hash, {});
     }
   }
@@ -79,7 +79,7 @@ void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footpr
     append_predicted_step(footprint.removed_placement, get_final_name(request.location.path));
     table_keys_.push_back({Table::kDirectoryTime, footprint.removed_placement});
   }
-  if (footprint.other_path_hash || transaction.has_travelled) {
+  if (footprint.other_path_hash || transaction.is_distributed) {
     table_keys_.push_back({Table::kInode, footprint.key});
   }
   if (footprint.other_path_hash) add_other_slot(request, footprint);

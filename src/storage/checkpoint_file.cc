@@ -41,7 +41,8 @@ void CheckpointWriter::write_frame() {
   disk.add_completion(DiskQueue::kBackground, [count = pending_frame_count_] { --*count; });
 }
 
-StateStore load_checkpoint(const DataDirectory& directory, const CheckpointReference& checkpoint) {
+StateStore load_checkpoint(const StorageDirectory& directory,
+                           const CheckpointReference& checkpoint) {
   StateStore state;
   if (checkpoint.file_number == 0) return state;
   const std::string name = make_file_name(DataFileKind::kCheckpoint, checkpoint.file_number);

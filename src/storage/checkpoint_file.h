@@ -11,7 +11,7 @@ namespace canopy {
 // Writes one checkpoint on DiskQueue::kBackground, with a bounded number of frames in memory.
 class CheckpointWriter {
  public:
-  CheckpointWriter(const DataDirectory& directory, uint64_t file_number, LogPosition start)
+  CheckpointWriter(const StorageDirectory& directory, uint64_t file_number, LogPosition start)
       : directory_(directory), reference_{file_number, 0, start} {}
 
   // The file exists once `file_size` is positive.
@@ -22,7 +22,7 @@ class CheckpointWriter {
  private:
   void write_frame();
 
-  const DataDirectory& directory_;
+  const StorageDirectory& directory_;
   CheckpointReference reference_;
   StateScanner scanner_;
   DiskFrameBuilder frame_;
@@ -32,6 +32,7 @@ class CheckpointWriter {
 };
 
 // Thread-safe. Throws DamageError.
-StateStore load_checkpoint(const DataDirectory& directory, const CheckpointReference& checkpoint);
+StateStore load_checkpoint(const StorageDirectory& directory,
+                           const CheckpointReference& checkpoint);
 
 }  // namespace canopy

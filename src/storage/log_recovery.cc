@@ -15,7 +15,7 @@ struct ReplicaLoader {
       : scanned(replica),
         stored(replica.row.shard, replica.row.is_intact, replica.row.checkpoint) {}
 
-  void load_replica(const DataDirectory& directory, const LogLayout& layout) {
+  void load_replica(const StorageDirectory& directory, const LogLayout& layout) {
     const CatalogRow& row = scanned.row;
     try {
       recovered = {row.shard, row.is_intact, load_checkpoint(directory, row.checkpoint),
@@ -44,7 +44,7 @@ struct ReplicaLoader {
     }
   }
 
-  void replay_entries(const DataDirectory& directory, const LogLayout& layout) {
+  void replay_entries(const StorageDirectory& directory, const LogLayout& layout) {
     std::unique_ptr<DiskFrameReader> reader;
     const LogSegment* segment = nullptr;
     uint64_t next_index = scanned.first_index;
@@ -82,7 +82,7 @@ struct ReplicaLoader {
   std::string damage;
 };
 
-std::vector<ReplicaLoader> load_replicas(const DataDirectory& directory, const LogScan& scan) {
+std::vector<ReplicaLoader> load_replicas(const StorageDirectory& directory, const LogScan& scan) {
   std::vector<ReplicaLoader> loaders;
   std::vector<std::function<void()>> tasks;
   for (const auto& [shard, replica] : scan.replicas) {
@@ -96,7 +96,7 @@ std::vector<ReplicaLoader> load_replicas(const DataDirectory& directory, const L
 
 }  // namespace
 
-RecoveredLog recover_log(DataDirectory& directory) try {
+RecoveredLog recover_log(StorageDirectory& directory) try {
   LogScan scan;
   std::vector<std::string> damages;
   try {

@@ -20,6 +20,6 @@ struct RecoveredLog {
 
 // Loads the replicas in parallel. Quarantines damaged files, and initializes a directory that is
 // empty or has a damaged log.
-RecoveredLog recover_log(DataDirectory& directory);
+RecoveredLog recover_log(StorageDirectory& directory);
 
 }  // namespace canopy

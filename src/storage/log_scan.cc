@@ -9,7 +9,7 @@ namespace {
 // harmless if the last catalog requires no frame before it.
 class LogScanner {
  public:
-  explicit LogScanner(const DataDirectory& directory) : directory_(directory) {}
+  explicit LogScanner(const StorageDirectory& directory) : directory_(directory) {}
 
   void scan_segment(uint64_t number, uint64_t file_size) {
     LogLayout& layout = scan_.layout;
@@ -91,7 +91,7 @@ class LogScanner {
     }
   }
 
-  const DataDirectory& directory_;
+  const StorageDirectory& directory_;
   LogScan scan_;
   LogOffset required_start_ = 0;
   LogOffset run_start_ = 0;
@@ -100,7 +100,7 @@ class LogScanner {
 
 }  // namespace
 
-LogScan scan_log(const DataDirectory& directory) {
+LogScan scan_log(const StorageDirectory& directory) {
   const auto segment_sizes = directory.list_files(DataFileKind::kSegment);
   if (!directory.has_identity() && !segment_sizes.empty()) {
     throw DamageError("the identity file is corrupt or missing");

@@ -29,6 +29,6 @@ struct LogScan {
 };
 
 // Ignores a torn last frame. Throws DamageError if any other required frame is missing or corrupt.
-LogScan scan_log(const DataDirectory& directory);
+LogScan scan_log(const StorageDirectory& directory);
 
 }  // namespace canopy

@@ -20,8 +20,8 @@ std::string get_name(const LogSegment& segment) {
 
 }  // namespace
 
-LogSegments::LogSegments(const DataDirectory& directory, LogLayout layout, uint64_t segment_bytes,
-                         uint64_t max_spare_bytes)
+LogSegments::LogSegments(const StorageDirectory& directory, LogLayout layout,
+                         uint64_t segment_bytes, uint64_t max_spare_bytes)
     : directory_(directory),
       disk_(directory.get_disk()),
       layout_(std::move(layout)),

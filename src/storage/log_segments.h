@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "storage/data_directory.h"
+#include "storage/storage_directory.h"
 
 namespace canopy {
 
@@ -28,7 +28,7 @@ struct LogLayout {
 class LogSegments {
  public:
   // Keeps released segments for reuse while the spare ones total less than `max_spare_bytes`.
-  LogSegments(const DataDirectory& directory, LogLayout layout, uint64_t segment_bytes,
+  LogSegments(const StorageDirectory& directory, LogLayout layout, uint64_t segment_bytes,
               uint64_t max_spare_bytes);
 
   LogOffset get_end() const { return layout_.end; }
@@ -52,7 +52,7 @@ class LogSegments {
   // Renames the file `name` to the next segment number, and makes it a spare once that is durable.
   void publish_spare(const std::string& name, LogSegment segment);
 
-  const DataDirectory& directory_;
+  const StorageDirectory& directory_;
   Disk& disk_;
   LogLayout layout_;
   uint64_t segment_bytes_;

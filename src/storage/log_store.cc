@@ -42,7 +42,7 @@ struct RunningCheckpoint {
 }  // namespace
 
 struct LogStore::State {
-  State(const LogStoreSettings& store_settings, const Clock& clock, DataDirectory data_directory,
+  State(const LogStoreSettings& store_settings, const Clock& clock, StorageDirectory data_directory,
         RecoveredLog& log)
       : settings(store_settings),
         directory(std::move(data_directory)),
@@ -131,7 +131,7 @@ struct LogStore::State {
   }
 
   const LogStoreSettings& settings;
-  DataDirectory directory;
+  StorageDirectory directory;
   LogSegments segments;
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
@@ -147,7 +147,8 @@ LogStore::LogStore(const LogStoreSettings& settings, const Clock& clock, Disk& d
 LogStore::~LogStore() = default;
 
 std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, ServerId server) {
-  DataDirectory directory(disk_, {cluster_id, server, static_cast<uint64_t>(clock_.get_wall_ns())});
+  StorageDirectory directory(disk_,
+                             {cluster_id, server, static_cast<uint64_t>(clock_.get_wall_ns())});
   RecoveredLog log = recover_log(directory);
   damage_report_ = log.damage_report;
   state_ = std::make_unique<State>(settings_, clock_, std::move(directory), log);

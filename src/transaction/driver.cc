@@ -299,7 +299,7 @@ TransactionDriver::Step TransactionDriver::move_transaction(Task& task, std::str
   mark_trace_point(transaction.is_durable() ? "transaction.moved" : "transaction.moved_read");
   CHECK_INVARIANT(!transport_.ownership.owns_key(key), "a transaction moves to the local key={}",
                   format_key(key));
-  transaction.has_travelled = true;
+  transaction.is_distributed = true;
   transport_.router.send_to_key(
       key, transaction,
       transaction.is_durable() ? KeyedType::kTransaction : KeyedType::kReadTransaction);
@@ -321,7 +321,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   }
 
   // This is the linearization point.
-  if (transaction.has_travelled) mark_trace_point("transaction.decided");
+  if (transaction.is_distributed) mark_trace_point("transaction.decided");
   for (const Access& access : accesses) {
     if (access.is_locked || !access.write) continue;
     if (access.was_traversable) sources_.changes.record_change(access.key);
@@ -348,7 +348,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
 
   ++context_.counters.operation_count;
   if (has_writes) ++context_.counters.mutation_count;
-  if (transaction.has_travelled || task.optimistic_read.gather)
+  if (transaction.is_distributed || task.optimistic_read.gather)
     ++context_.counters.cross_shard_count;
   return Step::kDone;
 }

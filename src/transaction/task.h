@@ -45,7 +45,7 @@ struct Task {
   void reset_progress() {
     transaction.forward_count = transaction.failed_read_count =
         transaction.revocation_timeout_count = 0;
-    transaction.needs_range_hints = transaction.is_registered = transaction.has_travelled = false;
+    transaction.needs_range_hints = transaction.is_registered = transaction.is_distributed = false;
     transaction.locks.clear();
     transaction.keys_to_lock.clear();
     is_parked = false;

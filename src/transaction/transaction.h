@@ -38,7 +38,7 @@ struct Transaction {
   uint32_t forward_count = 0;
   bool needs_range_hints = false;
   bool is_registered = false;  // The anchor has a pending retry record.
-  bool has_travelled = false;
+  bool is_distributed = false;
   uint32_t failed_read_count = 0;  // Optimistic reads that failed validation.
   uint32_t revocation_timeout_count = 0;
   std::vector<HeldLock> locks;
@@ -61,7 +61,7 @@ struct Transaction {
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(Transaction, id, client_request, route, forward_count, needs_range_hints,
-                         is_registered, has_travelled, failed_read_count, revocation_timeout_count,
+                         is_registered, is_distributed, failed_read_count, revocation_timeout_count,
                          locks, keys_to_lock)
 
 // For Decoder::read_into. Format 1 starts with a wall time in nanoseconds instead of a size.

@@ -46,8 +46,8 @@ std::vector<std::string> make_log_corpus() {
 void write_data_files(LogStoreHarness& harness, const DataFiles& files) {
   harness.crash_and_recover();  // Writes the identity file.
   harness.run_until_idle();
-  const DataDirectory directory(harness.disk,
-                                {LogStoreHarness::kClusterId, LogStoreHarness::kServer});
+  const StorageDirectory directory(harness.disk,
+                                   {LogStoreHarness::kClusterId, LogStoreHarness::kServer});
   SimulatedDisk::Snapshot snapshot{{"identity", harness.disk.take_snapshot().at("identity")}};
   const auto add_frame = [&](DataFileKind kind, std::string_view payload) {
     std::string& file = snapshot[make_file_name(kind, kFirstFileNumber)];

@@ -9,7 +9,7 @@
 namespace canopy::simulation {
 namespace {
 
-constexpr Nanoseconds kPollInterval = 7 * kMillisecond;
+constexpr Nanoseconds kPollIntervalNs = 7 * kMillisecond;
 constexpr size_t kMaxXattrReadCount = 16;  // Larger directories hold only bulk files.
 constexpr std::array kTransientTables{
     std::pair{Table::kLock, "lock"}, std::pair{Table::kParked, "parked"},
@@ -225,7 +225,7 @@ void wait_until_quiescent(SimulatedCluster& cluster) {
   for (std::string problem; !(problem = describe_activity(cluster)).empty();) {
     const Nanoseconds elapsed_ns = cluster.get_now_ns() - start_ns;
     if (elapsed_ns > SimulatedCluster::kDefaultTimeout) throw SimulationFailure(problem);
-    cluster.run_for(kPollInterval + elapsed_ns / 16);
+    cluster.run_for(kPollIntervalNs + elapsed_ns / 16);
   }
 }
 

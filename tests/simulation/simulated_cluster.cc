@@ -329,7 +329,7 @@ std::vector<ShardId> SimulatedCluster::fetch_owners(const KeyRange& range) {
   for (ShardId shard = 0; shard < get_server_count(); ++shard) {
     const std::vector<RangeRow> rows = fetch_shard_status(shard).owned_rows;
     if (std::any_of(rows.begin(), rows.end(),
-                    [&](const RangeRow& row) { return row.range.overlaps(range); })) {
+                    [&](const RangeRow& row) { return row.range.overlaps_range(range); })) {
       owners.push_back(shard);
     }
   }

@@ -7,7 +7,7 @@
 namespace canopy::simulation {
 namespace {
 
-constexpr Nanoseconds kDelayedAckTimeout = 40 * kMillisecond;
+constexpr Nanoseconds kDelayedAckTimeoutNs = 40 * kMillisecond;
 constexpr size_t kMaxPacketSize = 60'000;
 
 }  // namespace
@@ -143,7 +143,7 @@ Nanoseconds SimulatedNetwork::enqueue_segment(Socket& socket) {
   const Nanoseconds now_ns = fabric_.get_now_ns();
   // A reply acknowledges its request. Other segments get a pure ACK on a sparse connection.
   const bool has_pure_ack =
-      get_node().kind != NodeKind::kClient && now_ns - socket.last_send_ns > kDelayedAckTimeout;
+      get_node().kind != NodeKind::kClient && now_ns - socket.last_send_ns > kDelayedAckTimeoutNs;
   socket.last_send_ns = now_ns;
   const uint32_t packet_count = 1 + size / kMaxPacketSize + (has_pure_ack ? 1 : 0);
   return packet_queue_->enqueue_packets(now_ns, packet_count) +

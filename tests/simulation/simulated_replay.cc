@@ -6,7 +6,7 @@ namespace canopy::simulation {
 namespace {
 
 constexpr size_t kSetupBatchSize = 4096;
-constexpr Nanoseconds kMeanKindDuration =
+constexpr Nanoseconds kMeanKindDurationNs =
     60 * kSecond;  // The load of a host's other tenants varies.
 
 void require_result(bool is_expected, std::string_view path, int error) {
@@ -64,7 +64,7 @@ void SimulatedReplay::swap_server_kinds() {
   std::swap(server_kinds_[first], server_kinds_[second]);
   apply_server_kind(first);
   apply_server_kind(second);
-  cluster_.get_scheduler().schedule_after(2 * kMeanKindDuration / options_.server_count,
+  cluster_.get_scheduler().schedule_after(2 * kMeanKindDurationNs / options_.server_count,
                                           [this] { swap_server_kinds(); });
 }
 

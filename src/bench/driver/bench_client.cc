@@ -28,7 +28,7 @@ BenchClient::BenchClient(const ClusterAccess& access, bool opens_connections)
       blocking_client_(runtime_.get_core(), runtime_.get_clock(),
                        std::bind_front(&ClientRuntime::run_until, &runtime_)) {
   if (!opens_connections) return;
-  runtime_.connect_to_all_primaries(BlockingClient::kProgressTimeout);
+  runtime_.connect_to_all_primaries(BlockingClient::kProgressTimeoutNs);
   // The reply holds the cluster's logical time, which the first mutation would otherwise wait for.
   const TraceOperation probe{.path = "/"};
   require_success(probe, blocking_client_.execute_request(make_request(probe)).error);

@@ -5,7 +5,7 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kStatusTimeout = 10 * kSecond;
+constexpr Nanoseconds kStatusTimeoutNs = 10 * kSecond;
 
 struct ClusterMemory {
   std::optional<double> resident_bytes = 0;  // Over all servers; empty if one did not answer.
@@ -17,7 +17,7 @@ ClusterMemory measure_memory(const ClusterAccess& access) {
   BlockingClient& admin = client.get_blocking_client();
   const size_t replica_count = admin.wait_for_cluster_map().shards.front().members.size();
   double resident_bytes = 0;
-  for (const std::optional<ServerStatus>& status : admin.fetch_server_statuses(kStatusTimeout)) {
+  for (const std::optional<ServerStatus>& status : admin.fetch_server_statuses(kStatusTimeoutNs)) {
     if (!status) return {std::nullopt, replica_count};
     resident_bytes += status->resident_bytes;
   }

@@ -3,8 +3,8 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kBaselineLeadTime = 20 * kMillisecond;
-constexpr Nanoseconds kSampleTimeout = kSecond;
+constexpr Nanoseconds kBaselineLeadTimeNs = 20 * kMillisecond;
+constexpr Nanoseconds kSampleTimeoutNs = kSecond;
 constexpr int64_t kIntervalsPerLiveRow = 5;
 // Bounds the sampling traffic of a large cluster, which all passes through one process.
 constexpr size_t kServersPerInterval = 32;
@@ -48,7 +48,7 @@ class LoadSampler {
     }
     for (ServerId server = first_id; server < servers_.size(); server += stride) {
       if (!begin_request(servers_[server])) continue;
-      core_.fetch_server_status(server, kSampleTimeout, [this, server](auto status) {
+      core_.fetch_server_status(server, kSampleTimeoutNs, [this, server](auto status) {
         end_request(servers_[server]);
         if (status) add_server_sample(server, *status);
       });
@@ -135,7 +135,7 @@ ClusterLoad monitor_load(BenchClient& client, Worker& worker, const MonitorOptio
   worker.mark_finished();
   LoadSampler sampler(client, options);
   const ClusterLoad& load = sampler.get_load();
-  client.wait_until_time(options.start_ns - kBaselineLeadTime);
+  client.wait_until_time(options.start_ns - kBaselineLeadTimeNs);
   sampler.request_samples();
   client.wait_until_time(options.start_ns);
   options.on_start();
@@ -151,7 +151,7 @@ ClusterLoad monitor_load(BenchClient& client, Worker& worker, const MonitorOptio
   }
   sampler.request_samples();
   client.get_runtime().run_until([&] { return sampler.is_idle(); },
-                                 client.get_monotonic_ns() + kSampleTimeout);
+                                 client.get_monotonic_ns() + kSampleTimeoutNs);
   return load.operations.empty() ? ClusterLoad() : load;
 }
 

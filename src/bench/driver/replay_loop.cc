@@ -11,7 +11,7 @@ namespace {
 // Bounds a turn, so that a worker that has fallen behind still timestamps replies promptly.
 constexpr size_t kMaxStartsPerTurn = 512;
 constexpr size_t kPrefetchDistance = 4;
-constexpr Nanoseconds kBusyWindow = 250 * kMillisecond;
+constexpr Nanoseconds kBusyWindowNs = 250 * kMillisecond;
 
 void touch_memory(std::string_view bytes) {
   if (bytes.empty()) return;
@@ -55,7 +55,7 @@ void ReplayLoop::run_operations(Nanoseconds start_ns) {
 
 void ReplayLoop::sample_busy_time() {
   const Nanoseconds elapsed_ns = client_.get_monotonic_ns() - window_start_ns_;
-  if (elapsed_ns < kBusyWindow) return;
+  if (elapsed_ns < kBusyWindowNs) return;
   const Nanoseconds busy_ns =
       client_.get_runtime().get_clock().get_busy_ns() - window_start_busy_ns_;
   if (window_start_ns_ > 0) {

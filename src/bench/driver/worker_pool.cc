@@ -31,8 +31,8 @@ struct Worker::SharedState {
 namespace {
 
 constexpr uint64_t kProgressBatchSize = 256;
-constexpr Nanoseconds kProgressInterval = 2 * kSecond;
-constexpr Nanoseconds kStartDelay = 100 * kMillisecond;
+constexpr Nanoseconds kProgressIntervalNs = 2 * kSecond;
+constexpr Nanoseconds kStartDelayNs = 100 * kMillisecond;
 constexpr std::chrono::milliseconds kBarrierPollInterval(5);
 
 // A worker's exit status. With any but kResult, its output is an error message.
@@ -134,8 +134,8 @@ bool read_outputs(std::list<WorkerProcess>& processes) {
     descriptors.push_back({.fd = process.get_descriptor(), .events = POLLIN});
   }
   if (running.empty()) return false;
-  check_system_call(poll(descriptors.data(), descriptors.size(), kProgressInterval / kMillisecond),
-                    "poll");
+  check_system_call(
+      poll(descriptors.data(), descriptors.size(), kProgressIntervalNs / kMillisecond), "poll");
   for (size_t index = 0; index < running.size(); ++index) {
     if (descriptors[index].revents != 0) running[index]->read_output();
   }
@@ -156,10 +156,11 @@ void Worker::add_progress(uint64_t item_count) {
 Nanoseconds Worker::wait_for_start(std::optional<Nanoseconds> start_wall_ns) {
   if (++shared_.ready_count == worker_count_) {
     const SystemClock clock;
-    const Nanoseconds delay_ns = start_wall_ns ? *start_wall_ns - clock.get_wall_ns() : kStartDelay;
-    if (delay_ns < kStartDelay) {
+    const Nanoseconds delay_ns =
+        start_wall_ns ? *start_wall_ns - clock.get_wall_ns() : kStartDelayNs;
+    if (delay_ns < kStartDelayNs) {
       throw std::runtime_error(fmt::format("the run was ready {:.1f} s after its start time",
-                                           (kStartDelay - delay_ns) / 1e9));
+                                           (kStartDelayNs - delay_ns) / 1e9));
     }
     shared_.start_ns = clock.get_monotonic_ns() + delay_ns;
   }
@@ -204,7 +205,7 @@ std::vector<std::string> run_workers(const std::vector<WorkerFunction>& function
   }
   const SystemClock clock;
   for (Nanoseconds printed_ns = clock.get_monotonic_ns(); read_outputs(processes);) {
-    if (item_count == 0 || clock.get_monotonic_ns() < printed_ns + kProgressInterval) continue;
+    if (item_count == 0 || clock.get_monotonic_ns() < printed_ns + kProgressIntervalNs) continue;
     printed_ns = clock.get_monotonic_ns();
     fmt::print(stderr, "{}: {} of {}\n", phase_name, shared.progress.load(), item_count);
   }

@@ -35,7 +35,7 @@ ClusterSample take_cluster_sample(BlockingClient& client,
                                   const std::vector<AdminRequest>& requests) {
   client.wait_for_cluster_map();
   ClusterSample sample{.time_ns = client.get_monotonic_ns()};
-  ProcessStatuses statuses = client.fetch_process_statuses(kPollTimeout);
+  ProcessStatuses statuses = client.fetch_process_statuses(kPollTimeoutNs);
   sample.servers = std::move(statuses.servers);
   sample.controllers = std::move(statuses.controllers);
   sample.map = client.wait_for_cluster_map();
@@ -49,7 +49,7 @@ ClusterSample take_cluster_sample(BlockingClient& client,
     return shard >= sample.shards.size() || !sample.shards[shard].has_answered;
   };
   for (const AdminRequest& request : requests) {
-    std::vector<AdminReply> replies = client.poll_shards(request, kPollTimeout, is_skipped);
+    std::vector<AdminReply> replies = client.poll_shards(request, kPollTimeoutNs, is_skipped);
     for (ShardId shard = 0; shard < sample.shards.size(); ++shard) {
       store_reply(replies[shard], sample.shards[shard]);
     }

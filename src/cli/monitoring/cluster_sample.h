@@ -5,7 +5,7 @@
 
 namespace canopy {
 
-inline constexpr Nanoseconds kPollTimeout = 2 * kSecond;
+inline constexpr Nanoseconds kPollTimeoutNs = 2 * kSecond;
 
 struct ShardSample {
   bool has_answered = false;  // Otherwise the other fields are empty.

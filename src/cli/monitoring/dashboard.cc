@@ -17,7 +17,7 @@ constexpr Nanoseconds kReportLifetimeNs = 900 * kMillisecond;
 class ReportCache {
  public:
   ReportCache(const ClientConfiguration& configuration, const TlsContext& context)
-      : runtime_(configuration, context, kPollTimeout) {}
+      : runtime_(configuration, context, kPollTimeoutNs) {}
 
   ReportJson get_report() {
     const Nanoseconds request_ns = clock_.get_monotonic_ns();
@@ -25,7 +25,7 @@ class ReportCache {
     // A report that was finished while this request waited is recent enough, however long it took.
     if (request_ns >= std::max(started_ns_ + kReportLifetimeNs, finished_ns_)) {
       const Nanoseconds start_ns = clock_.get_monotonic_ns();
-      runtime_.wait_for_cluster_map(kPollTimeout);
+      runtime_.wait_for_cluster_map(kPollTimeoutNs);
       report_ = reporter_.make_report();
       started_ns_ = start_ns;
       finished_ns_ = clock_.get_monotonic_ns();

@@ -39,30 +39,30 @@ const char* get_reason_name(MoveReason reason) {
 }
 
 ReportJson make_move_json(const Move& move) {
-  const Export& job = move.state;
-  return make_range_json(job.range, move.location,
+  const Export& migration = move.state;
+  return make_range_json(migration.range, move.location,
                          {{"exporter", move.exporter},
-                          {"importer", job.importer},
-                          {"reason", get_reason_name(job.reason)},
-                          {"state", get_state_name(job.state)},
-                          {"record_count", job.record_count},
-                          {"started_ms", job.started_ns / kMillisecond},
-                          {"finished_ms", job.finished_ns / kMillisecond}});
+                          {"importer", migration.importer},
+                          {"reason", get_reason_name(migration.reason)},
+                          {"state", get_state_name(migration.state)},
+                          {"record_count", migration.record_count},
+                          {"started_ms", migration.started_ns / kMillisecond},
+                          {"finished_ms", migration.finished_ns / kMillisecond}});
 }
 
 std::string format_moves(const std::vector<Move>& moves) {
   static constexpr std::string_view kRow = "{:19}  {:>7}  {:9}  {:8}  {:>4}  {:>4}  {:>9}  {}\n";
   std::string text = fmt::format(kRow, "STARTED (UTC)", "TIME ms", "STATE", "REASON", "FROM", "TO",
                                  "RECORDS", "SUBTREE [NAME HASHES]");
-  for (const auto& [exporter, job, location] : moves) {
+  for (const auto& [exporter, migration, location] : moves) {
     const std::string duration_ms =
-        job.state == ExportState::kRunning
+        migration.state == ExportState::kRunning
             ? "-"
-            : std::to_string((job.finished_ns - job.started_ns) / kMillisecond);
-    text +=
-        fmt::format(kRow, fmt::format("{:%F %T}", fmt::gmtime(job.started_ns / kSecond)),
-                    duration_ms, get_state_name(job.state), get_reason_name(job.reason), exporter,
-                    job.importer, job.record_count, format_range(job.range, location));
+            : std::to_string((migration.finished_ns - migration.started_ns) / kMillisecond);
+    text += fmt::format(kRow, fmt::format("{:%F %T}", fmt::gmtime(migration.started_ns / kSecond)),
+                        duration_ms, get_state_name(migration.state),
+                        get_reason_name(migration.reason), exporter, migration.importer,
+                        migration.record_count, format_range(migration.range, location));
   }
   return text;
 }
@@ -70,8 +70,10 @@ std::string format_moves(const std::vector<Move>& moves) {
 std::vector<Move> list_recent_moves(const ClusterSample& sample, size_t max_count) {
   std::vector<Move> moves;
   for (ShardId shard = 0; shard < sample.shards.size(); ++shard) {
-    for (const Export& job : sample.shards[shard].status.exports) moves.push_back({shard, job});
-    for (const Export& job : sample.shards[shard].history) moves.push_back({shard, job});
+    for (const Export& migration : sample.shards[shard].status.exports)
+      moves.push_back({shard, migration});
+    for (const Export& migration : sample.shards[shard].history)
+      moves.push_back({shard, migration});
   }
   const auto get_end_ns = [](const Move& move) {
     return move.state.state == ExportState::kRunning ? kNoDeadline : move.state.finished_ns;

@@ -77,7 +77,7 @@ std::string format_report(const ReportJson& report) {
 
 void run_top(ClientSession& session, const TopArguments& arguments) {
   const bool is_live = is_stdout_terminal() && !arguments.is_json && !arguments.report_count;
-  session.get_runtime().wait_for_cluster_map(kClusterMapTimeout);
+  session.get_runtime().wait_for_cluster_map(kClusterMapTimeoutNs);
   ActivityReporter reporter(session.get_client());
   reporter.start_interval();
   for (uint64_t index = 0; is_live || index < arguments.report_count.value_or(1); ++index) {

@@ -6,13 +6,13 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kServerStatusTimeout = kSecond;
+constexpr Nanoseconds kServerStatusTimeoutNs = kSecond;
 
 FsckReport check_replicas(BlockingClient& client) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   ReplicaChecker checker;
   while (true) {
-    const auto statuses = client.fetch_server_statuses(kServerStatusTimeout);
+    const auto statuses = client.fetch_server_statuses(kServerStatusTimeoutNs);
     if (checker.add_sample(client.wait_for_cluster_map(), statuses, client.get_monotonic_ns())) {
       return checker.get_report();
     }

@@ -45,7 +45,7 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
               running.importer));
         }
         KeyRange remainder{running.cursor, running.range.end};
-        if (!remainder.overlaps(range)) continue;
+        if (!remainder.overlaps_range(range)) continue;
         parts.push_back(std::move(remainder));
         state.record_count += running.record_count;
       }
@@ -70,7 +70,7 @@ void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, Sh
   const Nanoseconds start_ns = client.get_monotonic_ns();
   Nanoseconds progress_ns = start_ns;
   while (!remaining.empty()) {
-    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
+    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("the move makes no progress; run `canopy status`");
     }
     client.report_progress(fmt::format("moving {} key ranges to shard {}: {} records handed off",

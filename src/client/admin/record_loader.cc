@@ -32,7 +32,7 @@ void RecordLoader::add_record(Table table, std::string_view key, std::string_vie
 void RecordLoader::flush_records() {
   const Nanoseconds start_ns = client_.get_monotonic_ns();
   for (std::string refused; !(refused = send_requests()).empty();) {
-    if (client_.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+    if (client_.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("some keys have no stable owner; run `canopy status`");
     }
     client_.wait_poll_interval(start_ns);
@@ -92,7 +92,7 @@ std::string RecordLoader::send_in_parts(ShardId shard, std::string_view records)
     const uint64_t previous_offset =
         std::exchange(part.offset, std::get<RestoreProgress>(reply).count);
     if (part.offset <= previous_offset &&
-        client_.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+        client_.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError(fmt::format(
           "shard {} keeps losing the parts of a large record; run `canopy status`", shard));
     }

@@ -76,7 +76,7 @@ void scan_records(BlockingClient& client, std::vector<DumpRecords> queries, Reco
       client.wait_poll_interval(progress_ns);
     }
     client.report_progress(fmt::format("read {} records", record_count));
-    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout &&
+    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeoutNs &&
         !queries.empty()) {
       throw UnavailableError(fmt::format("the keys from {} on have no stable owner",
                                          format_key(queries.front().range.begin)));

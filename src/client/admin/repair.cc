@@ -186,7 +186,7 @@ void set_frozen(BlockingClient& client, bool is_frozen) {
   call_controller(client, SetFrozen{is_frozen});
   const ClusterMap& map = client.wait_for_cluster_map();
   const auto is_applied = [&] { return map.shards.front().is_frozen == is_frozen; };
-  client.wait_until(is_applied, client.get_monotonic_ns() + BlockingClient::kProgressTimeout);
+  client.wait_until(is_applied, client.get_monotonic_ns() + BlockingClient::kProgressTimeoutNs);
   if (!is_applied())
     throw UnavailableError("the new cluster map has not arrived; run `canopy status`");
 }

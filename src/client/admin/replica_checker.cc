@@ -6,7 +6,7 @@ namespace canopy {
 namespace {
 
 // A server that was just restarted does not answer yet.
-constexpr Nanoseconds kRestartTimeout = 3 * kSecond;
+constexpr Nanoseconds kRestartTimeoutNs = 3 * kSecond;
 
 }  // namespace
 
@@ -89,7 +89,7 @@ void ReplicaChecker::compare_replica(const std::string& name, const ReplicaStatu
 bool ReplicaChecker::check_stalled_replica(const std::string& name, bool is_server_down,
                                            const ReplicaHistory& history) {
   const Nanoseconds stalled_ns = now_ns_ - *history.progress_ns;
-  if (stalled_ns < (is_server_down ? kRestartTimeout : BlockingClient::kProgressTimeout)) {
+  if (stalled_ns < (is_server_down ? kRestartTimeoutNs : BlockingClient::kProgressTimeoutNs)) {
     return false;
   }
   if (is_server_down) {

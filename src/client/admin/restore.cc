@@ -154,7 +154,7 @@ void erase_records(BlockingClient& client) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   client.call_all_shards(CancelMoves{get_prefix_range("")});
   while (std::ranges::any_of(client.call_all_shards(GetShardStatus{}), is_exporting)) {
-    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("a move does not end; run `canopy status`");
     }
     client.wait_poll_interval(start_ns);

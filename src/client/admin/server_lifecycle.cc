@@ -8,8 +8,8 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kControllerTimeout = 5 * kSecond;
-constexpr Nanoseconds kStatusTimeout = kSecond;
+constexpr Nanoseconds kControllerTimeoutNs = 5 * kSecond;
+constexpr Nanoseconds kStatusTimeoutNs = kSecond;
 
 using Statuses = std::vector<std::optional<ServerStatus>>;
 // Describes what is still awaited for `shard`, or returns the empty string.
@@ -35,7 +35,7 @@ void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard) {
   size_t least_pending_count = SIZE_MAX;
   uint64_t most_catch_up_mib = 0;
   while (true) {
-    const Statuses statuses = client.fetch_server_statuses(kStatusTimeout);
+    const Statuses statuses = client.fetch_server_statuses(kStatusTimeoutNs);
     const ClusterMap& map = client.wait_for_cluster_map();
     std::vector<std::string> pending;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
@@ -49,7 +49,7 @@ void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard) {
       least_pending_count = std::min(least_pending_count, pending.size());
       most_catch_up_mib = catch_up_mib;
       progress_ns = client.get_monotonic_ns();
-    } else if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeout) {
+    } else if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError(fmt::format("timed out; {}; see `canopy status`", pending.front()));
     }
     client.report_progress("waiting for " + pending.front());
@@ -101,11 +101,11 @@ std::vector<std::string> call_controller(BlockingClient& client, const Controlle
   while (true) {
     caller.start_attempt(request);
     client.wait_until([&] { return !caller.is_pending(); },
-                      client.get_monotonic_ns() + kControllerTimeout);
+                      client.get_monotonic_ns() + kControllerTimeoutNs);
     const std::optional<AdminError>& error = caller.get_error();
     if (!error) return caller.get_events();
     if (!error->is_retryable) throw std::runtime_error(error->message);
-    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("no controller completed the request: " + error->message);
     }
     client.report_progress("waiting for a controller: " + error->message);

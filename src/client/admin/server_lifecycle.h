@@ -1,5 +1,5 @@
 // Drains and restarts servers while the cluster serves. Every function needs an administrator key,
-// and throws UnavailableError after BlockingClient::kProgressTimeout without progress.
+// and throws UnavailableError after BlockingClient::kProgressTimeoutNs without progress.
 #pragma once
 
 #include "client/blocking_client.h"

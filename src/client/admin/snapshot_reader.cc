@@ -7,7 +7,7 @@
 namespace canopy {
 namespace {
 
-// Attempts continue until both this count and BlockingClient::kProgressTimeout are exceeded.
+// Attempts continue until both this count and BlockingClient::kProgressTimeoutNs are exceeded.
 constexpr int kMinAttemptCount = 5;
 // Of two readers that choose the same number, both may have to start again.
 constexpr uint64_t kNumberJitter = 1 << 20;
@@ -140,7 +140,7 @@ SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
     } catch (const SnapshotLostError&) {
       attempt.close_cuts();
       if (attempt_count >= kMinAttemptCount &&
-          client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+          client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
         throw;
       }
     }

@@ -126,7 +126,7 @@ SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& pat
       unknown_keys.remove_range(row.range);
     }
     if (unknown_keys.list_ranges().empty()) break;
-    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeout) {
+    if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("a part of the subtree has no owner; run `canopy fsck`");
     }
     client.wait_poll_interval(start_ns);

@@ -19,7 +19,7 @@ constexpr auto kCloseBacking = _IOW(229, 2, uint32_t);
 
 }  // namespace
 
-int BackingTable::add_open(int device, NodeId node, int object_descriptor) {
+int BackingTable::add_open(int device, KernelNodeId node, int object_descriptor) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[node];
   if (entry.open_count++ > 0 || object_descriptor < 0) return entry.backing_id;
@@ -30,7 +30,7 @@ int BackingTable::add_open(int device, NodeId node, int object_descriptor) {
   return entry.backing_id;
 }
 
-void BackingTable::remove_open(int device, NodeId node) {
+void BackingTable::remove_open(int device, KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(node);
   if (--entry->second.open_count > 0) return;

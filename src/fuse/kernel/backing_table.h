@@ -17,8 +17,8 @@ class BackingTable {
   bool is_usable() const { return is_usable_; }
   // Returns the node's backing id, or 0 without passthrough. The first open of a node decides:
   // `object_descriptor` is -1 for none. `device` is the connection's descriptor.
-  int add_open(int device, NodeId node, int object_descriptor);
-  void remove_open(int device, NodeId node);
+  int add_open(int device, KernelNodeId node, int object_descriptor);
+  void remove_open(int device, KernelNodeId node);
 
  private:
   struct Entry {
@@ -28,7 +28,7 @@ class BackingTable {
 
   std::atomic<bool> is_usable_ = true;
   std::mutex mutex_;
-  absl::flat_hash_map<NodeId, Entry> entries_;
+  absl::flat_hash_map<KernelNodeId, Entry> entries_;
 };
 
 }  // namespace canopy::fuse

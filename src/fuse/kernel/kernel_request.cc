@@ -11,8 +11,8 @@ namespace canopy::fuse {
 namespace {
 
 // Programs do not expect EINTR from a file system, so a routine signal waits out a failover.
-constexpr Nanoseconds kMinInterruptibleWait = 5 * kSecond;
-constexpr Nanoseconds kRefusalLogInterval = 60 * kSecond;
+constexpr Nanoseconds kMinInterruptibleWaitNs = 5 * kSecond;
+constexpr Nanoseconds kRefusalLogIntervalNs = 60 * kSecond;
 constexpr blksize_t kPreferredTransferSize = 128 << 10;
 
 timespec make_timespec(Nanoseconds time_ns) {
@@ -48,7 +48,7 @@ struct stat convert_attributes(const Attributes& attributes) {
   return result;
 }
 
-KernelRequest::KernelRequest(fuse_req_t request, NodeId target)
+KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
     : native(request),
       node(target),
       file_system(get_connection(request).file_system),
@@ -62,7 +62,8 @@ bool KernelRequest::has_signal() const {
 bool KernelRequest::is_interrupted(bool is_repeatable) {
   if (!has_signal()) return false;
   return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
-         (is_repeatable && read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWait);
+         (is_repeatable &&
+          read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs);
 }
 
 void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
@@ -79,7 +80,7 @@ Status KernelRequest::check_caller() const {
   if (get_thread() != 0) return {};
   std::atomic<Nanoseconds>& next_log_ns = get_connection(native).next_refusal_log_ns;
   if (start_ns_ >= next_log_ns) {
-    next_log_ns = start_ns_ + kRefusalLogInterval;
+    next_log_ns = start_ns_ + kRefusalLogIntervalNs;
     spdlog::error(
         "refused a caller with uid {}: it is outside this mount's PID namespace; run the mount in "
         "the host's PID namespace (--pid=host, hostPID) or in that of its callers",
@@ -214,12 +215,12 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
     return attributes.get_status();
   }
   const LookupContext context{get_thread(), found.node_version, found.is_retriable};
-  const NodeId added = nodes.add_reference(context, name, inode.attributes);
+  const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(get_thread(), added, get_permissions(attributes.get_value()));
   return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
 }
 
-void KernelRequest::remove_references(NodeId referenced, uint64_t count) const {
+void KernelRequest::remove_references(KernelNodeId referenced, uint64_t count) const {
   file_system.inodes.remove_references(nodes.get_inode_number(referenced), count);
   nodes.remove_references(referenced, count);
 }

@@ -31,7 +31,7 @@ KernelConnection& get_connection(fuse_req_t request);
 
 class KernelRequest : public Caller, public PageCache {
  public:
-  KernelRequest(fuse_req_t request, NodeId target);
+  KernelRequest(fuse_req_t request, KernelNodeId target);
 
   bool is_interrupted(bool is_repeatable) override;
   // These two may also follow the reply.
@@ -59,7 +59,7 @@ class KernelRequest : public Caller, public PageCache {
   Status check_access(const Attributes& attributes, uint32_t access) const;
   // Declares that the kernel has checked this request against the mode of `checked`, as it has
   // against that of `node`.
-  void add_checked_node(NodeId checked) { checked_nodes_.push_back(checked); }
+  void add_checked_node(KernelNodeId checked) { checked_nodes_.push_back(checked); }
 
   // The servers do not repeat the kernel's permission checks, unless `request` is a change and a
   // mode or an owner differs from what the kernel has checked.
@@ -84,7 +84,7 @@ class KernelRequest : public Caller, public PageCache {
   Result<fuse_entry_param> make_entry(const EntryName& name, LookupResult found);
   // The same for an inode that the current request has created or linked.
   Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode);
-  void remove_references(NodeId referenced, uint64_t count) const;
+  void remove_references(KernelNodeId referenced, uint64_t count) const;
   // Calls `use` with the PathPrefetch of the caller.
   template <typename Function>
   auto use_prefetch(Function use) const {
@@ -92,7 +92,7 @@ class KernelRequest : public Caller, public PageCache {
   }
 
   fuse_req_t native;
-  NodeId node;  // The one that the request is addressed to.
+  KernelNodeId node;  // The one that the request is addressed to.
   FileSystem& file_system;
   NodeTable& nodes;
 
@@ -102,7 +102,7 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  absl::InlinedVector<NodeId, 4> checked_nodes_{node};
+  absl::InlinedVector<KernelNodeId, 4> checked_nodes_{node};
   std::shared_ptr<void> description_;
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<Credentials> user_;

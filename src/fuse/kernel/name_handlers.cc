@@ -68,11 +68,11 @@ Status handle_symlink(KernelRequest& request, uint64_t directory, const char* na
                    {.operation = Operation::kSymlink, .location = {{}, name}, .value = target});
 }
 
-Result<KnownInode> find_node_inode(const KernelRequest& request, NodeId node) {
+Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId node) {
   return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
 }
 
-Status handle_link(KernelRequest& request, uint64_t inode_number, NodeId parent_node,
+Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId parent_node,
                    const char* name) {
   ASSIGN_OR_RETURN(parent, find_node_inode(request, parent_node));
   request.add_checked_node(parent_node);
@@ -92,7 +92,7 @@ Status handle_removal(KernelRequest& request, uint64_t directory, const char* na
 }
 
 Status handle_rename(KernelRequest& request, uint64_t directory, const char* name,
-                     NodeId new_parent_node, const char* new_name, unsigned flags) {
+                     KernelNodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
   ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
   request.add_checked_node(new_parent_node);

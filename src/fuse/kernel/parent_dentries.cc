@@ -82,15 +82,15 @@ Status look_up_path(KernelRequest& request, const std::string& path) {
 }
 
 // Returns the node of the directory's parent, or 0 if the directory has been removed.
-Result<NodeId> update_parent_dentry(KernelRequest& request, NodeId node) {
+Result<KernelNodeId> update_parent_dentry(KernelRequest& request, KernelNodeId node) {
   const InodeTable& inodes = request.file_system.inodes;
   ASSIGN_OR_RETURN(directory, inodes.find_inode(request.nodes.get_inode_number(node)));
   for (int attempt = 1;; ++attempt) {
     Result<Response> parent = fetch_directory(request, directory.handle, "..");
     const int error = parent.get_status().error;
-    if (error == ESTALE || error == ENOENT) return NodeId{0};
+    if (error == ESTALE || error == ENOENT) return KernelNodeId{0};
     RETURN_IF_ERROR(parent.get_status());
-    for (const NodeId candidate : request.nodes.list_possible_parents(node)) {
+    for (const KernelNodeId candidate : request.nodes.list_possible_parents(node)) {
       const Attributes cached = inodes.find_attributes(request.nodes.get_inode_number(candidate));
       if (cached.inode_number == parent.get_value().attributes.inode_number) return candidate;
     }
@@ -103,7 +103,7 @@ Result<NodeId> update_parent_dentry(KernelRequest& request, NodeId node) {
 }  // namespace
 
 Status update_parent_dentries(KernelRequest& request, std::string path) {
-  NodeId node = request.node;
+  KernelNodeId node = request.node;
   for (int count = count_ascended_levels(std::move(path));
        count > 0 && node != 0 && node != kRootNode; --count) {
     ASSIGN_OR_RETURN(parent, update_parent_dentry(request, node));

@@ -22,7 +22,7 @@ namespace {
 constexpr size_t kMaxThreadCount = 8192;
 constexpr size_t kMaxIdleThreadCount = 64;
 // Covers the time between most system calls of a program that is bound by the file system.
-constexpr Nanoseconds kBusyPollTimeout = 300 * kMicrosecond;
+constexpr Nanoseconds kBusyPollTimeoutNs = 300 * kMicrosecond;
 // libfuse's signal handler only sets a flag.
 constexpr std::chrono::milliseconds kExitPollInterval{250};
 constexpr std::chrono::seconds kHandlerExitTimeout{2};
@@ -147,7 +147,7 @@ class WorkerPool {
   InputWaiter waiter_;
   std::atomic<int> error_ = 0;
 
-  std::vector<BusyPoller> pollers_{get_poller_count(), BusyPoller(clock_, kBusyPollTimeout)};
+  std::vector<BusyPoller> pollers_{get_poller_count(), BusyPoller(clock_, kBusyPollTimeoutNs)};
   std::mutex poller_mutex_;
   std::vector<BusyPoller*> idle_pollers_;
 

@@ -72,8 +72,8 @@ TEST(RangeSetTest, SubtractsOverlappingAndNestedMembers) {
   const RangeSet set({{"m", "p"}, {"a", "d"}, {"n", "o"}, {"c", "f"}, {"x", "z"}});
   EXPECT_THAT(set.subtract_from({"b", "y"}),
               testing::ElementsAre(KeyRange{"f", "m"}, KeyRange{"p", "x"}));
-  EXPECT_FALSE(set.overlaps({"f", "m"}));
-  EXPECT_TRUE(set.overlaps({"o", "q"}));
+  EXPECT_FALSE(set.overlaps_range({"f", "m"}));
+  EXPECT_TRUE(set.overlaps_range({"o", "q"}));
 }
 
 class HotRangesTest : public testing::Test {

@@ -52,7 +52,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
                     "invalid export of {}..{} from shard {} to {}", format_key(range.begin),
                     format_key(range.end), context.shard, importer);
     for (const Export& other : exports) {
-      CHECK_INVARIANT(!other.range.overlaps(range), "export at {} overlaps another",
+      CHECK_INVARIANT(!other.range.overlaps_range(range), "export at {} overlaps another",
                       format_key(range.begin));
     }
     exports.push_back({range, range.begin, importer, reason, 0, cluster.now_ns_});

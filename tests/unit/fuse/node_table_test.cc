@@ -8,13 +8,13 @@ namespace {
 
 class NodeTableTest : public testing::Test {
  protected:
-  NodeId lookup_name(const EntryName& name, const Attributes& attributes, pid_t thread) {
+  KernelNodeId lookup_name(const EntryName& name, const Attributes& attributes, pid_t thread) {
     nodes_.begin_lookup(thread, name);
     return nodes_.add_reference({thread, nodes_.get_version(), true}, name, attributes);
   }
   // A lookup, followed by a getattr.
-  NodeId stat_name(const EntryName& name, const Attributes& attributes, pid_t thread = 1) {
-    const NodeId node = lookup_name(name, attributes, thread);
+  KernelNodeId stat_name(const EntryName& name, const Attributes& attributes, pid_t thread = 1) {
+    const KernelNodeId node = lookup_name(name, attributes, thread);
     nodes_.begin_other_request(thread, node);
     return node;
   }
@@ -22,14 +22,15 @@ class NodeTableTest : public testing::Test {
   NodeTable nodes_;
   Attributes file_{.inode_number = 10, .mode = S_IFREG, .link_count = 1};
   const Attributes directory_{.inode_number = 11, .mode = S_IFDIR, .link_count = 1};
-  const NodeId parent_ = stat_name({kRootNode, "parent"}, {.inode_number = 12, .mode = S_IFDIR});
+  const KernelNodeId parent_ =
+      stat_name({kRootNode, "parent"}, {.inode_number = 12, .mode = S_IFDIR});
 };
 
 TEST_F(NodeTableTest, DestinationOfRenameDiffersFromSourceInRevalidationAndLookup) {
-  const NodeId source = lookup_name({kRootNode, "old"}, file_, 1);
+  const KernelNodeId source = lookup_name({kRootNode, "old"}, file_, 1);
   ++file_.ctime_ns;
   EXPECT_EQ(stat_name({kRootNode, "new"}, file_, 2), source);
-  const NodeId revalidated = lookup_name({kRootNode, "new"}, file_, 1);
+  const KernelNodeId revalidated = lookup_name({kRootNode, "new"}, file_, 1);
   EXPECT_NE(revalidated, source);
   nodes_.remove_references(revalidated, 1);
   EXPECT_NE(lookup_name({kRootNode, "new"}, file_, 1), source);
@@ -37,31 +38,31 @@ TEST_F(NodeTableTest, DestinationOfRenameDiffersFromSourceInRevalidationAndLooku
 
 TEST_F(NodeTableTest, HardLinksShareANode) {
   file_.link_count = 2;
-  const NodeId node = lookup_name({kRootNode, "one"}, file_, 1);
+  const KernelNodeId node = lookup_name({kRootNode, "one"}, file_, 1);
   EXPECT_EQ(lookup_name({kRootNode, "two"}, file_, 1), node);
 }
 
 TEST_F(NodeTableTest, RedirectsOpenToTheNodeThatIsOpen) {
-  const NodeId opened = stat_name({kRootNode, "old"}, file_);
+  const KernelNodeId opened = stat_name({kRootNode, "old"}, file_);
   ASSERT_TRUE(nodes_.add_open(opened).is_ok());
   ASSERT_EQ(lookup_name({kRootNode, "old"}, file_, 1), opened);
-  const NodeId renamed = stat_name({kRootNode, "new"}, file_);
+  const KernelNodeId renamed = stat_name({kRootNode, "new"}, file_);
   ASSERT_NE(renamed, opened);
   EXPECT_EQ(nodes_.add_open(renamed).error, ESTALE);
   EXPECT_EQ(stat_name({kRootNode, "new"}, file_), opened);
 }
 
 TEST_F(NodeTableTest, LaterCallOnADescriptorDoesNotConfirmAFailedMove) {
-  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
-  const NodeId retried = lookup_name({parent_, "job"}, directory_, 1);
+  const KernelNodeId retried = lookup_name({parent_, "job"}, directory_, 1);
   nodes_.begin_lookup(1, {retried, "absent"});
   nodes_.begin_lookup(1, {node, "absent"});
   EXPECT_EQ(stat_name({parent_, "job"}, directory_, 2), retried);
 }
 
 TEST_F(NodeTableTest, FindsAncestorAboveAnUnconfirmedMove) {
-  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
   nodes_.begin_other_request(1, kRootNode);
 
@@ -74,19 +75,19 @@ TEST_F(NodeTableTest, FindsAncestorAboveAnUnconfirmedMove) {
 }
 
 TEST_F(NodeTableTest, RetryAfterFailedMoveGetsANewNode) {
-  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
   EXPECT_NE(lookup_name({parent_, "job"}, directory_, 1), node);
 }
 
 TEST_F(NodeTableTest, DirectoryKeepsItsNodeAfterSuccessfulMove) {
-  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(stat_name({parent_, "job"}, directory_), node);
   EXPECT_EQ(stat_name({parent_, "job"}, directory_), node);
 }
 
 TEST_F(NodeTableTest, ResultFromBeforeALocalRenameDoesNotMoveTheDirectoryBack) {
-  const NodeId node = stat_name({kRootNode, "job"}, directory_);
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   const LookupContext context{2, nodes_.get_version(), true};
   nodes_.record_rename({kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
   nodes_.begin_lookup(context.thread, {kRootNode, "job"});
@@ -95,7 +96,7 @@ TEST_F(NodeTableTest, ResultFromBeforeALocalRenameDoesNotMoveTheDirectoryBack) {
 }
 
 TEST_F(NodeTableTest, RemovesNodeWithItsLastReference) {
-  const NodeId node = stat_name({kRootNode, "file"}, file_);
+  const KernelNodeId node = stat_name({kRootNode, "file"}, file_);
   ASSERT_EQ(stat_name({kRootNode, "file"}, file_), node);
   nodes_.remove_references(node, 1);
   EXPECT_EQ(nodes_.get_inode_number(node), file_.inode_number);

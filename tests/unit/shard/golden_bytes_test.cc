@@ -43,9 +43,9 @@
 #include "replication/messages.h"
 #include "replication/server_links.h"
 #include "server/cluster_clock.h"
-#include "storage/data_directory.h"
 #include "storage/log_records.h"
 #include "storage/log_store.h"
+#include "storage/storage_directory.h"
 #include "transaction/directory_removal.h"
 #include "transaction/directory_time.h"
 #include "transaction/grant_issuer.h"
@@ -595,7 +595,7 @@ TEST(GoldenBytesTest, TransactionLayer) {
                   .forward_count = 4,
                   .needs_range_hints = true,
                   .is_registered = true,
-                  .has_travelled = true,
+                  .is_distributed = true,
                   .failed_read_count = 8,
                   .revocation_timeout_count = 9,
                   .locks = {HeldLock{}},

@@ -24,11 +24,11 @@ struct DirectoryIdentity {
 CANOPY_FIELDS(DirectoryIdentity, cluster_id, server, created_ns)
 
 // All changes go through DiskQueue::kLog, so they precede the first frame of this process.
-class DataDirectory {
+class StorageDirectory {
  public:
   // Changes nothing. Throws DiskError if the identity file has a newer format, or names another
   // cluster or server than `identity`.
-  DataDirectory(Disk& disk, const DirectoryIdentity& identity);
+  StorageDirectory(Disk& disk, const DirectoryIdentity& identity);
 
   Disk& get_disk() const { return disk_; }
   // False if the identity file is missing or corrupt.

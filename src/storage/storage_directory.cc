@@ -1,4 +1,4 @@
-#include "storage/data_directory.h"
+#include "storage/storage_directory.h"
 
 #include <fmt/core.h>
 
@@ -43,7 +43,7 @@ std::string make_file_name(DataFileKind kind, uint64_t number) {
   return fmt::format("{}-{:012}", kind == DataFileKind::kSegment ? "log" : "checkpoint", number);
 }
 
-DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
+StorageDirectory::StorageDirectory(Disk& disk, const DirectoryIdentity& identity)
     : disk_(disk), new_identity_(identity), file_sizes_(disk.list_files()) {
   if (!file_sizes_.contains(kIdentityName)) return;
   const std::string text = disk.read_file(kIdentityName, 0, kDiskBlockSize);
@@ -73,7 +73,7 @@ DataDirectory::DataDirectory(Disk& disk, const DirectoryIdentity& identity)
   stored_version_ = version;
 }
 
-std::map<uint64_t, uint64_t> DataDirectory::list_files(DataFileKind kind) const {
+std::map<uint64_t, uint64_t> StorageDirectory::list_files(DataFileKind kind) const {
   std::map<uint64_t, uint64_t> sizes;
   for (const auto& [name, size] : file_sizes_) {
     const uint64_t number = parse_number_after(name, "-");
@@ -82,22 +82,22 @@ std::map<uint64_t, uint64_t> DataDirectory::list_files(DataFileKind kind) const 
   return sizes;
 }
 
-uint64_t DataDirectory::get_file_seed(DataFileKind kind, uint64_t number) const {
+uint64_t StorageDirectory::get_file_seed(DataFileKind kind, uint64_t number) const {
   return compute_checksum(encode(stored_identity_.value(), kind, number), 0);
 }
 
-DiskFrameReader DataDirectory::open_file(DataFileKind kind, uint64_t number) const {
+DiskFrameReader StorageDirectory::open_file(DataFileKind kind, uint64_t number) const {
   return {disk_, make_file_name(kind, number), get_file_seed(kind, number)};
 }
 
-void DataDirectory::quarantine_file(const std::string& name) {
+void StorageDirectory::quarantine_file(const std::string& name) {
   if (file_sizes_.erase(name) == 0) return;
   disk_.rename_file(DiskQueue::kLog, name,
                     fmt::format("damaged-{}-{}", new_identity_.created_ns, name));
   disk_.sync_directory(DiskQueue::kLog);
 }
 
-void DataDirectory::initialize_directory() {
+void StorageDirectory::initialize_directory() {
   // The identity goes first: after a crash, the remaining segments must not pass as a whole log.
   quarantine_file(kIdentityName);
   for (const DataFileKind kind : {DataFileKind::kSegment, DataFileKind::kCheckpoint}) {
@@ -108,11 +108,11 @@ void DataDirectory::initialize_directory() {
   write_identity();
 }
 
-void DataDirectory::upgrade_format_version() {
+void StorageDirectory::upgrade_format_version() {
   if (stored_version_ != kFormatVersion) write_identity();
 }
 
-void DataDirectory::write_identity() {
+void StorageDirectory::write_identity() {
   stored_version_ = kFormatVersion;
   disk_.write_file(DiskQueue::kLog, kTemporaryIdentityName, 0,
                    fmt::format("{:{}}\n", format_identity(stored_identity_.value(), kFormatVersion),

@@ -166,6 +166,9 @@ void SimulatedReplay::finish_operation(const TraceOperation& operation, int64_t 
   const int64_t end_us = get_time_us();
   const auto index = static_cast<uint64_t>(&operation - trace_.operations.data());
   recorder_.record_row({index, start_us, end_us, result});
+  if (operation.tag_index != kBackgroundTagIndex) {
+    burst_call_times_[operation.call].add_value(end_us - start_us);
+  }
   if (is_write(operation.call) && !writes_by_fault_.empty()) {
     writes_by_fault_.back().second.add_value(end_us - operation.time_us);
   }
@@ -221,6 +224,14 @@ Report SimulatedReplay::make_report(size_t slowest_count) const {
   if (const int64_t end_us = summary.get_first_burst_us(); !report["before_bursts"].empty()) {
     report["before_bursts"].update(
         make_cost_figures(std::max<int64_t>(end_us - kBaselineUs, 0), end_us));
+  }
+  for (const auto& [call, times] : burst_call_times_) {
+    report["burst_call_times"].push_back({{"call", get_call_name(call)},
+                                          {"count", times.count},
+                                          {"median_ms", make_quantile(times, 500)},
+                                          {"p90_ms", make_quantile(times, 900)},
+                                          {"p99_ms", make_quantile(times, 990)},
+                                          {"longest_ms", make_quantile(times, 1000)}});
   }
   for (const auto& [name, writes] : writes_by_fault_) {
     report["faults"].push_back({{"fault", name},

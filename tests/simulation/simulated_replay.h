@@ -30,7 +30,8 @@ class SimulatedReplay {
                       const std::function<void(SimulatedCluster&)>& inject_fault);
   // Throws SimulationFailure after an unexpected result. Calls `report_second` once per second.
   void run_operations(const std::function<void(int64_t second)>& report_second);
-  // The sections of `canopy bench replay`, with the simulator's counters, and "faults".
+  // The sections of `canopy bench replay`, with the simulator's counters, "burst_call_times"
+  // and "faults".
   Report make_report(size_t slowest_count) const;
 
  private:
@@ -62,6 +63,7 @@ class SimulatedReplay {
   // By logical client. The first operation is running.
   absl::flat_hash_map<uint32_t, std::vector<const TraceOperation*>> queues_;
   std::vector<std::pair<std::string, LatencyHistogram>> writes_by_fault_;
+  std::map<TraceCall, LatencyHistogram> burst_call_times_;  // From the call, not the schedule.
   std::map<std::string, SampledCounter> counters_;
 };
 

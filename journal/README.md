@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The in-memory state store](state-store.md)
 - [The log and checkpoints](durable-log.md)
 - [Log shipping and snapshots](log-shipping.md)
+- [Pacing the Appends to a backup](append-pacing.md)
 - [Reads that wait for no commit](read-confirmation.md)
 - [Formats that can change](extensible-formats.md)
 - [The codec against Protocol Buffers and FlatBuffers](codec.md)

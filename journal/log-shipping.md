@@ -16,7 +16,7 @@ creates outstanding in one directory, a shard did 171,000 per second in its firs
 shipping and releasing replies) had 4.5% of the samples, and executing requests 58%. The next gains
 are in the store's lookups, not here.
 
-Not tried: limiting the messages in flight per backup. It would save wake-ups on a slow shared disk,
+The messages are [paced](append-pacing.md). Not tried: limiting those in flight per backup. It would save wake-ups on a slow shared disk,
 but an entry that waits for an acknowledgement misses the sync that starts with it.
 
 ## Retained log

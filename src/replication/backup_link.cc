@@ -7,6 +7,11 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+constexpr uint64_t kMaxPacedBytes = 16 << 10;  // Waiting for more would save little.
+
+}  // namespace
 
 BackupLink::BackupLink(ReplicaContext& context, ServerId backup)
     : context_(context),
@@ -30,6 +35,7 @@ void BackupLink::end_session() {
   session_ = 0;
   durable_index_ = 0;
   is_eligible_ = false;
+  pacer_ = {};
   snapshot_.reset();
   current_since_ns_.reset();
   needs_reply_ = true;
@@ -55,6 +61,7 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
   capacity_level_ = reply.capacity_level;
   if (reply.session != session_ || !is_streaming()) return;
   durable_index_ = std::max(durable_index_, reply.durable_index);
+  pacer_.record_sync(durable_index_, context_.process.clock.get_monotonic_ns());
   window_index_ = std::max(window_index_, durable_index_);
   sent_index_ = std::max(sent_index_, durable_index_);
   is_eligible_ = reply.is_eligible;
@@ -93,19 +100,28 @@ uint64_t BackupLink::get_send_budget() const {
                   settings.slice_bytes + log.count_bytes(last_index - 1, last_index));
 }
 
+bool BackupLink::is_paced() const {
+  const EntryLog& log = context_.store.get_log();
+  return !needs_reply_ && sent_index_ > durable_index_ &&
+         context_.process.clock.get_monotonic_ns() < pacer_.get_next_send_ns() &&
+         log.count_bytes(sent_index_, log.get_last_index()) < kMaxPacedBytes;
+}
+
 void BackupLink::send_append(Append append) {
-  const uint64_t budget = get_send_budget();
+  const bool is_due = has_append();
   append.needs_reply = std::exchange(needs_reply_, false);
-  if (budget == 0 && (!append.needs_reply || context_.is_congested(backup_))) return;
+  if (!is_due) return;
   if (is_streaming()) {
+    const uint64_t budget = get_send_budget();
     append.session = session_;
     append.excerpt = context_.store.get_log().make_excerpt(sent_index_, budget);
     sent_index_ = append.excerpt.get_last_index();
+    if (budget > 0) pacer_.record_send(sent_index_, context_.process.clock.get_monotonic_ns());
   }
   context_.send_message(backup_, std::move(append));
 }
 
-bool BackupLink::finish_turn(const Append& header) {
+Nanoseconds BackupLink::finish_turn(const Append& header) {
   const uint64_t required_index = snapshot_ ? snapshot_->get_sent_index() : window_index_;
   if (session_ != 0 && required_index < context_.store.get_log().get_base_index()) {
     mark_trace_point("replication.drop_lagging_backup");
@@ -113,10 +129,11 @@ bool BackupLink::finish_turn(const Append& header) {
   }
   if (context_.process.is_heartbeat_due) run_heartbeat();
   send_append(header);
-  if (!snapshot_ || !is_connected_) return get_send_budget() > 0;
+  if (get_send_budget() > 0) return is_paced() ? pacer_.get_next_send_ns() : kImmediateDeadline;
+  if (!snapshot_ || !is_connected_) return kNoDeadline;
   const bool has_more_chunks = snapshot_->send_chunks();
   snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
-  return has_more_chunks;
+  return has_more_chunks ? kImmediateDeadline : kNoDeadline;
 }
 
 }  // namespace canopy

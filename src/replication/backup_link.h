@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "replication/append_pacer.h"
 #include "replication/replica_context.h"
 #include "replication/snapshot_sender.h"
 
@@ -38,15 +39,18 @@ class BackupLink {
   void request_reply() { needs_reply_ = true; }
   // Whether this turn sends an Append.
   bool has_append() const {
-    return get_send_budget() > 0 || (needs_reply_ && !context_.is_congested(backup_));
+    return (get_send_budget() > 0 && !is_paced()) ||
+           (needs_reply_ && !context_.is_congested(backup_));
   }
-  // `header` lacks the fields of the stream. Returns whether to call again at once.
-  bool finish_turn(const Append& header);
+  // `header` lacks the fields of the stream. Returns the time of the next call.
+  Nanoseconds finish_turn(const Append& header);
 
  private:
   bool is_streaming() const { return session_ != 0 && !snapshot_; }
   // How many bytes of entries the next message may start; 0 if there is nothing to send.
   uint64_t get_send_budget() const;
+  // Whether the unsent entries wait for `pacer_`.
+  bool is_paced() const;
   void record_reply();
   void end_session();
   void run_heartbeat();
@@ -63,6 +67,7 @@ class BackupLink {
   uint64_t window_index_ = 0;  // The window begins after this entry.
   uint64_t durable_index_ = 0;
   uint64_t confirmed_round_ = 0;
+  AppendPacer pacer_;
   bool is_eligible_ = false;
   CapacityLevel capacity_level_ = CapacityLevel::kNormal;
 

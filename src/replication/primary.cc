@@ -247,7 +247,7 @@ Nanoseconds Primary::finish_turn() {
             ? std::string_view()
             : held_reads_.relay_replies(backup, context_.process.clock.get_monotonic_ns() +
                                                     get_confirmation_timeout_ns());
-    if (link.finish_turn(header)) deadline_ns = kImmediateDeadline;
+    deadline_ns = std::min(deadline_ns, link.finish_turn(header));
   }
   if (lease_wait_ns > 0)
     return std::min(deadline_ns, context_.process.clock.get_monotonic_ns() + lease_wait_ns);

@@ -57,6 +57,27 @@ TEST_F(ReplicationTest, MovesReadConfirmationAwayFromSilentBackup) {
   }
 }
 
+TEST_F(ReplicationTest, PacesAppendsOnlyWhileOneIsUnacknowledged) {
+  options.network.minimum_delay_ns = options.network.maximum_delay_ns = 4 * kMillisecond;
+  start_cluster();
+  for (ServerId server = 0; server < 3; ++server) cluster->get_disk(server).set_latency(0, 0);
+  create_files(50);
+  EXPECT_LT(measure_latency_ns(make_create("/a")), 16 * kMillisecond + 500 * kMicrosecond);
+
+  const uint64_t entry_count = count_trace_points("replication.append_entry");
+  const uint64_t append_count = count_trace_points("replication.receive_entries");
+  std::vector<Future<Response>> writes;
+  for (int index = 0; index < 400; ++index) {
+    writes.push_back(start_request(make_create(fmt::format("/b{}", index))));
+    cluster->run_for(200 * kMicrosecond);
+  }
+  const Nanoseconds start_ns = cluster->get_now_ns();
+  for (const auto& write : writes) EXPECT_EQ(cluster->wait_for_response(write).error, 0);
+  EXPECT_LT(cluster->get_now_ns() - start_ns, 18 * kMillisecond);  // No heartbeat is awaited.
+  EXPECT_GE(count_trace_points("replication.append_entry") - entry_count, 400);
+  EXPECT_LT(count_trace_points("replication.receive_entries") - append_count, 2 * 100);
+}
+
 TEST_F(ReplicationTest, ResendsLostEntries) {
   start_cluster();
   create_files(1);

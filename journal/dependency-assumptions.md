@@ -72,5 +72,6 @@ device for that one call, and the mount adds the flags that the kernel has offer
 ThreadSanitizer orders a reply before the next request through the descriptor of `/dev/fuse`. The negotiation of features saved and restored that descriptor with `F_DUPFD_CLOEXEC`, and
 more than ten mount tests then reported races. Others hung, because the reports filled the pipe of the mount's stderr.
 
-The first guess was the lifetime of a description, so each request now holds a reference to it. Races between two `readdir` requests remained. With `dup3`, all 152 tests of the rerun passed.
-The reference costs a mutex and a hash lookup per request. It is unnecessary if no handler uses a description after its reply, which has not been checked.
+The first guess was the lifetime of a description, so each request got a reference to it. Races between two `readdir` requests remained. With `dup3`, all 152 tests of the rerun passed.
+The reference cost a mutex and a hash lookup per request, and was removed again. Only two handlers continue after their reply: a read uses a copied flag, and a write its own
+reference to the `OpenFile`. A failed write uses its description before the reply, which the dispatcher sends.

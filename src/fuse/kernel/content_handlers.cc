@@ -24,7 +24,7 @@ Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::
 
 Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, off_t offset,
                    fuse_file_info* info) {
-  const FileDescription& description = get_file_description(request, info);
+  const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   const auto storage = std::make_unique_for_overwrite<char[]>(size);
   const std::span buffer(storage.get(), size);
@@ -58,7 +58,7 @@ void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_
 
 Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const char* bytes,
                     size_t size, off_t offset, fuse_file_info* info) {
-  const FileDescription& description = get_file_description(request, info);
+  const FileDescription& description = get_file_description(info);
   const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
   KernelWrite write{{bytes, size}, static_cast<uint64_t>(offset), WritePath::kWriteback};
   if (info->writepage) {
@@ -90,12 +90,12 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
 
 Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
                     fuse_file_info* info) {
-  return send_status(request, get_file_description(request, info).file->sync_contents(request));
+  return send_status(request, get_file_description(info).file->sync_contents(request));
 }
 
 Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int mode, off_t offset,
                         off_t length, fuse_file_info* info) {
-  const FileDescription& description = get_file_description(request, info);
+  const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   RETURN_IF_ERROR(
       file.allocate_range(request, get_writer(request, description), mode, offset, length));
@@ -107,7 +107,7 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
 
 Status handle_lseek(KernelRequest& request, uint64_t inode_number, off_t offset, int whence,
                     fuse_file_info* info) {
-  const FileDescription& description = get_file_description(request, info);
+  const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   // A store to a mapping may have filled a hole.
   if (description.backing_id == 0 && file.writable_description_count > 0)
@@ -128,7 +128,7 @@ Credentials get_writer(const KernelRequest& request, const FileDescription& desc
 }
 
 Result<Attributes> report_description_size(KernelRequest& request, fuse_file_info* info) {
-  OpenFile& file = *get_file_description(request, info).file;
+  OpenFile& file = *get_file_description(info).file;
   if (!file.object.is_open()) {
     RETURN_IF_ERROR(refresh_unopened_file(request, file));
     return request.file_system.files.report_size(request, file.get_inode_number());

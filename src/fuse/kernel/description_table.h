@@ -21,11 +21,6 @@ class DescriptionTable {
     return address;
   }
 
-  std::shared_ptr<void> get_description(uint64_t address) {
-    const std::lock_guard lock(mutex_);
-    return descriptions_.at(address);
-  }
-
   void remove_description(uint64_t address) {
     const std::lock_guard lock(mutex_);
     descriptions_.erase(address);

@@ -105,7 +105,7 @@ Status handle_opendir(KernelRequest& request, uint64_t directory, fuse_file_info
 
 Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, off_t offset,
                       fuse_file_info* info) {
-  auto& page = request.get_description<DirectoryDescription>(info);
+  auto& page = get_description<DirectoryDescription>(info);
   EntryBuffer buffer(request, size);
   if (offset < kFirstEntryOffset) {
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));

@@ -16,8 +16,8 @@ struct FileDescription {
   std::shared_ptr<AppendDetector> appends;  // Of a writable one.
 };
 
-inline FileDescription& get_file_description(KernelRequest& request, const fuse_file_info* info) {
-  return request.get_description<FileDescription>(info);
+inline FileDescription& get_file_description(const fuse_file_info* info) {
+  return get_description<FileDescription>(info);
 }
 
 // The user who changes the file through `description`, which another user may have opened.

@@ -176,7 +176,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
 
 // Each close(2) sends a flush, and removes the fcntl locks of its process.
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
-  const FileDescription& description = get_file_description(request, info);
+  const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   if (description.is_writable)
     RETURN_IF_ERROR(file.writer.settle_writes(request, WriterRelease::kFirstTime));
@@ -190,7 +190,7 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
 Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
-  const FileDescription& released = get_file_description(request, info);
+  const FileDescription& released = get_file_description(info);
   std::ignore = released.file->unlock_owners(
       request, [&](const LockOwner&, FileRegistration::Description description) {
         return description == &released;
@@ -219,7 +219,7 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
                       fuse_file_info* info) {
   if (info != nullptr) {
-    const FileDescription& description = get_file_description(request, info);
+    const FileDescription& description = get_file_description(info);
     RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size));
     return description.file->writer.settle_writes(request, WriterRelease::kNever);
   }

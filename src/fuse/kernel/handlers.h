@@ -12,6 +12,13 @@ void add_file_handlers(fuse_lowlevel_ops& handlers);
 void add_content_handlers(fuse_lowlevel_ops& handlers);
 void add_lock_handlers(fuse_lowlevel_ops& handlers);
 
+// From the open to the release, fuse_file_info::fh points into the DescriptionTable. A release can
+// follow any reply at once, so a handler must not use the result after its reply.
+template <typename Description>
+Description& get_description(const fuse_file_info* info) {
+  return *reinterpret_cast<Description*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
+}
+
 // The R_OK, W_OK and X_OK bits that an open with `flags` needs.
 uint32_t get_open_access(int flags);
 // KernelRequest::check_access with the attributes that the kernel has just checked.

@@ -47,13 +47,6 @@ class KernelRequest : public Caller, public PageCache {
   // The caller's ids. The groups come from /proc and may be incomplete.
   const Credentials& get_user();
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
-  // The result stays valid until this request is destroyed, although the kernel may release the
-  // description as soon as it has the reply.
-  template <typename Description>
-  Description& get_description(const fuse_file_info* info) {
-    description_ = get_descriptions().get_description(info->fh);
-    return *static_cast<Description*>(description_.get());
-  }
   // Checks what the kernel does not: root squash. `access` is a set of R_OK, W_OK and X_OK. Fails
   // with EACCES.
   Status check_access(const Attributes& attributes, uint32_t access) const;
@@ -102,8 +95,7 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  absl::InlinedVector<KernelNodeId, 4> checked_nodes_{node};
-  std::shared_ptr<void> description_;
+  absl::InlinedVector<NodeId, 4> checked_nodes_{node};
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<Credentials> user_;
 };

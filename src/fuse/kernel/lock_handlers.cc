@@ -49,8 +49,8 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
 
 Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock) {
-  ASSIGN_OR_RETURN(held, get_file_description(request, info)
-                             .file->registration.test_lock(request, convert_lock(*lock, info)));
+  ASSIGN_OR_RETURN(held, get_file_description(info).file->registration.test_lock(
+                             request, convert_lock(*lock, info)));
   lock->l_type = F_UNLCK;
   if (held) {
     const bool is_local =
@@ -66,7 +66,7 @@ Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 
 Status handle_setlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock, int is_blocking) {
-  return acquire_lock(request, get_file_description(request, info), convert_lock(*lock, info),
+  return acquire_lock(request, get_file_description(info), convert_lock(*lock, info),
                       is_blocking != 0);
 }
 
@@ -76,8 +76,7 @@ Status handle_flock(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
                       .type = (operation & LOCK_SH) != 0   ? LockType::kShared
                               : (operation & LOCK_EX) != 0 ? LockType::kExclusive
                                                            : LockType::kUnlocked};
-  return acquire_lock(request, get_file_description(request, info), lock,
-                      (operation & LOCK_NB) == 0);
+  return acquire_lock(request, get_file_description(info), lock, (operation & LOCK_NB) == 0);
 }
 
 }  // namespace

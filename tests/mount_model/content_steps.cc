@@ -38,6 +38,7 @@ void ContentSteps::open_file(const MountPointer& mount, const std::filesystem::p
   if (round_.draw_chance(10)) flags |= O_SYNC;
   if (is_new) flags |= round_.draw_value({O_CREAT, O_CREAT | O_EXCL});
   file->contents.revalidate_mount(mount->index);
+  file->splicing_mounts.erase(mount->index);
   const bool truncates = is_writable(flags) && !file->contents.get_contents().empty() &&
                          file->contents.is_current(mount->index) && round_.draw_chance(15);
   if (truncates) flags |= O_TRUNC;
@@ -84,6 +85,7 @@ std::string ContentSteps::copy_file(const MountPointer& mount, const std::filesy
   check_attributes(*mount, file, before);
   MountedFile handle(mount, path, O_RDONLY);
   file.contents.revalidate_mount(mount->index);
+  file.splicing_mounts.erase(mount->index);
   std::string bytes = handle.read_bytes();
   file.contents.check_read(mount->index, 0, SIZE_MAX, bytes);
   handle.close_file();
@@ -185,11 +187,12 @@ void ContentSteps::read_range(Description& description) {
   const size_t offset = draw_offset();
   const size_t size = 1 + draw_offset();
   // sendfile returns cached pages without a request, so only close-to-open limits its result. For a
-  // second one through a writable description, see "Remaining violations" in docs/mount.md.
-  bool& has_spliced_pages = description.file->has_spliced_pages;
+  // second one through a writable description before the mount's next open, see "Remaining
+  // violations" in docs/mount.md.
   const bool uses_sendfile =
       description.is_current() && round_.draw_chance(25) &&
-      !(is_writable(description.flags) && std::exchange(has_spliced_pages, true));
+      (!is_writable(description.flags) ||
+       description.file->splicing_mounts.insert(description.get_mount_index()).second);
   round_.add_trace("#{}: {} {} bytes at {}", description.id, uses_sendfile ? "sendfile" : "read",
                    size, offset);
   description.file->contents.check_read(description.get_mount_index(), offset, size,

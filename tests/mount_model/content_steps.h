@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <set>
 
 #include "mount_model/file_model.h"
 #include "mount_model/round.h"
@@ -18,7 +19,8 @@ struct ModeledFile {
   size_t id = 0;
   ino_t inode_number = 0;  // 0 until a stat has returned it.
   FileModel contents;
-  bool has_spliced_pages = false;  // From a sendfile through a writable description.
+  // The mounts with a sendfile through a writable description since their last open.
+  std::set<size_t> splicing_mounts;
   // The step of the last write or truncate, if that has set the mtime.
   std::optional<size_t> modification_step;
   std::optional<int64_t> mtime_ns;  // If it has been set or returned since.

@@ -37,6 +37,8 @@ Reads approve every inode: the kernel has checked attributes that were fetched d
 ## What the kernel decides alone
 
 - `setattr_prepare` uses the cached owner, without a getattr. After another mount's `chown`, the new owner's `fchmod` fails with EPERM until any call has fetched the attributes.
+  FUSE cannot prevent this together with the bypasses above: `fuse_do_setattr` skips the check (`ATTR_FORCE`) only without `default_permissions`, `chmod_common` and `notify_change` send no request before it,
+  and no notification changes the cached owner. The call is refused, never wrongly allowed.
 - The kernel does not know of root squash. For root, `access` and the opens of FIFOs and sockets follow the kernel; every other call is checked as nobody.
 - `fuse_change_attributes` drops a reply if another one was applied since its request was sent, even if that has older attributes. Both the lookup and the getattr of one call would have to lose that race
   against replies from before a `chmod`. This follows from the source, and was not observed.

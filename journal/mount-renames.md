@@ -112,7 +112,20 @@ With `FUSE_HANDLE_KILLPRIV` the kernel sends none.
 `OnlyOneOfTwoIdenticalRenamesSucceeds` failed once on a loaded machine: exactly one rename succeeded, but it was the one that a stopped mount should have blocked.
 The inferred cause is that SIGSTOP takes effect asynchronously. The fixture now waits until every thread has stopped; the assertions are unchanged.
 
-## An open failure
+## Replies that the kernel has not applied yet
 
-`MountRenameTest.EachSuccessOfRacingRenamesMovesAnOpenDirectory/SystemCall` failed once on a loaded machine: `rename` returned ESTALE twice. 61 further runs passed. The test
-uses real threads, so it has no seed. The cause is unknown.
+`EachSuccessOfRacingRenamesMovesAnOpenDirectory` failed once in 62 runs, on a loaded machine: two renames returned ESTALE. A rename gets that error in both attempts if the table
+has a directory below one parent and the kernel below another, because the lookup then needs the lock that the rename holds. The table assumed that a reply takes effect at once,
+but the kernel moves a dentry only when the calling thread runs again. Random delays of replies (up to 6 and 20 ms, 28 runs) did not reproduce it, so which case occurred is not known.
+Holding back one reply with a preloaded library reproduced the first two cases at the first attempt; the others are from the source. Each has a unit test.
+
+| Case | Fix |
+| --- | --- |
+| A lookup's reply is pending, rule 2 moves the node, and the late reply moves the dentry back. | No move while a reply with that node is pending. |
+| A rename's reply is pending, another mount moves the directory back, and a revalidation of the old name succeeds. That counted as a move, and then the kernel applied the rename. | The same. A move also needs a version from before the kernel's search for the dentry and after the rename's end. |
+| A revalidation, which takes no lock, gives the source's name to another node during a rename. The table then moved that node. | A rename moves the nodes that its own thread has found. |
+| A rename names a node whose move by rule 2 is unconfirmed. | It stays without a name. |
+| The kernel marks a rename's destination as removed although another mount has renamed it in time. | That node loses its name. |
+
+A reply is pending until its thread sends another request, ends, or sleeps in another system call. The first condition alone would refuse the move for as long as the program that made the directory
+waits for its job. A timeout would prove nothing. A refused move costs only what rule 2 repairs: the directory gets a new node.

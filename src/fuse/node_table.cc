@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <csignal>
 #include <deque>
 
 namespace canopy::fuse {
@@ -16,7 +15,8 @@ constexpr int kMaxMoveDepth = 256;
 
 }  // namespace
 
-NodeTable::NodeTable() : nodes_{{kRootNode, {kRootInodeNumber, {}, 1}}} {
+NodeTable::NodeTable(CallProbe has_left_call)
+    : has_left_call_(std::move(has_left_call)), nodes_{{kRootNode, {kRootInodeNumber, {}, 1}}} {
   inodes_[kRootInodeNumber].nodes = {kRootNode};
 }
 
@@ -28,24 +28,47 @@ uint64_t NodeTable::get_inode_number(KernelNodeId node) const {
 
 void NodeTable::begin_lookup(pid_t thread, const EntryName& name) {
   const std::lock_guard lock(mutex_);
-  if (threads_.size() >= thread_cleanup_size_) remove_ended_threads();
-  ThreadLookups& lookups = threads_[thread];
-  confirm_move(lookups, name.parent);
-  if (lookups.latest.name == name) return;
-  lookups.previous = std::exchange(lookups.latest, {name});
+  ThreadLookups& lookups = begin_request(thread, name.parent);
+  if (lookups.latest.name != name) lookups.previous = std::move(lookups.latest);
+  lookups.latest = {name};
 }
 
-void NodeTable::begin_permission_check(pid_t thread, KernelNodeId node) {
+void NodeTable::begin_getattr(pid_t thread, NodeId node, std::optional<int64_t> call_number,
+                              bool is_new_call) {
   const std::lock_guard lock(mutex_);
-  const auto entry = threads_.find(thread);
-  if (entry == threads_.end()) return;
-  confirm_move(entry->second, node);
-  entry->second.previous = entry->second.latest = {};
+  ThreadLookups& lookups = begin_request(thread, node);
+  end_lookups(lookups);
+  lookups.call_number = call_number;
+  if (is_new_call) lookups.unconfirmed_move.reset();
 }
 
 void NodeTable::begin_other_request(pid_t thread, KernelNodeId node) {
   const std::lock_guard lock(mutex_);
-  if (auto entry = threads_.extract(thread)) confirm_move(entry.mapped(), node);
+  ThreadLookups& lookups = begin_request(thread, node);
+  end_lookups(lookups);
+  lookups.unconfirmed_move.reset();
+}
+
+NodeTable::ThreadLookups& NodeTable::begin_request(pid_t thread, NodeId node) {
+  if (threads_.size() >= thread_cleanup_size_) remove_ended_threads();
+  ThreadLookups& lookups = threads_[thread];
+  end_placements(lookups);
+  confirm_move(lookups, node);
+  return lookups;
+}
+
+void NodeTable::end_lookups(ThreadLookups& lookups) {
+  if (lookups.previous.node != 0) lookups.rename_lookups = {lookups.previous, lookups.latest};
+  lookups.previous = lookups.latest = {};
+}
+
+void NodeTable::end_placements(ThreadLookups& lookups) {
+  for (const Placement& placement : lookups.placements) {
+    // Until now, another thread could find the dentry under its former name.
+    if (placement.former_parent != 0 && nodes_.contains(placement.node))
+      nodes_.at(placement.node).name_version = ++version_;
+  }
+  lookups.placements.clear();
 }
 
 KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryName& name,
@@ -56,25 +79,23 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
   KernelNodeId node =
       is_directory ? select_directory_node(inode, name, context.version) : select_file_node(inode);
 
-  // A request that creates a name has no lookups.
-  const auto entry = threads_.find(context.thread);
-  ThreadLookups* lookups = entry == threads_.end() ? nullptr : &entry->second;
-
+  ThreadLookups& lookups = threads_[context.thread];
   // A moved dentry corrects getcwd and "..". If the move fails, the retry gets a new node.
-  if (node == 0 && is_directory && context.is_retriable && lookups != nullptr &&
-      !lookups->unconfirmed_move && !inode.nodes.empty() &&
+  if (node == 0 && is_directory && context.is_retriable && !lookups.unconfirmed_move &&
+      !inode.nodes.empty() &&
       can_move_directory(inode.nodes.back(), name.parent, context.version)) {
     node = inode.nodes.back();
     set_name(node, {});
     nodes_.at(node).unconfirmed_parent = name.parent;
-    lookups->unconfirmed_move = {name, node, attributes.ctime_ns};
+    lookups.unconfirmed_move = {name, node, attributes.ctime_ns};
   } else {
-    if (node == 0 ||
-        (lookups != nullptr && conflicts_with_source(inode, node, attributes, lookups->previous)))
+    if (node == 0 || conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
     set_name(node, name);
+    if (is_directory) lookups.placements.push_back({node});
   }
-  if (lookups != nullptr) lookups->latest = {name, node, attributes.ctime_ns};
+  // A request that creates a name is not a lookup.
+  if (lookups.latest.name == name) lookups.latest = {name, node, attributes.ctime_ns};
   ++nodes_.at(node).reference_count;
   return node;
 }
@@ -91,13 +112,34 @@ void NodeTable::remove_references(KernelNodeId node, uint64_t count) {
   nodes_.erase(node);
 }
 
-void NodeTable::record_rename(const EntryName& source, const EntryName& destination,
+void NodeTable::record_rename(pid_t thread, const EntryName& source, const EntryName& destination,
                               bool is_exchange) {
   const std::lock_guard lock(mutex_);
-  const KernelNodeId moved = erase_name(source);
-  const KernelNodeId replaced = erase_name(destination);
-  if (moved != 0) set_name(moved, destination);
-  if (replaced != 0 && is_exchange) set_name(replaced, source);
+  ThreadLookups& lookups = threads_[thread];
+  NodeId moved = erase_name(source);
+  NodeId replaced = erase_name(destination);
+  // A revalidation needs no lock, so it may have given either name to another node since.
+  const auto found = std::exchange(lookups.rename_lookups, {});
+  if (found[0].name == source && found[1].name == destination) {
+    moved = found[0].node;
+    replaced = found[1].node;
+  }
+  move_renamed_node(lookups, moved, source, destination);
+  if (is_exchange) {
+    move_renamed_node(lookups, replaced, destination, source);
+  } else if (nodes_.contains(replaced) && nodes_.at(replaced).name == destination) {
+    set_name(replaced, {});  // The kernel treats it as removed, although it may have left in time.
+  }
+}
+
+void NodeTable::move_renamed_node(ThreadLookups& lookups, NodeId node, const EntryName& old_name,
+                                  const EntryName& new_name) {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return;
+  entry->second.last_parent = new_name.parent;
+  if (entry->second.unconfirmed_parent != 0) return;  // That move may follow the rename.
+  set_name(node, new_name);
+  lookups.placements.push_back({node, old_name.parent});
 }
 
 std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) const {
@@ -222,7 +264,20 @@ bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
     }
     ancestor = entry->second.name.parent;
   }
-  return ancestor == kRootNode;
+  return ancestor == kRootNode && !has_pending_placement(node, new_parent);
+}
+
+// A pending lookup would move the dentry back. A pending rename lets a revalidation of the former
+// name succeed, which looks like a move; that revalidation may also outlast the rename.
+bool NodeTable::has_pending_placement(NodeId node, NodeId new_parent) const {
+  for (const auto& [thread, lookups] : threads_) {
+    for (const Placement& placement : lookups.placements) {
+      if (placement.node == node &&
+          (placement.former_parent == new_parent || !has_left_call_(thread, lookups.call_number)))
+        return true;
+    }
+  }
+  return false;
 }
 
 std::optional<CachedAncestor> NodeTable::find_ancestor(KernelNodeId ancestor,
@@ -272,8 +327,11 @@ KernelNodeId NodeTable::erase_name(const EntryName& name) {
 }
 
 void NodeTable::remove_ended_threads() {
-  absl::erase_if(threads_,
-                 [](const auto& entry) { return kill(entry.first, 0) != 0 && errno == ESRCH; });
+  absl::erase_if(threads_, [&](auto& entry) {
+    const bool has_ended = has_left_call_(entry.first, std::nullopt);
+    if (has_ended) end_placements(entry.second);
+    return has_ended;
+  });
   thread_cleanup_size_ = kMinThreadCleanupSize + 2 * threads_.size();
 }
 

@@ -7,6 +7,9 @@
 // - A directory node has one dentry. Moving it to another parent fails with ESTALE unless a lock is
 //   free, which it never is during a rename.
 // - A rename fails without a request if one name's dentry is an ancestor of the other's.
+//
+// So a directory node has a name only while its dentry is certain to be below that parent. The
+// kernel moves a dentry some time after the reply, when the calling thread runs again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +17,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <span>
 
@@ -39,7 +43,8 @@ struct EntryName {
 
 struct LookupContext {
   pid_t thread = 0;
-  // NodeTable::get_version() before the request to the cluster, which may have been a prefetch.
+  // NodeTable::get_version() before both the request to the cluster, which may have been a
+  // prefetch, and the kernel's search for the dentry.
   uint64_t version = 0;
   bool is_retriable = false;  // Whether the kernel repeats the system call after an ESTALE.
 };
@@ -51,10 +56,13 @@ struct CachedAncestor {
   int distance = 0;
 };
 
+// Whether `thread` is certain to be outside the system call `call_number`, which may be unknown.
+using CallProbe = std::function<bool(pid_t thread, std::optional<int64_t> call_number)>;
+
 // Thread-safe.
 class NodeTable {
  public:
-  NodeTable();
+  explicit NodeTable(CallProbe has_left_call);
 
   // Increases whenever a node is given a name.
   uint64_t get_version() const { return version_; }
@@ -63,16 +71,18 @@ class NodeTable {
 
   // Call for each request that `thread` waits for, before the other functions.
   void begin_lookup(pid_t thread, const EntryName& name);
-  // For a getattr within the system call of the thread's previous one.
-  void begin_permission_check(pid_t thread, KernelNodeId node);
-  void begin_other_request(pid_t thread, KernelNodeId node);
+  // `is_new_call` must be false if the thread's previous getattr may belong to this system call.
+  void begin_getattr(pid_t thread, NodeId node, std::optional<int64_t> call_number,
+                     bool is_new_call);
+  void begin_other_request(pid_t thread, NodeId node);
 
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
-  KernelNodeId add_reference(const LookupContext& context, const EntryName& name,
-                             const Attributes& attributes);
-  void remove_references(KernelNodeId node, uint64_t count);
-  // Call after a rename on this mount, which moves the kernel's dentries.
-  void record_rename(const EntryName& source, const EntryName& destination, bool is_exchange);
+  NodeId add_reference(const LookupContext& context, const EntryName& name,
+                       const Attributes& attributes);
+  void remove_references(NodeId node, uint64_t count);
+  // Call before the reply to a successful rename, which moves the dentries that `thread` has found.
+  void record_rename(pid_t thread, const EntryName& source, const EntryName& destination,
+                     bool is_exchange);
   // If the last two lookups of `thread` belong to a rename: whether the node of one is above the
   // parent of the other.
   std::optional<CachedAncestor> find_rename_ancestor(pid_t thread) const;
@@ -119,12 +129,22 @@ class NodeTable {
     int64_t ctime_ns = 0;
   };
 
+  // A reply that makes the kernel put the dentry of a directory below a parent.
+  struct Placement {
+    NodeId node = 0;
+    NodeId former_parent = 0;  // Set by a rename.
+  };
+
   // The lookups of a thread since its last other request. A permission check precedes every lookup
   // but that of a rename's destination, so two names are the source and the destination of a
   // rename. The kernel may look up each of them twice.
   struct ThreadLookups {
     Lookup previous;
     Lookup latest;
+    std::array<Lookup, 2> rename_lookups;  // The last such pair, until its rename.
+    std::optional<int64_t> call_number;
+    // From the last reply. The thread's next request proves that the kernel has applied them.
+    std::vector<Placement> placements;
     // The directory whose dentry the kernel was asked to move. Until the thread continues there,
     // it may be in the call's only retry. The node is 0 once the thread has continued elsewhere.
     std::optional<Lookup> unconfirmed_move;
@@ -137,14 +157,21 @@ class NodeTable {
   // Whether answering with `node` would break a rename whose source is `previous`.
   static bool conflicts_with_source(const InodeNodes& inode, KernelNodeId node,
                                     const Attributes& attributes, const Lookup& previous);
-  KernelNodeId create_node(InodeNodes& inode, const Attributes& attributes);
-  bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version) const;
-  std::optional<CachedAncestor> find_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
-  void confirm_move(ThreadLookups& lookups, KernelNodeId node);
-  void set_name(KernelNodeId node, const EntryName& name);
-  KernelNodeId erase_name(const EntryName& name);
+  NodeId create_node(InodeNodes& inode, const Attributes& attributes);
+  bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
+  bool has_pending_placement(NodeId node, NodeId new_parent) const;
+  ThreadLookups& begin_request(pid_t thread, NodeId node);
+  static void end_lookups(ThreadLookups& lookups);
+  void end_placements(ThreadLookups& lookups);
+  void move_renamed_node(ThreadLookups& lookups, NodeId node, const EntryName& old_name,
+                         const EntryName& new_name);
+  std::optional<CachedAncestor> find_ancestor(NodeId ancestor, NodeId descendant) const;
+  void confirm_move(ThreadLookups& lookups, NodeId node);
+  void set_name(NodeId node, const EntryName& name);
+  NodeId erase_name(const EntryName& name);
   void remove_ended_threads();
 
+  const CallProbe has_left_call_;
   mutable std::mutex mutex_;
   std::atomic<uint64_t> version_ = 0;
   KernelNodeId next_node_ = kRootNode + 1;

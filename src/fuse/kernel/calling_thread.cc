@@ -108,12 +108,12 @@ std::string read_path(pid_t thread, uint64_t address) {
 }
 
 // The number, the arguments and the stack pointer. Returns "" if they are not available.
-std::string read_registers(pid_t thread) {
+std::string read_registers(pid_t thread, int attempt_count = kMaxAttemptCount) {
   const FileDescriptor file(
       open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 256> text{};
   // The text is "running" between the thread's request and its sleep.
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
     const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
     if (size <= 0) break;
     if (text[0] != 'r') return {text.data(), static_cast<size_t>(size)};
@@ -171,6 +171,13 @@ std::optional<SystemCall> read_system_call(pid_t thread) {
     argument.path = read_path(thread, call.arguments[index++]);
   }
   return result;
+}
+
+bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
+  if (kill(thread, 0) != 0 && errno == ESRCH) return true;
+  if (!call_number) return false;
+  const std::string registers = read_registers(thread, /*attempt_count=*/1);
+  return !registers.empty() && std::strtoll(registers.c_str(), nullptr, 10) != *call_number;
 }
 
 std::optional<WriteCall> read_write_call(pid_t thread) {

@@ -37,6 +37,9 @@ struct SystemCall {
 // within a bounded number of attempts, or if it is not in a known system call of the native ABI.
 std::optional<SystemCall> read_system_call(pid_t thread);
 
+// Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
+bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
+
 struct WriteCall {
   uint64_t size = 0;  // Of all buffers.
   int flags = 0;      // Of pwritev2(2).

@@ -162,11 +162,8 @@ Status KernelRequest::set_attributes(uint64_t inode_number, Request request) {
 Status KernelRequest::begin_getattr(uint64_t inode_number) {
   const uint64_t reported_number = file_system.inodes.find_attributes(inode_number).inode_number;
   return use_prefetch([&](PathPrefetch& prefetch) -> Status {
-    if (prefetch.begin_getattr(*this, reported_number)) {
-      nodes.begin_permission_check(get_thread(), node);
-    } else {
-      nodes.begin_other_request(get_thread(), node);
-    }
+    const bool is_new_call = prefetch.begin_getattr(*this, reported_number);
+    nodes.begin_getattr(get_thread(), node, prefetch.get_call_number(), is_new_call);
     for (const InnerPath& path : prefetch.get_paths()) {
       if (path.directory == reported_number)
         RETURN_IF_ERROR(update_parent_dentries(*this, path.path));

@@ -20,7 +20,7 @@ struct KernelConnection {
   uint64_t features = 0;  // The enabled KernelFeature bits.
   std::string mount_point;
   dev_t device = 0;
-  NodeTable nodes;
+  NodeTable nodes{has_left_system_call};
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;
   BackingTable backings;

@@ -102,8 +102,8 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
-  request.nodes.record_rename({request.node, name}, {new_parent_node, new_name},
-                              (flags & RENAME_EXCHANGE) != 0);
+  request.nodes.record_rename(request.get_thread(), {request.node, name},
+                              {new_parent_node, new_name}, (flags & RENAME_EXCHANGE) != 0);
   return send_status(request, {});
 }
 

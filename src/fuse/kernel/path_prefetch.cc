@@ -75,14 +75,16 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   // The second path of a rename, or the target of a symlink, may start at the entry too.
   if (is_entry && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
     pending_paths_.assign(paths.begin(), paths.end());
+  const bool is_new_call = !is_same_call && !paths.empty() && !paths_.empty();
   call_ = std::move(call);
   paths_ = std::move(paths);
-  return is_same_call;
+  return is_new_call;
 }
 
 Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& request,
                                                                 const KnownInode& inode) {
   const uint64_t inode_number = inode.attributes.inode_number;
+  node_version_ = request.nodes.get_version();
   if (!pending_paths_.empty() && pending_paths_.front().directory == inode_number) {
     // The caller's own request reports any other error.
     Status status = fetch_pending_path(request, inode);
@@ -125,7 +127,6 @@ Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
     KernelRequest& request, const KnownInode& directory, const std::vector<std::string>& names,
     bool with_times) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
-  const uint64_t node_version = request.nodes.get_version();
   ASSIGN_OR_RETURN(response, request.execute_as_caller(
                                  {.location = {directory.handle, absl::StrJoin(names, "/")},
                                   .flags = kEachName | (with_times ? kWithAttributes : 0U)}));
@@ -138,7 +139,7 @@ Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
     const KnownInode inode{std::move(entry.handle), *entry.attributes, sequence,
                            is_symlink ? end.symlink_target : std::string()};
     lookups_.push_back({std::exchange(parent, entry.inode_number), std::move(entry.name),
-                        LookupResult{inode, node_version, call_ && call_->is_retriable}});
+                        LookupResult{inode, node_version_, call_ && call_->is_retriable}});
     if (is_symlink) return &lookups_.back();
   }
   if (end.error != 0)

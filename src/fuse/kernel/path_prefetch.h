@@ -28,16 +28,19 @@ class KernelRequest;
 
 struct LookupResult {
   KnownInode inode;
-  uint64_t node_version = 0;  // NodeTable::get_version() before the request to the cluster.
+  uint64_t node_version = 0;  // As in LookupContext.
   bool is_retriable = false;  // As in SystemCall.
 };
 
 // What has been fetched for the current system call of one thread. Identifies inodes by st_ino.
 class PathPrefetch {
  public:
-  // Must precede every getattr that is not on an open file. Returns whether the system call equals
-  // that of the thread's previous getattr.
+  // Must precede every getattr that is not on an open file. Returns whether the system call is
+  // known to differ from that of the thread's previous getattr.
   bool begin_getattr(const KernelRequest& request, uint64_t inode_number);
+  std::optional<int64_t> get_call_number() const {
+    return call_ ? std::optional(call_->number) : std::nullopt;
+  }
   // The paths of the system call, up to the first that is unknown or outside the mount.
   const std::vector<InnerPath>& get_paths() const { return paths_; }
   // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
@@ -73,6 +76,7 @@ class PathPrefetch {
 
   std::optional<SystemCall> call_;
   std::vector<InnerPath> paths_;  // Of `call_`. The first starts at the entry.
+  uint64_t node_version_ = 0;     // NodeTable::get_version() during the last getattr.
   // Only affects what is prefetched next.
   std::deque<InnerPath> pending_paths_;
   std::deque<Lookup> lookups_;  // That the kernel has not sent yet.

@@ -19,7 +19,15 @@ class NodeTableTest : public testing::Test {
     return node;
   }
 
-  NodeTable nodes_;
+  void rename_name(const EntryName& source, const EntryName& destination, pid_t thread) {
+    lookup_name(source, directory_, thread);
+    nodes_.begin_lookup(thread, destination);
+    nodes_.begin_other_request(thread, source.parent);
+    nodes_.record_rename(thread, source, destination, /*is_exchange=*/false);
+  }
+
+  bool have_threads_left_calls_ = false;
+  NodeTable nodes_{[&](pid_t, std::optional<int64_t>) { return have_threads_left_calls_; }};
   Attributes file_{.inode_number = 10, .mode = S_IFREG, .link_count = 1};
   const Attributes directory_{.inode_number = 11, .mode = S_IFDIR, .link_count = 1};
   const KernelNodeId parent_ =
@@ -89,10 +97,67 @@ TEST_F(NodeTableTest, DirectoryKeepsItsNodeAfterSuccessfulMove) {
 TEST_F(NodeTableTest, ResultFromBeforeALocalRenameDoesNotMoveTheDirectoryBack) {
   const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   const LookupContext context{2, nodes_.get_version(), true};
-  nodes_.record_rename({kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
+  rename_name({kRootNode, "job"}, {parent_, "job"}, 1);
+  nodes_.begin_other_request(1, kRootNode);
   nodes_.begin_lookup(context.thread, {kRootNode, "job"});
   EXPECT_NE(nodes_.add_reference(context, {kRootNode, "job"}, directory_), node);
   EXPECT_EQ(stat_name({parent_, "job"}, directory_), node);
+}
+
+TEST_F(NodeTableTest, DoesNotMoveDirectoryWhileAnEarlierLookupCanMoveItBack) {
+  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  EXPECT_NE(stat_name({parent_, "job"}, directory_, 2), node);
+}
+
+TEST_F(NodeTableTest, MovesDirectoryAfterAnEarlierLookupHasReturned) {
+  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  have_threads_left_calls_ = true;
+  EXPECT_EQ(stat_name({parent_, "job"}, directory_, 2), node);
+}
+
+TEST_F(NodeTableTest, RevalidationThatBeganDuringALocalRenameDoesNotCountAsAMove) {
+  for (const bool has_rename_returned : {false, true}) {
+    const EntryName source{kRootNode, has_rename_returned ? "one" : "two"};
+    const NodeId node = stat_name(source, directory_);
+    rename_name(source, {parent_, source.name}, 1);
+    const LookupContext context{2, nodes_.get_version(), true};
+    if (has_rename_returned) nodes_.begin_other_request(1, kRootNode);
+    have_threads_left_calls_ = true;
+    nodes_.begin_lookup(context.thread, source);
+    EXPECT_NE(nodes_.add_reference(context, source, directory_), node) << has_rename_returned;
+    nodes_.begin_other_request(context.thread, kRootNode);
+  }
+}
+
+TEST_F(NodeTableTest, RenameMovesTheNodeThatItsThreadHasFound) {
+  const Attributes other_directory{.inode_number = 13, .mode = S_IFDIR};
+  const NodeId other = stat_name({kRootNode, "other"}, other_directory);
+  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  nodes_.begin_lookup(1, {parent_, "job"});
+  nodes_.begin_other_request(1, kRootNode);
+  ASSERT_EQ(stat_name({kRootNode, "job"}, other_directory, 2), other);
+  nodes_.record_rename(1, {kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
+  EXPECT_EQ(nodes_.find_named_node({parent_, "job"}), node);
+  EXPECT_EQ(nodes_.list_possible_parents(other)[1], kRootNode);
+}
+
+TEST_F(NodeTableTest, RenameDoesNotNameADirectoryWithAnUnconfirmedMove) {
+  const NodeId third = stat_name({kRootNode, "third"}, {.inode_number = 13, .mode = S_IFDIR});
+  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  nodes_.begin_lookup(1, {parent_, "job"});
+  nodes_.begin_other_request(1, kRootNode);
+  ASSERT_EQ(lookup_name({third, "job"}, directory_, 2), node);
+  nodes_.record_rename(1, {kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
+  EXPECT_NE(stat_name({parent_, "job"}, directory_, 3), node);
+}
+
+TEST_F(NodeTableTest, DirectoryThatARenameHasReplacedGetsANewNode) {
+  const Attributes other_directory{.inode_number = 13, .mode = S_IFDIR};
+  lookup_name({kRootNode, "job"}, directory_, 1);
+  const NodeId replaced = lookup_name({parent_, "job"}, other_directory, 1);
+  nodes_.begin_other_request(1, kRootNode);
+  nodes_.record_rename(1, {kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
+  EXPECT_NE(stat_name({parent_, "moved"}, other_directory), replaced);
 }
 
 TEST_F(NodeTableTest, RemovesNodeWithItsLastReference) {

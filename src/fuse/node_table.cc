@@ -33,7 +33,7 @@ void NodeTable::begin_lookup(pid_t thread, const EntryName& name) {
   lookups.latest = {name};
 }
 
-void NodeTable::begin_getattr(pid_t thread, NodeId node, std::optional<int64_t> call_number,
+void NodeTable::begin_getattr(pid_t thread, KernelNodeId node, std::optional<int64_t> call_number,
                               bool is_new_call) {
   const std::lock_guard lock(mutex_);
   ThreadLookups& lookups = begin_request(thread, node);
@@ -49,7 +49,7 @@ void NodeTable::begin_other_request(pid_t thread, KernelNodeId node) {
   lookups.unconfirmed_move.reset();
 }
 
-NodeTable::ThreadLookups& NodeTable::begin_request(pid_t thread, NodeId node) {
+NodeTable::ThreadLookups& NodeTable::begin_request(pid_t thread, KernelNodeId node) {
   if (threads_.size() >= thread_cleanup_size_) remove_ended_threads();
   ThreadLookups& lookups = threads_[thread];
   end_placements(lookups);
@@ -116,8 +116,8 @@ void NodeTable::record_rename(pid_t thread, const EntryName& source, const Entry
                               bool is_exchange) {
   const std::lock_guard lock(mutex_);
   ThreadLookups& lookups = threads_[thread];
-  NodeId moved = erase_name(source);
-  NodeId replaced = erase_name(destination);
+  KernelNodeId moved = erase_name(source);
+  KernelNodeId replaced = erase_name(destination);
   // A revalidation needs no lock, so it may have given either name to another node since.
   const auto found = std::exchange(lookups.rename_lookups, {});
   if (found[0].name == source && found[1].name == destination) {
@@ -132,8 +132,8 @@ void NodeTable::record_rename(pid_t thread, const EntryName& source, const Entry
   }
 }
 
-void NodeTable::move_renamed_node(ThreadLookups& lookups, NodeId node, const EntryName& old_name,
-                                  const EntryName& new_name) {
+void NodeTable::move_renamed_node(ThreadLookups& lookups, KernelNodeId node,
+                                  const EntryName& old_name, const EntryName& new_name) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
   entry->second.last_parent = new_name.parent;
@@ -269,7 +269,7 @@ bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
 
 // A pending lookup would move the dentry back. A pending rename lets a revalidation of the former
 // name succeed, which looks like a move; that revalidation may also outlast the rename.
-bool NodeTable::has_pending_placement(NodeId node, NodeId new_parent) const {
+bool NodeTable::has_pending_placement(KernelNodeId node, KernelNodeId new_parent) const {
   for (const auto& [thread, lookups] : threads_) {
     for (const Placement& placement : lookups.placements) {
       if (placement.node == node &&

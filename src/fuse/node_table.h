@@ -72,14 +72,14 @@ class NodeTable {
   // Call for each request that `thread` waits for, before the other functions.
   void begin_lookup(pid_t thread, const EntryName& name);
   // `is_new_call` must be false if the thread's previous getattr may belong to this system call.
-  void begin_getattr(pid_t thread, NodeId node, std::optional<int64_t> call_number,
+  void begin_getattr(pid_t thread, KernelNodeId node, std::optional<int64_t> call_number,
                      bool is_new_call);
-  void begin_other_request(pid_t thread, NodeId node);
+  void begin_other_request(pid_t thread, KernelNodeId node);
 
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
-  NodeId add_reference(const LookupContext& context, const EntryName& name,
-                       const Attributes& attributes);
-  void remove_references(NodeId node, uint64_t count);
+  KernelNodeId add_reference(const LookupContext& context, const EntryName& name,
+                             const Attributes& attributes);
+  void remove_references(KernelNodeId node, uint64_t count);
   // Call before the reply to a successful rename, which moves the dentries that `thread` has found.
   void record_rename(pid_t thread, const EntryName& source, const EntryName& destination,
                      bool is_exchange);
@@ -131,8 +131,8 @@ class NodeTable {
 
   // A reply that makes the kernel put the dentry of a directory below a parent.
   struct Placement {
-    NodeId node = 0;
-    NodeId former_parent = 0;  // Set by a rename.
+    KernelNodeId node = 0;
+    KernelNodeId former_parent = 0;  // Set by a rename.
   };
 
   // The lookups of a thread since its last other request. A permission check precedes every lookup
@@ -157,18 +157,18 @@ class NodeTable {
   // Whether answering with `node` would break a rename whose source is `previous`.
   static bool conflicts_with_source(const InodeNodes& inode, KernelNodeId node,
                                     const Attributes& attributes, const Lookup& previous);
-  NodeId create_node(InodeNodes& inode, const Attributes& attributes);
-  bool can_move_directory(NodeId node, NodeId new_parent, uint64_t version) const;
-  bool has_pending_placement(NodeId node, NodeId new_parent) const;
-  ThreadLookups& begin_request(pid_t thread, NodeId node);
+  KernelNodeId create_node(InodeNodes& inode, const Attributes& attributes);
+  bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version) const;
+  bool has_pending_placement(KernelNodeId node, KernelNodeId new_parent) const;
+  ThreadLookups& begin_request(pid_t thread, KernelNodeId node);
   static void end_lookups(ThreadLookups& lookups);
   void end_placements(ThreadLookups& lookups);
-  void move_renamed_node(ThreadLookups& lookups, NodeId node, const EntryName& old_name,
+  void move_renamed_node(ThreadLookups& lookups, KernelNodeId node, const EntryName& old_name,
                          const EntryName& new_name);
-  std::optional<CachedAncestor> find_ancestor(NodeId ancestor, NodeId descendant) const;
-  void confirm_move(ThreadLookups& lookups, NodeId node);
-  void set_name(NodeId node, const EntryName& name);
-  NodeId erase_name(const EntryName& name);
+  std::optional<CachedAncestor> find_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
+  void confirm_move(ThreadLookups& lookups, KernelNodeId node);
+  void set_name(KernelNodeId node, const EntryName& name);
+  KernelNodeId erase_name(const EntryName& name);
   void remove_ended_threads();
 
   const CallProbe has_left_call_;

@@ -95,7 +95,7 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  absl::InlinedVector<NodeId, 4> checked_nodes_{node};
+  absl::InlinedVector<KernelNodeId, 4> checked_nodes_{node};
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<Credentials> user_;
 };

@@ -105,12 +105,12 @@ TEST_F(NodeTableTest, ResultFromBeforeALocalRenameDoesNotMoveTheDirectoryBack) {
 }
 
 TEST_F(NodeTableTest, DoesNotMoveDirectoryWhileAnEarlierLookupCanMoveItBack) {
-  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  const KernelNodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
   EXPECT_NE(stat_name({parent_, "job"}, directory_, 2), node);
 }
 
 TEST_F(NodeTableTest, MovesDirectoryAfterAnEarlierLookupHasReturned) {
-  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  const KernelNodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
   have_threads_left_calls_ = true;
   EXPECT_EQ(stat_name({parent_, "job"}, directory_, 2), node);
 }
@@ -118,7 +118,7 @@ TEST_F(NodeTableTest, MovesDirectoryAfterAnEarlierLookupHasReturned) {
 TEST_F(NodeTableTest, RevalidationThatBeganDuringALocalRenameDoesNotCountAsAMove) {
   for (const bool has_rename_returned : {false, true}) {
     const EntryName source{kRootNode, has_rename_returned ? "one" : "two"};
-    const NodeId node = stat_name(source, directory_);
+    const KernelNodeId node = stat_name(source, directory_);
     rename_name(source, {parent_, source.name}, 1);
     const LookupContext context{2, nodes_.get_version(), true};
     if (has_rename_returned) nodes_.begin_other_request(1, kRootNode);
@@ -131,8 +131,8 @@ TEST_F(NodeTableTest, RevalidationThatBeganDuringALocalRenameDoesNotCountAsAMove
 
 TEST_F(NodeTableTest, RenameMovesTheNodeThatItsThreadHasFound) {
   const Attributes other_directory{.inode_number = 13, .mode = S_IFDIR};
-  const NodeId other = stat_name({kRootNode, "other"}, other_directory);
-  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  const KernelNodeId other = stat_name({kRootNode, "other"}, other_directory);
+  const KernelNodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
   nodes_.begin_lookup(1, {parent_, "job"});
   nodes_.begin_other_request(1, kRootNode);
   ASSERT_EQ(stat_name({kRootNode, "job"}, other_directory, 2), other);
@@ -142,8 +142,8 @@ TEST_F(NodeTableTest, RenameMovesTheNodeThatItsThreadHasFound) {
 }
 
 TEST_F(NodeTableTest, RenameDoesNotNameADirectoryWithAnUnconfirmedMove) {
-  const NodeId third = stat_name({kRootNode, "third"}, {.inode_number = 13, .mode = S_IFDIR});
-  const NodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
+  const KernelNodeId third = stat_name({kRootNode, "third"}, {.inode_number = 13, .mode = S_IFDIR});
+  const KernelNodeId node = lookup_name({kRootNode, "job"}, directory_, 1);
   nodes_.begin_lookup(1, {parent_, "job"});
   nodes_.begin_other_request(1, kRootNode);
   ASSERT_EQ(lookup_name({third, "job"}, directory_, 2), node);
@@ -154,7 +154,7 @@ TEST_F(NodeTableTest, RenameDoesNotNameADirectoryWithAnUnconfirmedMove) {
 TEST_F(NodeTableTest, DirectoryThatARenameHasReplacedGetsANewNode) {
   const Attributes other_directory{.inode_number = 13, .mode = S_IFDIR};
   lookup_name({kRootNode, "job"}, directory_, 1);
-  const NodeId replaced = lookup_name({parent_, "job"}, other_directory, 1);
+  const KernelNodeId replaced = lookup_name({parent_, "job"}, other_directory, 1);
   nodes_.begin_other_request(1, kRootNode);
   nodes_.record_rename(1, {kRootNode, "job"}, {parent_, "job"}, /*is_exchange=*/false);
   EXPECT_NE(stat_name({parent_, "moved"}, other_directory), replaced);

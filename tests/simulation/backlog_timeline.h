@@ -7,9 +7,9 @@
 
 namespace canopy::simulation {
 
-// Every 10 ms, prints the input queues of the server with the largest backlog, and the trace points
-// that it has marked in that interval. Replaces the trace point listener of `cluster`, which must
-// not run after this object's destruction.
+// Every 10 ms, prints the servers with a backlog of packets or messages, and the trace points that
+// they have marked in that interval. Also prints each decision of a balancer. Replaces the trace
+// point listener of `cluster`, which must not run after this object's destruction.
 class BacklogTimeline {
  public:
   explicit BacklogTimeline(SimulatedCluster& cluster);

@@ -41,6 +41,9 @@ class PacketQueue {
     busy_until_ns_ += settings_.packet_ns * packet_count;
     return busy_until_ns_ - now_ns;
   }
+  Nanoseconds get_backlog_ns(Nanoseconds now_ns) const {
+    return std::max<Nanoseconds>(busy_until_ns_ - now_ns, 0);
+  }
   uint64_t get_packet_count() const { return packet_count_; }
 
  private:

@@ -49,7 +49,7 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
                  "Print each second's count of the trace points with these prefixes");
   app.add_option("--slowest", arguments.slowest_count, "List the slowest operations")
       ->check(CLI::Range(size_t{0}, kMaxSlowestCount));
-  app.add_flag("--timeline", arguments.prints_timeline, "Print the largest backlog every 10 ms");
+  app.add_flag("--timeline", arguments.prints_timeline, "Print the backlogs every 10 ms");
   app.add_flag("--json", arguments.prints_json, "Print the report as JSON");
 }
 

@@ -146,7 +146,6 @@ void BurstPolicy::spread_directory(std::string_view placement, SampleSpan slots,
         return !(is_owned = row.ownership.shard == context_.shard);
       });
       if (!is_owned) continue;
-      context_.host.prepare_export(part, importers[index]);
       context_.host.start_export(part, importers[index], MoveReason::kBurst);
       has_exported = true;
     }

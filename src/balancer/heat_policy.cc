@@ -20,8 +20,6 @@ constexpr double kMaxSlotFraction = 0.6;
 constexpr double kForwardingFraction = 0.6;
 // A process that is less busy divides no small directory.
 constexpr double kSmallDirectoryBusyFraction = 0.75;
-// A hot spot at this multiple of the threshold is a burst, even if the process is not saturated.
-constexpr double kBurstThresholdRatio = 3;
 constexpr size_t kMinWideImporterCount = 4;
 constexpr size_t kMinSegmentCount = 6;
 constexpr size_t kMinSegmentSampleCount = 8;
@@ -58,7 +56,6 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   }
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
-    if (is_burst()) context_.host.prepare_export(planned.range, planned.importer);
     if (proposals.empty() || proposals.back().importer != planned.importer) {
       proposals.push_back(
           {planned.importer, HeatOffer{static_cast<uint64_t>(hot_spot_.max_importer_rate)}});
@@ -85,11 +82,6 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   detector_.tolerate_rate(std::min(plan.retained_rate, 2 * share_rate));
   last_split_ns_ = now_ns;
   schedule_survey(now_ns);
-}
-
-bool HeatPolicy::is_burst() const {
-  return hot_spot_.urgency != Urgency::kImbalance ||
-         hot_spot_.demand_rate > kBurstThresholdRatio * hot_spot_.threshold_rate;
 }
 
 bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {

@@ -32,8 +32,6 @@ class HeatPolicy : public ExportPolicy {
     double retained_rate = 0;       // The measured rate that stays after the exports.
   };
 
-  // Whether the importers of `hot_spot_` should fetch their grants ahead of the handoffs.
-  bool is_burst() const;
   Plan make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const;
   // Levels `demand_rate` over this shard and as few of `importers` as bring it near the mean.
   std::vector<ImporterShare> compute_shares(std::vector<ShardId> importers,

@@ -18,7 +18,7 @@ struct ShardTransport {
   KeyRouter router{context, ownership, messenger, channels};
   RangeGossip gossip{context, ownership, messenger, router};
   HintPublisher hint_publisher{context};
-  UrgentHintBroadcaster urgent_hints{context, ownership, messenger, hint_publisher};
+  UrgentHintBroadcaster urgent_hints{context, ownership, messenger, hint_publisher, clocks};
 };
 
 }  // namespace canopy

@@ -9,7 +9,8 @@ constexpr uint32_t kFanOut = 64;
 
 }  // namespace
 
-void UrgentHintBroadcaster::announce_range(const KeyRange& range) {
+void UrgentHintBroadcaster::announce_range(const KeyRange& range, bool is_pushed) {
+  is_pushed_ |= is_pushed;
   ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
     rows_.push_back(row.copy_row());
     return true;
@@ -18,12 +19,16 @@ void UrgentHintBroadcaster::announce_range(const KeyRange& range) {
 
 void UrgentHintBroadcaster::announce_placement(PathPlacement hint) {
   mark_trace_point("hints.announced_placement");
+  is_pushed_ = true;
   placements_.push_back(std::move(hint));
 }
 
 void UrgentHintBroadcaster::handle_hints(const UrgentHints& message) {
-  unpack_rows(message.hints.rows, [&](const RangeRowView& row) { ownership_.learn_hint(row); });
-  publisher_.queue_hints(message.hints);
+  unpack_rows(message.hints.rows, [&](const RangeRowView& row) {
+    ownership_.learn_hint(row);
+    recent_rows_.add_row(row.copy_row(), clocks_.get_logical_time_ms());
+  });
+  if (message.is_pushed) publisher_.queue_hints(message.hints);
   relay_hints(message, /*needs_commit=*/false);
 }
 
@@ -38,7 +43,9 @@ Nanoseconds UrgentHintBroadcaster::finish_turn(Nanoseconds now_ns) {
   // An overloaded exporter has no packets to spare. Its own subscribers learn the rows from
   // replies.
   publisher_.queue_hints({.placements = placements_});
-  relay_hints({{pack_rows(views), std::exchange(placements_, {})}, context_.shard_count},
+  relay_hints({{pack_rows(views), std::exchange(placements_, {})},
+               context_.shard_count,
+               std::exchange(is_pushed_, false)},
               !views.empty() && !context_.output.are_acquisitions_committed());
   rows_.clear();
   return kNoDeadline;

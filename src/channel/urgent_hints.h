@@ -5,6 +5,7 @@
 #include "channel/hint_publisher.h"
 #include "channel/peer_messenger.h"
 #include "channel/range_ownership.h"
+#include "channel/recent_rows.h"
 
 namespace canopy {
 
@@ -12,8 +13,9 @@ struct UrgentHints {
   static constexpr PeerMessageType kType = PeerMessageType::kUrgentHints;
   PushedHints hints;
   uint32_t subtree_size = 0;  // The receiver relays to the shards at offsets [1, subtree_size).
+  bool is_pushed = false;     // Otherwise clients learn the rows only from replies.
 };
-CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size)
+CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size, is_pushed)
 
 // Each millisecond by which clients learn later of a split adds several to its exporter's backlog.
 // So these hints wait for no commit (see RangeOwnership), and take one hop to 64 shards and two to
@@ -21,10 +23,15 @@ CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size)
 class UrgentHintBroadcaster {
  public:
   UrgentHintBroadcaster(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
-                        HintPublisher& publisher)
-      : context_(context), ownership_(ownership), messenger_(messenger), publisher_(publisher) {}
+                        HintPublisher& publisher, const ShardClocks& clocks)
+      : context_(context),
+        ownership_(ownership),
+        messenger_(messenger),
+        publisher_(publisher),
+        clocks_(clocks) {}
 
-  void announce_range(const KeyRange& range);
+  const RecentRows& get_recent_rows() const { return recent_rows_; }
+  void announce_range(const KeyRange& range, bool is_pushed);
   void announce_placement(PathPlacement hint);
   void handle_hints(const UrgentHints& message);
   // Returns the time of the next broadcast.
@@ -37,7 +44,10 @@ class UrgentHintBroadcaster {
   RangeOwnership& ownership_;
   PeerMessenger& messenger_;
   HintPublisher& publisher_;
+  const ShardClocks& clocks_;
+  RecentRows recent_rows_;
   std::vector<RangeRow> rows_;
+  bool is_pushed_ = false;
   std::vector<PathPlacement> placements_;
   TokenBucket tokens_{/*capacity=*/16, /*interval_ns=*/20 * kMillisecond};
 };

@@ -43,6 +43,9 @@ class LocationCache {
     idle_period_end_ns_ = now_ns + 10 * kMillisecond;
     return true;
   }
+  // For ClientRequest::hint_time_ms.
+  uint64_t get_hint_time_ms() const { return hint_time_ms_; }
+  void set_hint_time_ms(uint64_t logical_time_ms) { hint_time_ms_ = logical_time_ms; }
   void apply_range_hints(const PackedRows& hints) {
     if (!hints.bytes.empty()) ranges_.apply_hints(hints);
   }
@@ -71,6 +74,7 @@ class LocationCache {
   absl::flat_hash_map<uint64_t, CachedPlacement> placements_;
   uint64_t last_sequence_ = 0;
   Nanoseconds idle_period_end_ns_ = 0;
+  uint64_t hint_time_ms_ = 0;
   HintSubscription subscription_;
 };
 

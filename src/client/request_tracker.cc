@@ -94,6 +94,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   }
   message.id.attempt = attempt;
   message.hybrid_time_ns = hybrid_time_ns_;
+  message.hint_time_ms = message.follows_idle_period ? lane.cache->get_hint_time_ms() : 0;
   message.is_region_unknown = owner.generation == 0;
   lane.state = LaneState::kSent;
   lane.target = *target;
@@ -149,6 +150,9 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
   lane.cache->apply_range_hints(header.range_hints);
   if (header.status == ReplyStatus::kForwarded) return;
+  if (lane.message.follows_idle_period && header.has_times()) {
+    lane.cache->set_hint_time_ms(header.logical_time_ms);
+  }
   record_reply(lane, header.id.attempt, now_ns);
   const Request& request = lane.message.request;
   if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "migration/slice.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -53,6 +54,7 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
   stop_exports(range, ExportState::kReplaced);
   if (importer == context_.shard || !owned_part) return;
   mark_trace_point("migration.started");
+  if (is_hot_move(reason)) offer_ancestor_grants(range, importer);
   add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns(), 0, move_id});
 }
 
@@ -204,11 +206,13 @@ std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
     std::string slot(placement);
     convert_to_entry_slot(slot);
     if (!is_slot(slot) || !range.contains(slot)) continue;
-    const size_t max_count = ancestors.size() + kMaxAncestorsPerSlot;
+    size_t visited_count = 0;
     for (const Table table : {Table::kEntry, Table::kInode}) {
       context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
                                       [&](std::string_view key, std::string_view value) {
-                                        if (ancestors.size() == max_count) return false;
+                                        if (++visited_count > kMaxAncestorsPerSlot) return false;
+                                        // The end of a file's slot has the form of a placement too.
+                                        if (!is_traversable(value)) return true;
                                         ancestors.push_back({std::string(key), std::string(value)});
                                         return true;
                                       });
@@ -217,10 +221,10 @@ std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
   return ancestors;
 }
 
-void Exporter::send_grant_prefetches(const KeyRange& range, ShardId importer) {
+// Fetching a grant passes the overloaded exporter's packet queue five times, and a handoff three.
+void Exporter::offer_ancestor_grants(const KeyRange& range, ShardId importer) {
   for (const KeyValue& ancestor : list_ancestors(range.begin, {"", range.begin})) {
-    mark_trace_point("migration.prefetched_grant");
-    transport_.messenger.send_without_commit(importer, GrantPrefetch{ancestor.key});
+    grant_issuer_.offer_grant(ancestor.key, importer);
   }
 }
 
@@ -258,8 +262,9 @@ void Exporter::finish_export(Export& migration) {
 
 void Exporter::announce_export(const Export& migration) {
   transport_.gossip.announce_range(migration.range);
-  if (migration.reason == MoveReason::kBurst)
-    transport_.urgent_hints.announce_range(migration.range);
+  if (!is_hot_move(migration.reason)) return;
+  transport_.urgent_hints.announce_range(migration.range,
+                                         /*is_pushed=*/migration.reason != MoveReason::kHeat);
 }
 
 void Exporter::update_retry_index() {

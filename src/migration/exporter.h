@@ -26,9 +26,6 @@ class Exporter {
            ChangeTracker& changes, const OwnedRecords& records, GrantIssuer& grant_issuer,
            GrantCache& grant_cache, RetryTable& retries, EvictionSource take_evictions);
 
-  // Makes `importer` fetch grants of the ancestors of `range` that this shard owns. Otherwise its
-  // first requests would wait for another commit of this shard, after that of the handoff.
-  void send_grant_prefetches(const KeyRange& range, ShardId importer);
   void cancel_exports_to(ShardId importer);
   // Exports what this shard owns in `range`, replacing its other exports of that range. With this
   // shard as `importer`, only cancels those.
@@ -60,6 +57,7 @@ class Exporter {
   uint64_t send_handoff(Export& migration, const RangeRow& owned_part);
   // The first records within `range` of the directories that enclose `boundary`.
   std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
+  void offer_ancestor_grants(const KeyRange& range, ShardId importer);
   void retain_ancestor_grants(const KeyRange& exported);
   void erase_unused_directory_times(const KeyRange& exported);
   void finish_export(Export& migration);

@@ -105,9 +105,12 @@ struct ClientRequest {
   Handle root;  // The directory that is "/". The entry server overwrites it with Peer::root.
   // Any shard answers at once, with its times and its rows around the anchor, and executes nothing.
   bool is_time_probe = false;
+  // If `follows_idle_period`, the reply has the rows of the hot moves since this logical time.
+  uint64_t hint_time_ms = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
-                         is_region_unknown, follows_idle_period, request, root, is_time_probe)
+                         is_region_unknown, follows_idle_period, request, root, is_time_probe,
+                         hint_time_ms)
 
 // A server may drop an added field of ClientRequest itself. One that matters belongs in Request.
 inline void handle_unknown_fields(ClientRequest& /*request*/) {}

@@ -159,9 +159,6 @@ class Shard::Components : public BalancerHost {
 
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
-  void prepare_export(const KeyRange& range, ShardId importer) override {
-    exporter_.send_grant_prefetches(range, importer);
-  }
   Nanoseconds get_commit_latency_ns() const override {
     return transport_.context.output.get_commit_latency_ns();
   }
@@ -309,7 +306,7 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kGrantPrefetch:
         return grant_cache_.prefetch_grant(decoder.read<GrantPrefetch>().key);
       case PeerMessageType::kRevocation:
-        return grant_cache_.handle_revocation(decoder.read<Revocation>().key);
+        return grant_cache_.handle_revocation(decoder.read<Revocation>());
       case PeerMessageType::kProbeReply:
         return gatherer_.handle_reply(decoder.read<ProbeReply>());
       case PeerMessageType::kBalancer:

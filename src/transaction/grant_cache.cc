@@ -36,6 +36,7 @@ void GrantCache::erase_waiters(WaiterPredicate is_stale) {
 }
 
 void GrantCache::handle_reply(const GrantReply& reply) {
+  if (reply.is_offer && reply.value) return handle_offer(reply);
   const auto found = fetches_.find(reply.key);
   if (found == fetches_.end() || found->second.request.ticket != reply.ticket) {
     mark_trace_point("grant.discarded_reply");
@@ -53,9 +54,27 @@ void GrantCache::handle_reply(const GrantReply& reply) {
   fetches_.erase(found);
 }
 
-void GrantCache::handle_revocation(std::string_view key) {
+void GrantCache::handle_offer(const GrantReply& offer) {
+  if (offer.ticket.epoch != transport_.context.epoch ||
+      offer.ticket.number <= released_ticket_number_ || find_value(offer.key)) {
+    return mark_trace_point("grant.discarded_offer");
+  }
+  mark_trace_point("grant.accepted_offer");
+  ticket_count_ = std::max(ticket_count_, offer.ticket.number);
+  store_grant(offer.key, *offer.value);
+  if (const auto fetch = fetches_.find(offer.key); fetch != fetches_.end()) {
+    scheduler_.notify_reply(fetch->second.wait);
+    fetches_.erase(fetch);
+  }
+}
+
+void GrantCache::handle_revocation(const Revocation& revocation) {
   mark_trace_point("grant.dropped");
-  transport_.router.send_to_key(key, GrantRelease{transport_.context.shard, issue_ticket()});
+  const std::string_view key = revocation.key;
+  ticket_count_ = std::max(ticket_count_, revocation.ticket_number);
+  const Ticket ticket = issue_ticket();
+  released_ticket_number_ = ticket.number;
+  transport_.router.send_to_key(key, GrantRelease{transport_.context.shard, ticket});
   if (const auto fetch = fetches_.find(key); fetch != fetches_.end()) {
     // The revocation may have overtaken the reply, and the release covers the request's ticket.
     mark_trace_point("grant.revoked_during_fetch");
@@ -78,7 +97,7 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks)
       capacity_ + (fetches_.empty() && !has_deferred_tasks ? 0 : kFetchReserveCount);
   while (grants_.size() > capacity) {
     mark_trace_point("grant.evicted");
-    handle_revocation(grants_.front().key);
+    handle_revocation({grants_.front().key});
   }
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;

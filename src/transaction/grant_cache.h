@@ -38,7 +38,7 @@ class GrantCache {
   void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(const GrantReply& reply);
-  void handle_revocation(std::string_view key);
+  void handle_revocation(const Revocation& revocation);
   void handle_epoch_change();
   // Retransmits, evicts, and drops old requests that no task waits for. Returns the time of the
   // next timer.
@@ -53,6 +53,7 @@ class GrantCache {
   };
 
   Ticket issue_ticket() { return {transport_.context.epoch, ++ticket_count_}; }
+  void handle_offer(const GrantReply& offer);
   void store_grant(std::string_view key, std::string_view value);
   void send_request(std::string_view key, Fetch& fetch);
 
@@ -64,6 +65,7 @@ class GrantCache {
   absl::flat_hash_map<std::string_view, std::list<KeyValue>::iterator> grants_by_key_;
   std::map<std::string, Fetch, std::less<>> fetches_;
   uint64_t ticket_count_ = 0;
+  uint64_t released_ticket_number_ = 0;  // The highest in any release of this epoch.
   Nanoseconds next_deadline_ns_ = kNoDeadline;
 };
 

@@ -33,6 +33,24 @@ void GrantIssuer::handle_request(std::string_view key, const GrantRequest& reque
   transport_.messenger.send_message(request.sharer, reply);
 }
 
+void GrantIssuer::offer_grant(std::string_view key, ShardId shard) {
+  if (shard >= shard_epochs_.size() || records_.find_lock_holder(key)) return;
+  // A time exceeds the receiver's own ticket numbers, and those of earlier offers to it.
+  const Ticket ticket{shard_epochs_[shard],
+                      static_cast<uint64_t>(transport_.clocks.get_hybrid_time())};
+  if (std::ranges::any_of(load_sharers(key), [&](const Sharer& sharer) {
+        return sharer.shard == shard && sharer.ticket.epoch >= ticket.epoch;
+      })) {
+    return;
+  }
+  mark_trace_point("grant.offered");
+  add_sharer(key, {shard, ticket});
+  const auto value = records_.find_value(key);
+  transport_.context.budget.add_work(value.size());
+  transport_.messenger.send_message(
+      shard, GrantReply{ticket, key, value, std::nullopt, /*is_offer=*/true});
+}
+
 void GrantIssuer::handle_release(std::string_view key, const GrantRelease& release) {
   const bool was_unresponsive = unresponsive_shards_.erase(release.sharer) > 0;
   std::vector<Sharer> sharers = load_sharers(key);
@@ -62,7 +80,7 @@ void GrantIssuer::revoke_from_sharers(std::string_view key, const std::vector<Sh
     if (std::exchange(pending.revoked_tickets[sharer.shard], sharer.ticket) == sharer.ticket)
       continue;
     ++transport_.context.counters.revocation_count;
-    transport_.messenger.send_without_commit(sharer.shard, Revocation{key});
+    transport_.messenger.send_without_commit(sharer.shard, Revocation{key, sharer.ticket.number});
     has_sent = true;
   }
   if (!has_sent) return;
@@ -78,7 +96,7 @@ bool GrantIssuer::retransmit_revocation(std::string_view key, PendingRevocation&
     if (revoked == pending.revoked_tickets.end() || revoked->second != sharer.ticket) continue;
     has_revoked_sharer = true;
     mark_trace_point("grant.retransmitted_revocation");
-    transport_.messenger.send_message(sharer.shard, Revocation{key});
+    transport_.messenger.send_message(sharer.shard, Revocation{key, sharer.ticket.number});
   }
   pending.timer.record_send(transport_.context);
   return has_revoked_sharer;

@@ -28,6 +28,8 @@ class GrantIssuer {
       : transport_(transport), scheduler_(scheduler), records_(records) {}
 
   void handle_request(std::string_view key, const GrantRequest& request);
+  // Grants the owned record `key` to `shard` without a request, unless it is locked or granted.
+  void offer_grant(std::string_view key, ShardId shard);
   // Raises KeyEvent::kGrantReleased when the last sharer or an unresponsive one has answered.
   void handle_release(std::string_view key, const GrantRelease& release);
 

@@ -20,8 +20,11 @@ struct GrantReply {
   std::string_view key;
   std::optional<std::string_view> value;  // Set if the grant was issued.
   std::optional<TransactionId> blocker;   // Set if the request waits; another reply follows.
+  // The receiver has not requested this grant. The issuer has chosen the ticket, so the receiver
+  // may use the grant only if it has sent no release that covers the ticket.
+  bool is_offer = false;
 };
-CANOPY_EXTENSIBLE_FIELDS(GrantReply, ticket, key, value, blocker)
+CANOPY_EXTENSIBLE_FIELDS(GrantReply, ticket, key, value, blocker, is_offer)
 
 // A hint to request a grant of `key`, which the receiver is likely to need soon.
 struct GrantPrefetch {
@@ -33,8 +36,9 @@ CANOPY_EXTENSIBLE_FIELDS(GrantPrefetch, key)
 struct Revocation {
   static constexpr PeerMessageType kType = PeerMessageType::kRevocation;
   std::string_view key;
+  uint64_t ticket_number = 0;  // The release must cover it; its offer may have been lost.
 };
-CANOPY_EXTENSIBLE_FIELDS(Revocation, key)
+CANOPY_EXTENSIBLE_FIELDS(Revocation, key, ticket_number)
 
 // `sharer` will never again use a grant of this key with a ticket up to `ticket`. That stays true,
 // so a late release cannot cancel a newer grant.

@@ -175,6 +175,9 @@ std::string_view RequestGate::encode_reply(const Transaction& transaction, Reply
     rows = transport_.ownership.get_map().list_rows_around(
         request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
   }
+  if (request.follows_idle_period) {
+    transport_.urgent_hints.get_recent_rows().append_rows_since(request.hint_time_ms, rows);
+  }
   if (!rows.empty()) header.range_hints = pack_rows(rows);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);

@@ -1,7 +1,7 @@
 // The split of a directory at the first writes of a burst, and the hints that precede its commit.
 #include <gmock/gmock.h>
 
-#include "simulation/cluster_checks.h"
+#include "simulation/scripted_cluster.h"
 
 namespace canopy::simulation {
 namespace {
@@ -53,6 +53,52 @@ TEST_F(BurstSplitTest, SplitsOnceAtTheFirstWritesWithoutOffers) {
   EXPECT_EQ(get_trace_point_count("balancer.split_by_burst"), 1);
   EXPECT_EQ(get_trace_point_count("balancer.sent_offers"), 0);
   EXPECT_EQ(fetch_subtree_owners("/job").size(), kImporterCount);
+}
+
+TEST_F(BurstSplitTest, ImportersGetTheDirectorysGrantWithTheirHandoffs) {
+  start_requests(100, make_flat_create);
+  wait_for_requests();
+  EXPECT_EQ(get_trace_point_count("grant.accepted_offer"), kImporterCount);
+  require_success(make_chmod("/job", 0700));
+  for (uint32_t index = 0; index < 100; ++index) {
+    const Request stat = make_stat(make_flat_create(index).location.path);
+    ASSERT_EQ(execute_request(drop_privileges(stat)).error, EACCES);
+  }
+}
+
+TEST_F(BurstSplitTest, WriteRevokesAGrantWhoseOfferWasLost) {
+  const FilterId filter =
+      get_network().add_filter(FilterAction::kDrop, [](const MessageView& message) {
+        return message.traffic_class == TrafficClass::kShard &&
+               message.sender == make_server_node(0);
+      });
+  start_requests(100, make_flat_create);
+  run_for(20 * kMillisecond);
+  ASSERT_EQ(get_trace_point_count("grant.offered"), kImporterCount);
+  get_network().remove_filter(filter);
+  wait_for_requests();
+  EXPECT_EQ(get_trace_point_count("grant.accepted_offer"), 0);
+  require_success(make_chmod("/job", 0700));
+}
+
+TEST_F(BurstSplitTest, ReplyToAnotherRequestCarriesTheRowsOfTheSplit) {
+  require_success(make_mkdir("/other"));
+  move_subtree("/other", 1);
+  get_client().submit_request(
+      make_stat("/other/f"), [](const Response&) {}, /*cache=*/1000);
+  start_requests(100, make_flat_create);
+  wait_for_requests();
+  const auto execute_stat = [&](const std::string& path) {
+    bool is_done = false;
+    run_for(20 * kMillisecond);
+    get_client().submit_request(
+        make_stat(path), [&](const Response&) { is_done = true; }, 1000);
+    ASSERT_TRUE(run_until([&] { return is_done; }));
+  };
+  execute_stat("/other/f");
+  const uint64_t forward_count = get_client().get_counters().forward_count;
+  for (uint32_t index = 0; index < 20; ++index) execute_stat(make_flat_create(index).location.path);
+  EXPECT_EQ(get_client().get_counters().forward_count, forward_count);
 }
 
 TEST_F(BurstSplitTest, PipelineOfOneClientIsNoBurst) {

@@ -112,26 +112,43 @@ TEST_F(HintPushTest, SubscriptionIsRenewedAfterAFailover) {
 class BurstPushTest : public HintPushTest {
  protected:
   BurstPushTest() : HintPushTest(/*has_balancer=*/true) {}
+
+  void connect_idle_client() {
+    // The router forwards a client's first requests to a server, until it has connected.
+    idle_client.get_host().post_task(0, [&] {
+      for (ServerId server = 0; server < kServerCount; ++server) {
+        idle_client.get_host().get_network().open_connection(make_server_node(server),
+                                                             TrafficClass::kClient);
+      }
+    });
+  }
+
+  void stat_files() {
+    for (int index = 0; index < 32; ++index) {
+      ASSERT_EQ(idle_client.execute_request(make_stat(fmt::format("/job/f{}", index))).error, 0);
+    }
+  }
 };
 
 TEST_F(BurstPushTest, IdleClientNeedsNoForwardAfterASplit) {
   subscribe_idle_client();
-  // The router forwards a client's first requests to a server, until it has connected.
-  idle_client.get_host().post_task(0, [&] {
-    for (ServerId server = 0; server < kServerCount; ++server) {
-      idle_client.get_host().get_network().open_connection(make_server_node(server),
-                                                           TrafficClass::kClient);
-    }
-  });
+  connect_idle_client();
   move_subtree("/job", kServerCount - 1);  // An exporter does not push to its own subscribers.
   run_for(kSecond);
   run_burst("/job", 1000);  // Later moves by heat are not pushed.
   run_for(2 * kSecond);
   ASSERT_GT(fetch_owners(fetch_subtree_range("/job")).size(), 2);
-  for (int index = 0; index < 32; ++index) {
-    ASSERT_EQ(idle_client.execute_request(make_stat(fmt::format("/job/f{}", index))).error, 0);
-  }
+  stat_files();
   EXPECT_EQ(idle_client.get_counters().forward_count, 0);
+}
+
+TEST_F(BurstPushTest, SubscriberOfTheExporterLearnsALongBurstsRowsFromOneReply) {
+  subscribe_idle_client();
+  connect_idle_client();
+  run_burst("/job", 10'000);
+  run_for(2 * kSecond);
+  stat_files();
+  EXPECT_LE(idle_client.get_counters().forward_count, 2);
 }
 
 }  // namespace

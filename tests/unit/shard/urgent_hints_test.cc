@@ -1,35 +1,19 @@
 #include <gtest/gtest.h>
 
-#include "channel/shard_transport.h"
+#include "unit/shard/transport_fixture.h"
 
 namespace canopy {
 namespace {
 
-class UrgentHintsTest : public testing::Test, public Clock, public ShardOutput {
+class UrgentHintsTest : public TransportFixture {
  protected:
-  Nanoseconds get_monotonic_ns() const override { return kSecond; }
-  Nanoseconds get_wall_ns() const override { return kSecond; }
-  Nanoseconds get_busy_ns() const override { return 0; }
-  void send_to_shard(ShardId, std::string_view) override { ++held_count; }
-  void send_without_commit(ShardId, std::string_view) override { ++sent_count; }
-  void send_to_client(const ClientRoute&, std::string_view) override {}
-  bool are_acquisitions_committed() const override { return is_committed; }
-
   // Returns the number of payloads that leave without a commit in the turn of one announcement.
   size_t announce_range() {
-    transport.urgent_hints.announce_range({"", std::string(kKeySpaceEnd)});
+    transport.urgent_hints.announce_range({"", std::string(kKeySpaceEnd)}, /*is_pushed=*/true);
     transport.urgent_hints.finish_turn(kSecond);
     transport.messenger.flush_messages(kSecond);
     return std::exchange(sent_count, 0);
   }
-
-  bool is_committed = true;
-  size_t held_count = 0;
-  size_t sent_count = 0;
-  StateStore state;
-  LoggedStore store{state};
-  ShardTransport transport{
-      {.epoch = 1, .shard_count = 1000, .clock = *this, .store = store, .output = *this}};
 };
 
 TEST_F(UrgentHintsTest, BroadcastsAreLimited) {
@@ -42,6 +26,22 @@ TEST_F(UrgentHintsTest, RowsWaitForTheCommitOfAnImport) {
   is_committed = false;
   EXPECT_EQ(announce_range(), 0);
   EXPECT_EQ(held_count, 63);
+}
+
+TEST(RecentRowsTest, ReturnsTheNewestRowsSinceAClientsLastReply) {
+  RecentRows recent_rows;
+  for (uint64_t index = 0; index < 2 * RecentRows::kMaxRowCount; ++index) {
+    recent_rows.add_row({{"", std::string(kKeySpaceEnd)}, {0, index}}, 1000 * index);
+  }
+  const auto count_rows_since = [&](uint64_t logical_time_ms) {
+    std::vector<RangeRowView> rows;
+    recent_rows.append_rows_since(logical_time_ms, rows);
+    return rows.size();
+  };
+  const uint64_t last_ms = 1000 * (2 * RecentRows::kMaxRowCount - 1);
+  EXPECT_EQ(count_rows_since(0), RecentRows::kMaxRowCount);
+  EXPECT_EQ(count_rows_since(last_ms + RecentRows::kMaxSkewMs - 1), 1);
+  EXPECT_EQ(count_rows_since(last_ms + RecentRows::kMaxSkewMs), 0);
 }
 
 }  // namespace

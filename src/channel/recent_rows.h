@@ -1,0 +1,41 @@
+// The rows of recent moves of hot ranges, which every shard adds to its replies.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "model/range_map.h"
+
+namespace canopy {
+
+// Without this, each move of a hot range costs one forward per client, all at its exporter. A reply
+// costs no packet. The times are logical, so a client can compare those of different shards.
+class RecentRows {
+ public:
+  static constexpr size_t kMaxRowCount = 128;
+  // Two shards learn of a row at about the same time, but for the delay of a broadcast.
+  static constexpr uint64_t kMaxSkewMs = 20;
+
+  void add_row(RangeRow row, uint64_t logical_time_ms) {
+    entries_.push_back({std::move(row), logical_time_ms + kMaxSkewMs});
+    if (entries_.size() > kMaxRowCount) entries_.pop_front();
+  }
+
+  // Appends the rows that no shard's reply had at `logical_time_ms`. On the critical path.
+  void append_rows_since(uint64_t logical_time_ms, std::vector<RangeRowView>& rows) const {
+    for (auto entry = entries_.rbegin();
+         entry != entries_.rend() && entry->known_time_ms > logical_time_ms; ++entry) {
+      rows.push_back(make_row_view(entry->row));
+    }
+  }
+
+ private:
+  struct Entry {
+    RangeRow row;
+    uint64_t known_time_ms = 0;  // From when all shards are assumed to know the row.
+  };
+
+  std::deque<Entry> entries_;  // Oldest first.
+};
+
+}  // namespace canopy

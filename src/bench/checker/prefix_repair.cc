@@ -31,16 +31,21 @@ std::vector<size_t> list_early_writes(const Linearization& linearization) {
 
 // Repeats the greedy strategy from `step_index`, but appends that step's call only when it is due
 // or required. Returns whether that got past the blocked call, and restores the prefix otherwise.
-bool postpone_write(Linearization& linearization, size_t step_index) {
+bool postpone_write(Linearization& linearization, size_t step_index,
+                    const std::function<bool()>& backtrack) {
   const Rank blocked_rank = linearization.get_due_rank();
-  const std::vector<Rank> suffix = linearization.list_suffix(step_index);
+  const std::vector<Rank> order = linearization.list_suffix(0);
   linearization.replace_suffix(step_index, {});
   do {
     linearization.update_frontier();
     if (linearization.get_due_rank() > blocked_rank) return true;
-  } while (append_planned_calls(linearization, linearization.get_due_rank(), {suffix.front()}) ||
-           append_planned_calls(linearization, linearization.get_due_rank()));
-  linearization.replace_suffix(step_index, suffix);
+  } while (append_planned_calls(linearization, linearization.get_due_rank(), {order[step_index]}) ||
+           append_planned_calls(linearization, linearization.get_due_rank()) ||
+           (linearization.get_due_rank() < blocked_rank && backtrack()));
+  // Backtracking may have revised steps before `step_index`.
+  const std::vector<Rank> failed_order = linearization.list_suffix(0);
+  const size_t common_count = absl::c_mismatch(order, failed_order).first - order.begin();
+  linearization.replace_suffix(common_count, std::span(order).subspan(common_count));
   return false;
 }
 
@@ -58,6 +63,7 @@ class OrderOptimizer {
   bool reduce_score() {
     seek_step(first_index_);
     const uint64_t original_score = score_ = measure_score(get_suffix(first_index_));
+    insert_unknown_writes();
     for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
       if (!remove_call(step_index)) advance_call(step_index);
     }
@@ -112,6 +118,26 @@ class OrderOptimizer {
     return true;
   }
 
+  // Tries each write with an unknown outcome at each step at which it changes what the blocked call
+  // reads. The path of such a write may name another inode by the time that call is due.
+  void insert_unknown_writes() {
+    seek_step(order_.size());
+    ReadSet blocked_reads;
+    linearization_.collect_reads(blocked_rank_, blocked_reads);
+    const Footprint blocked = linearization_.get_footprint(blocked_rank_);
+    for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
+      seek_step(step_index);
+      for (const Rank writer : linearization_.list_pending_writers(blocked.reads)) {
+        if (linearization_.has_known_outcome(writer) ||
+            !linearization_.would_change(writer, blocked_reads))
+          continue;
+        std::vector<Rank> suffix = {writer};
+        absl::c_remove_copy(get_suffix(step_index), std::back_inserter(suffix), writer);
+        adopt_suffix(suffix);
+      }
+    }
+  }
+
   bool remove_call(size_t step_index) {
     if (linearization_.has_known_outcome(order_[step_index])) return false;
     seek_step(step_index);
@@ -147,11 +173,13 @@ class OrderOptimizer {
 
 }  // namespace
 
-bool postpone_early_write(Linearization& linearization, uint64_t work_limit) {
+bool postpone_early_write(Linearization& linearization, uint64_t work_limit,
+                          const std::function<bool()>& backtrack) {
   const uint64_t max_work_count = linearization.get_work_count() + work_limit;
+  const auto has_work_left = [&] { return linearization.get_work_count() < max_work_count; };
   return absl::c_any_of(list_early_writes(linearization), [&](size_t step_index) {
-    return linearization.get_work_count() < max_work_count &&
-           postpone_write(linearization, step_index);
+    return has_work_left() && postpone_write(linearization, step_index,
+                                             [&] { return has_work_left() && backtrack(); });
   });
 }
 

@@ -1,6 +1,8 @@
 // Revises old steps of a prefix, which backtracking, latest step first, may never reach.
 #pragma once
 
+#include <functional>
+
 #include "bench/checker/linearization.h"
 
 namespace canopy::checker {
@@ -9,11 +11,14 @@ namespace canopy::checker {
 // `work_limit` steps. The model checks every step, so neither can accept a wrong history.
 
 // Repeats the greedy strategy with one write postponed. Returns whether the prefix now holds the
-// due call, and leaves it unchanged otherwise.
-bool postpone_early_write(Linearization& linearization, uint64_t work_limit);
+// due call, and leaves it unchanged otherwise. `backtrack` appends an earlier call on which that
+// strategy fails, or returns false.
+bool postpone_early_write(Linearization& linearization, uint64_t work_limit,
+                          const std::function<bool()>& backtrack);
 
-// Moves writes to earlier steps, and removes writes with an unknown outcome, while that reduces the
-// distance of the due call. The due call stays the same. Returns whether the prefix has changed.
+// Moves writes to earlier steps, and inserts and removes writes with an unknown outcome, while that
+// reduces the distance of the due call. The due call stays the same. Returns whether the prefix has
+// changed.
 bool reduce_due_distance(Linearization& linearization, uint64_t work_limit);
 
 }  // namespace canopy::checker

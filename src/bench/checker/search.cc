@@ -194,8 +194,10 @@ bool backtrack_in_narrow_scopes(Linearization& linearization, uint64_t work_limi
 
 // The passes that cannot prove a violation. Returns whether the prefix now holds the due call.
 bool run_incomplete_passes(Linearization& linearization, uint64_t work_limit) {
+  // The postponed writes share `work_limit`.
+  const auto backtrack = [&] { return backtrack_in_narrow_scopes(linearization, work_limit / 32); };
   return backtrack_in_narrow_scopes(linearization, work_limit) ||
-         postpone_early_write(linearization, work_limit) ||
+         postpone_early_write(linearization, work_limit, backtrack) ||
          (reduce_due_distance(linearization, work_limit) &&
           backtrack_in_narrow_scopes(linearization, work_limit));
 }

@@ -203,6 +203,30 @@ TEST_F(CheckerTest, ExplainsViolationWithRelatedCallsOnly) {
   EXPECT_THAT(explanation, Not(HasSubstr(R"(mknod("b"))")));
 }
 
+// The greedy strategy appends the first exchange before the unlink, where it has no effect. After
+// that write is postponed, the greedy strategy also fails again on the stat.
+TEST_F(CheckerTest, PostponesLongWritePastManyConcurrentCallsAndAnotherConflict) {
+  const std::string names = "cdefghijklmnopqrstuvwxyz";
+  add_call(-1, -1, make_request(kMkdir, "main"), make_directory(102));
+  add_call(0, 0, make_request(kMknod, "main/a"), make_file(10));
+  add_call(1, 1, make_request(kLink, "main/a", "main/b"), make_file(10, 2));
+  add_call(2, 20, make_request(kRename, "main/a", "main/b")).request.flags = kExchange;
+  add_call(3, 4, make_request(kUnlink, "main/b"));
+  add_call(5, 6, make_request(kMknod, "main/b"), make_file(11));
+  add_concurrent_creates("main/", names);
+
+  add_call(0, 0, make_request(kMkdir, "one"), make_directory(100));
+  add_call(0, 0, make_request(kMkdir, "two"), make_directory(101));
+  add_call(10, 13, make_request(kRename, "one", "two")).request.flags = kExchange;
+  add_call(11, 12, make_request(kMknod, "one/A"), make_file(200));
+  add_call(14, 15, make_request(kStat, "one/A"), make_file(200));
+
+  Response listing = make_page("ab" + names);
+  std::swap(listing.entries[0].inode_number, listing.entries[1].inode_number);
+  add_call(21, 22, make_request(kReaddir, "main"), listing);
+  EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
+}
+
 // The greedy strategy appends the exchange before the unlink, where it has no effect.
 TEST_F(CheckerTest, PostponesLongWritePastManyConcurrentCalls) {
   const std::string names = "cdefghijklmnopqrstuvwxyz";
@@ -245,6 +269,24 @@ TEST_F(CheckerTest, RemovesUnknownOutcomesBeforeManyConcurrentCalls) {
   add_call(3, 4, make_request(kReaddir, "one"), make_page("abc"));
   add_concurrent_creates("two/", names);
   add_call(10, 11, make_request(kReaddir, "two"), make_page(names));
+  EXPECT_EQ(run_check({.work_limit = 100'000}).verdict, Verdict::kLinearizable);
+}
+
+// When the stat is due, the path of the truncation no longer exists.
+TEST_F(CheckerTest, InsertsUnknownOutcomeBeforeManyConcurrentCalls) {
+  add_files("a");
+  add_call(1, 1, {.operation = kSetattr, .location = {.path = "a"}, .flags = kSetSize, .size = 5},
+           {kOutcomeUnknown});
+  add_call(2, 3, make_request(kRename, "a", "b"));
+  for (uint32_t index = 0; index < 24; ++index) {
+    add_call(7, 8,
+             {.operation = kSetXattr,
+              .location = {.path = "b"},
+              .name = "user." + std::to_string(index)});
+  }
+  Response stat = make_file(10);
+  stat.attributes.size = 5;
+  add_call(10, 11, make_request(kStat, "b"), stat);
   EXPECT_EQ(run_check({.work_limit = 100'000}).verdict, Verdict::kLinearizable);
 }
 

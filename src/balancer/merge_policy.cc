@@ -76,7 +76,14 @@ void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_
 }
 
 bool MergePolicy::admit_offer(const MergeOffer& offer) const {
-  return context_.find_previous_owner(offer.boundary) == context_.shard;
+  // A row that joins a departing one removes no boundary, and would be moved again.
+  const auto is_exported = [&](const Export& migration) {
+    return migration.range.end == offer.boundary;
+  };
+  const auto is_offered = [&](const auto& entry) { return entry.second.end == offer.boundary; };
+  return context_.find_previous_owner(offer.boundary) == context_.shard &&
+         absl::c_none_of(context_.host.get_exports(), is_exported) &&
+         absl::c_none_of(offered_fragments_, is_offered);
 }
 
 }  // namespace canopy

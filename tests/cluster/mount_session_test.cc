@@ -126,6 +126,7 @@ TEST_F(MountTest, CrashedMountLosesItsLocksAndUnlinkedFiles) {
   EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
   EXPECT_EQ(lock_range(contender, F_WRLCK, 0, 0), 0);
   EXPECT_TRUE(wait_until([&] { return count_objects() == linked_count; }));
+  EXPECT_EQ(run_script(get_data_directory(), "find . -type f -not -empty"), "");
 }
 
 TEST_F(MountTest, StoppedMountRecoversAfterItsSessionHasExpired) {

@@ -101,6 +101,32 @@ TEST_P(RandomBackupTest, SnapshotsAreConsistentAndRestoreReproducesTree) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomBackupTest, testing::Range(0, 200, 25));
 
+// Relays, retransmissions and tiny windows once congested the links permanently with these
+// settings.
+TEST(CongestedBackupTest, WorkloadFinishesAfterFaults) {
+  for (int seed = 25; seed < 50; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    std::string description;
+    ClusterOptions options = draw_cluster_options(random, description);
+    options.server.work.turn_bytes = options.server.shard.migration.handoff_table_bytes = 1;
+    options.server.replication.window_bytes = 100;
+    options.server.replication.fragment_bytes = 200;
+    options.server.replication.relays_reads = false;
+    options.server.link_timeout_ns = options.server.shard.retransmit_interval_ns = 2 * kMillisecond;
+    options.server.hold_timeout_ns = kMillisecond;
+    options.server.shard.transaction.grant_cache_capacity = 2;
+    options.network.maximum_delay_ns = 2 * kMillisecond;
+    options.network.socket_buffer_size = 0;
+    options.server_count = 4;
+    SimulatedCluster cluster(options);
+    BlockingClient client = cluster.add_client().make_blocking_client();
+    RandomWorkload workload(cluster, random.draw_seed());
+    FaultInjector faults(cluster, random.draw_seed());
+    run_fsck_during_faults(cluster, client, workload, faults);
+  }
+}
+
 class BackupTest : public testing::Test {
  protected:
   static constexpr int kFileCount = 300;

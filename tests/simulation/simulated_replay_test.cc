@@ -11,7 +11,7 @@ namespace {
 class SimulatedReplayTest : public TemporaryDirectoryTest {
  protected:
   // Three servers receive 600 requests/s from 200 clients, so every connection is sparse.
-  Report replay_workload(const MachineProfile& profile) {
+  Report replay_workload(const MachineProfile& profile, bool relays_reads) {
     generate_workload(find_workload_kind("steady"),
                       {.client_count = 200,
                        .background_rate = 600,
@@ -20,8 +20,7 @@ class SimulatedReplayTest : public TemporaryDirectoryTest {
                        .file_count = 100,
                        .burst_count = 0},
                       get_directory());
-    // The primary sends every reply, as the packet rates below assume.
-    SimulatedReplay replay({.profile = profile, .relays_reads = false}, get_directory());
+    SimulatedReplay replay({.profile = profile, .relays_reads = relays_reads}, get_directory());
     replay.run_operations([](int64_t) {});
     return replay.make_report(0);
   }
@@ -30,17 +29,19 @@ class SimulatedReplayTest : public TemporaryDirectoryTest {
 };
 
 TEST_F(SimulatedReplayTest, CountsTheRequestTheReplyAndItsAck) {
-  const Report report = replay_workload(profile_);
-  EXPECT_EQ(report["run"]["operations"], 1200);
-  EXPECT_EQ(report["run"]["clients"], 200);
-  EXPECT_GT(report["servers"]["packets_per_op"], 3);
-  EXPECT_LT(report["run"]["median_read_ms"], 1);
+  for (const bool relays_reads : {false, true}) {
+    const Report report = replay_workload(profile_, relays_reads);
+    EXPECT_EQ(report["run"]["operations"], 1200);
+    EXPECT_EQ(report["run"]["clients"], 200);
+    EXPECT_GT(report["servers"]["packets_per_op"], 3);
+    EXPECT_LT(report["run"]["median_read_ms"], 1);
+  }
 }
 
 TEST_F(SimulatedReplayTest, RequestsQueueBeyondThePacketRateOfAMachine) {
   profile_.servers[0].packets.packet_ns =
       600 * kMicrosecond;  // 555 requests/s, without any replication.
-  EXPECT_GT(replay_workload(profile_)["run"]["median_read_ms"], 50);
+  EXPECT_GT(replay_workload(profile_, /*relays_reads=*/false)["run"]["median_read_ms"], 50);
 }
 
 TEST(PacketQueueTest, StallsTakeTheirShareOfTheThroughputAndDelayIdlePackets) {

@@ -186,7 +186,8 @@ void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clo
     ASSERT_TRUE(cluster.run_until([&] { return cluster.is_healthy(); }));
   }
   // The reads that the last fault delayed are checked too.
-  const uint64_t min_read_count = std::max<uint64_t>(workload.get_started_count(), 101);
+  const uint64_t min_read_count = workload.get_started_count();
+  EXPECT_GT(min_read_count, 100);
   EXPECT_TRUE(cluster.run_until([&] { return workload.get_read_count() >= min_read_count; }));
 }
 

@@ -47,6 +47,12 @@ class GeneratorTest : public TemporaryDirectoryTest {
     const TreeListing final_listing = read_final_file(get_directory() / "final.tsv");
     EXPECT_THAT(compare_local_tree(root, final_listing.entries, setup.entries).examples,
                 testing::IsEmpty());
+    // compare_local_tree visits only the top-level names that the listings have.
+    for (const auto& entry : std::filesystem::directory_iterator(root)) {
+      EXPECT_THAT(final_listing.entries,
+                  testing::Contains(
+                      testing::Field(&TreeEntry::path, "/" + entry.path().filename().native())));
+    }
   }
 };
 

@@ -322,5 +322,18 @@ TEST_F(ClientCoreTest, ServerStatusFailsOnDisconnectOrTimeout) {
   EXPECT_THAT(failed_servers, ElementsAre(2, 1));
 }
 
+TEST_F(ClientCoreTest, ServerStatusOfDisconnectedServerThatIsUpIsRepeatedUntilTimeout) {
+  publish_map();
+  int failure_count = 0;
+  core.fetch_server_status(2, kSecond, [&](const auto& status) { failure_count += !status; });
+  disconnect_server(2);
+  admin_messages.clear();
+  advance_time(kSecond - 1);
+  EXPECT_THAT(admin_messages, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(failure_count, 0);
+  advance_time(1);
+  EXPECT_EQ(failure_count, 1);
+}
+
 }  // namespace
 }  // namespace canopy

@@ -100,6 +100,15 @@ TEST_F(ReplicaStatusTest, HealthNamesMemberWithoutReplica) {
               ElementsAre(Field(&HealthFinding::cause, "server 2 has no replica of shard 0 yet")));
 }
 
+TEST_F(ReplicaStatusTest, HealthRequiresTwoWorkingControllers) {
+  std::vector<std::optional<ServerStatus>> controllers(3, ServerStatus{});
+  controllers[1].reset();
+  EXPECT_THAT(assess_health(map, statuses, controllers),
+              ElementsAre(Field(&HealthFinding::severity, Health::kHealthy)));
+  controllers[2].value().problem = "cannot read from etcd";
+  EXPECT_STREQ(get_health_name(assess_health(map, statuses, controllers)), "degraded");
+}
+
 TEST_F(ReplicaStatusTest, HealthPredictsNoFailoverThatCannotHappen) {
   statuses[0]->replicas[0].state = ReplicaState::kRecovering;
   statuses[0]->replicas[0].problem = "restore a data directory";

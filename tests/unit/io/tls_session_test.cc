@@ -198,6 +198,23 @@ TEST_P(TlsSessionTest, AnswersDamagedRecordWithAlert) {
   EXPECT_EQ(alerts_, std::vector{SSL_AD_BAD_RECORD_MAC});
 }
 
+TEST_P(TlsSessionTest, RejectsRepeatedRecord) {
+  run_handshake();
+  const std::string record = encrypt_at_peer("first");
+  ByteQueue plaintext;
+  session_->decrypt_bytes(record, plaintext);
+  EXPECT_THROW(session_->decrypt_bytes(record, plaintext), ConnectionError);
+  EXPECT_EQ(plaintext.get_bytes(), "first");
+}
+
+TEST_P(TlsSessionTest, RejectsRecordAfterMissingOne) {
+  run_handshake();
+  encrypt_at_peer("first");
+  ByteQueue plaintext;
+  EXPECT_THROW(session_->decrypt_bytes(encrypt_at_peer("second"), plaintext), ConnectionError);
+  EXPECT_EQ(plaintext.get_bytes(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Sides, TlsSessionTest,
                          testing::Values(TlsSession::Side::kInitiator,
                                          TlsSession::Side::kAcceptor));

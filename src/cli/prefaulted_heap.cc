@@ -31,7 +31,11 @@ uint64_t canopy::measure_heap_bytes() { return __sanitizer_get_current_allocated
 #include "storage/byte_strings.h"
 
 // One arena, which asks for exactly the memory that it needs and keeps freed pages for a minute.
-const char* malloc_conf = "narenas:1,retain:false,oversize_threshold:0,dirty_decay_ms:60000";
+// libssl allocates 17 KB for each record, so with the default `tcache_gc_incr_bytes` of 64 KiB
+// every fourth record would trim the thread's cache. See journal/cpu-regression.md.
+const char* malloc_conf =
+    "narenas:1,retain:false,oversize_threshold:0,dirty_decay_ms:60000,"
+    "tcache_gc_incr_bytes:16777216";
 
 namespace canopy {
 namespace {

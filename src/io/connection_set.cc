@@ -166,12 +166,20 @@ void ConnectionSet::read_class(size_t class_index, Handler& handler) {
   const ReadBudget budget = get_read_budget(*queue.front());
   const Clock& clock = loop_.get_clock();
   const Nanoseconds deadline_ns = clock.get_monotonic_ns() + budget.duration_ns;
+  size_t skipped_count = 0;  // Since the last read.
   do {
     TlsConnection& connection = *queue.front();
     queue.pop_front();
+    if (connection.stream.is_session_busy()) {
+      queue.push_back(&connection);
+      ++skipped_count;
+      continue;
+    }
+    skipped_count = 0;
     connection.is_in_read_queue_ = false;
     if (!connection.is_closed_) read_connection(connection, budget.receive_size, handler);
-  } while (has_pending_input(class_index) && clock.get_monotonic_ns() < deadline_ns);
+  } while (has_pending_input(class_index) && skipped_count < queue.size() &&
+           clock.get_monotonic_ns() < deadline_ns);
 }
 
 void ConnectionSet::read_connection(TlsConnection& connection, size_t max_size, Handler& handler) {

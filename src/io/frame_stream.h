@@ -28,6 +28,8 @@ class FrameStream {
   const std::string& get_peer_address() const { return socket_.peer_address; }
   const CertificateExpiry& get_expiry() const { return socket_.expiry; }
 
+  // Whether receive_input would have to wait for the encryption of a background send.
+  bool is_session_busy() { return !std::unique_lock(session_mutex_, std::try_to_lock).owns_lock(); }
   // Makes one recv call into `buffer`, and decrypts the result. Returns the bytes received, which
   // is 0 if none were available. Throws ConnectionError, also at the end of the stream. Frames
   // that precede the error can still be consumed.

@@ -1,7 +1,8 @@
 // Threads that encrypt and send for a saturated event loop. See journal/network-threads.md.
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <mutex>
 #include <span>
@@ -17,7 +18,7 @@ namespace canopy {
 class SenderPool {
  public:
   // The threads start at the first call of send_streams.
-  SenderPool(EventLoop& loop, size_t thread_count) : loop_(loop), thread_count_(thread_count) {}
+  SenderPool(EventLoop& loop, size_t thread_count);
   // Finishes the queued sends.
   ~SenderPool();
 
@@ -29,13 +30,17 @@ class SenderPool {
   // Returns nullptr during destruction.
   FrameStream* wait_for_stream();
   void run_sends();
+  // Releases `lock`, and wakes a thread if one is idle.
+  void wake_thread(std::unique_lock<std::mutex> lock);
 
   EventLoop& loop_;
   const size_t thread_count_;
 
-  std::mutex mutex_;  // Guards `streams_` and `is_stopping_`.
-  std::condition_variable condition_;
+  // Not a condition variable: glibc's notify_one can block until an earlier waiter has run.
+  sem_t wakeups_{};
+  std::mutex mutex_;  // Guards the next three fields.
   std::deque<FrameStream*> streams_;
+  size_t idle_thread_count_ = 0;  // Less the posted wakeups.
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

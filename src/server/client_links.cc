@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "model/link_messages.h"
+#include "storage/byte_strings.h"
 
 namespace canopy {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Nanoseconds kRelayLifetimeNs = 5 * kSecond;  // Above the client's longest reply timeout.
 // Each check is a system call, so a burst of forwarded requests is only sampled.
 constexpr size_t kMaxCheckCount = 512;
+// Deadlines are multiples of this, so that checks share a turn and a client has one per interval.
+constexpr Nanoseconds kCheckIntervalNs = 10 * kMillisecond;
 
 }  // namespace
 
@@ -27,11 +30,14 @@ void ClientLinks::set_relay(NodeId client, ServerId relay) {
 }
 
 void ClientLinks::record_direct_reply(const ClientRoute& route) {
-  if (checks_.size() == kMaxCheckCount ||
-      (!checks_.empty() && checks_.back().route.client == route.client)) {
-    return;
+  if (checks_.size() == kMaxCheckCount) return;
+  const auto deadline_ns = static_cast<Nanoseconds>(
+      round_up(clock_.get_monotonic_ns() + kAcknowledgementTimeoutNs, kCheckIntervalNs));
+  for (auto check = checks_.rbegin(); check != checks_.rend() && check->deadline_ns == deadline_ns;
+       ++check) {
+    if (check->route.client == route.client) return;
   }
-  checks_.push_back({route, clock_.get_monotonic_ns() + kAcknowledgementTimeoutNs});
+  checks_.push_back({route, deadline_ns});
 }
 
 std::vector<ClientRoute> ClientLinks::take_stalled_routes() {

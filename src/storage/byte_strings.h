@@ -89,4 +89,12 @@ inline std::string_view get_common_prefix(std::string_view left, std::string_vie
 // XXH3, 64 bits.
 uint64_t compute_checksum(std::string_view bytes, uint64_t seed);
 
+// A fast hash for a slot or a placement, whose last eight bytes hold a hash or an inode number.
+inline uint32_t hash_last_word(std::string_view bytes) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  if (bytes.size() < sizeof(uint64_t)) return compute_checksum(bytes, 0);
+  const auto word = load_unaligned<uint64_t>(&bytes[bytes.size() - sizeof(uint64_t)]);
+  return (word ^ word >> 32) * kGoldenRatio >> 32;
+}
+
 }  // namespace canopy

@@ -15,14 +15,9 @@ auto get_iterator(Vector& vector, size_t index) {
   return vector.begin() + static_cast<ptrdiff_t>(index);
 }
 
-// All keys of a slot have one fingerprint, so that a prefetch of the slot serves them. The last
-// eight bytes of a slot or of a placement hold a hash or an inode number.
+// All keys of a slot have one fingerprint, so that a prefetch of the slot serves them.
 uint32_t compute_fingerprint(std::string_view key) {
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  const size_t size = std::min(key.size(), get_placement(key).size() + kStepSize);
-  if (size < sizeof(uint64_t)) return compute_checksum(key.substr(0, size), 0);
-  const auto bytes = load_unaligned<uint64_t>(&key[size - sizeof(uint64_t)]);
-  return (bytes ^ bytes >> 32) * kGoldenRatio >> 32;
+  return hash_last_word(key.substr(0, get_placement(key).size() + kStepSize));
 }
 
 }  // namespace
@@ -72,11 +67,13 @@ uint64_t RecordTree::count_prefixed_keys(std::string_view key, std::string_view 
   if (root_.record_count == 0) return 0;
   const PackedBlock::Position position = seek_key(key);
   const PackedBlock& block = path_.back()->block;
-  if (position.index > 0 && position.index < block.get_count() &&
-      !block.has_key_prefix(position.index - 1, prefix) &&
-      !block.has_key_prefix(position.index, prefix)) {
-    return 0;
-  }
+  // Keys with `prefix` are contiguous, so one of them or a separator with it would be adjacent.
+  const bool has_lower = position.index > 0 ? block.has_key_prefix(position.index - 1, prefix)
+                                            : has_separator_prefix(Side::kLower, prefix);
+  const bool has_upper = position.index < block.get_count()
+                             ? block.has_key_prefix(position.index, prefix)
+                             : has_separator_prefix(Side::kUpper, prefix);
+  if (!has_lower && !has_upper) return 0;
   return get_rank(get_prefix_range(prefix).end) - get_rank(prefix);
 }
 
@@ -297,6 +294,16 @@ bool RecordTree::is_below_next_leaf(std::string_view key) const {
     if (index + 1 < parent.children.size()) return parent.find_child(key) <= index;
   }
   return true;
+}
+
+bool RecordTree::has_separator_prefix(Side side, std::string_view prefix) const {
+  for (size_t level = path_.size() - 1; level > 0; --level) {
+    const Node& parent = *path_[level - 1];
+    const ptrdiff_t index = path_[level] - parent.children.data() - (side == Side::kLower ? 1 : 0);
+    if (index >= 0 && std::cmp_less(index, parent.block.get_count()))
+      return parent.block.has_key_prefix(index, prefix);
+  }
+  return false;
 }
 
 PackedBlock::Position RecordTree::seek_key(std::string_view key) const {

@@ -92,6 +92,8 @@ class RecordTree {
     uint8_t& get_child_index(size_t level) { return child_indexes[level % child_indexes.size()]; }
   };
 
+  enum class Side : bool { kLower, kUpper };
+
   static bool scan_node(const Node& node, const ScanBounds& bounds, RecordVisitor visit);
   static void erase_children(Node& parent, size_t begin, size_t end);
   static bool try_merge_children(Node& parent, size_t left_index);
@@ -104,6 +106,8 @@ class RecordTree {
   void descend_to_leaf(const ChildSelector& select_child) const;
   // Whether `key` is below the lower bound of the leaf after that of `path_`.
   bool is_below_next_leaf(std::string_view key) const;
+  // Whether the separator on that `side` of the leaf of `path_` exists and starts with `prefix`.
+  bool has_separator_prefix(Side side, std::string_view prefix) const;
   // Sets `path_` to the leaf for `key` and returns the key's position in it.
   PackedBlock::Position seek_key(std::string_view key) const;
   // seek_key for a key other than that of the previous call.

@@ -8,7 +8,6 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kMinValueSize = 256;
 // A shorter match would save too little, and occur by chance.
 constexpr size_t kMinMatchSize = 32;
 constexpr int kMaxSearchCount = 24;
@@ -61,8 +60,7 @@ uint64_t compute_base_checksum(std::string_view base, std::string_view edits) {
 
 }  // namespace
 
-std::optional<std::string> make_delta(std::string_view base, std::string_view value) {
-  if (std::min(base.size(), value.size()) < kMinValueSize) return std::nullopt;
+std::optional<std::string> search_delta(std::string_view base, std::string_view value) {
   const size_t suffix_size = get_common_suffix_size(base, value);
   std::string_view unmatched = value.substr(0, value.size() - suffix_size);
   std::string edits;

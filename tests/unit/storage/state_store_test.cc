@@ -239,5 +239,30 @@ TEST(MutationBatchTest, RejectsMalformedInput) {
   EXPECT_THROW(store.apply_batch(batch.take_bytes()), DecodeError);
 }
 
+// Groups of up to 16 names straddle leaves, and the erasures leave separators without a record.
+TEST(StateStoreTest, CountsCollidingNamesAcrossLeaves) {
+  constexpr uint64_t kHashCount = 2000;
+  StateStore state;
+  const auto make_key = [](uint64_t hash, std::string_view name) {
+    return make_record_key({"", hash, KeyKind::kEntry, name});
+  };
+  for (uint64_t hash = 0; hash < kHashCount; ++hash) {
+    for (char name = 'b'; name < 'r'; ++name)
+      state.put_record(Table::kEntry, make_key(hash, {&name, 1}), "value");
+  }
+  for (uint64_t hash = 0; hash < kHashCount; ++hash) {
+    const uint64_t kept_count = hash % 5;
+    const char first_kept = static_cast<char>('b' + hash % 13);
+    for (char name = 'b'; name < 'r'; ++name) {
+      if (static_cast<uint64_t>(name - first_kept) >= kept_count)
+        state.erase_record(Table::kEntry, make_key(hash, {&name, 1}));
+    }
+  }
+  for (uint64_t hash = 0; hash < kHashCount; ++hash) {
+    for (const std::string_view name : {"a", "ii", "z"})
+      ASSERT_EQ(state.count_colliding_names(Table::kEntry, make_key(hash, name)), hash % 5) << hash;
+  }
+}
+
 }  // namespace
 }  // namespace canopy

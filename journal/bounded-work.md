@@ -67,7 +67,7 @@ its shard was draining it one turn at a time; it now expires only without a serv
 
 Twenty publishers in one directory, and then their twenty concurrent `mkdir` calls, exceeded the linearizability
 checker's search. Each now has a directory that exists beforehand. One further inconclusive run, with five calls of unknown
-outcome, did not finish with 25 times the work limit in two minutes, and is unexplained.
+outcome, needed [changes to the search](linearizability-checker.md#writes-with-an-unknown-outcome).
 
 ## 3. A handoff may divide a slot
 

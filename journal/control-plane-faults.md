@@ -67,6 +67,10 @@ A write that finds no space now waits, which to replication is a stalled disk. T
 uncommitted entry, so a shard refuses changes as soon as no majority has 4 MiB free. The refusal is not logged, so only a first attempt
 gets `ENOSPC`; a retransmission waits. A failed sync still stops the process, because the kernel may have dropped the pages.
 
+`status` once said `healthy`, and the next create failed with `ENOSPC`. Each server had reported its own measurement, but a primary enforces
+the level in its backups' last replies, which is up to a heartbeat older. The primary now reports the level that it enforces. Replying at once
+to a change of level would only have shortened that window.
+
 ## Revocations, evictions and competing moves
 
 - Revoked keys are in a file on each server. Shard state would have needed a running shard before the map could be rebuilt.

@@ -72,6 +72,23 @@ separate improvements. A move that reaches the same fingerprint is skipped witho
 The model and the exhaustive pass, which alone reports a violation, are unchanged, as is the work limit of each pass. The new pass revises only the last
 10,000 steps, because each candidate replays all later ones. Each of its two changes has a test that is inconclusive without it.
 
+## Writes with an unknown outcome
+
+Files that are published through one temporary name leave dozens of unknown outcomes in a simulation. [Two seeds](simulation.md#three-seeds-during-the-work-on-02) needed three more repairs,
+each of which has a test that is inconclusive without it.
+
+| Seed | What the greedy order lacked | Repair |
+| --- | --- | --- |
+| 946 | It fed a rename from another rename instead of an unknown create. Postponing that rename was right, but the repeated greedy strategy then stopped at a conflict that backtracking had resolved before. | That repetition may backtrack. |
+| 946 | An unknown `setxattr` on a temporary name that was gone when a `listxattr` was due | Insert such a write at an old step. |
+| 7005690 | A create and a rename, of which the create alone increases a listing's distance | Return to the step of the least distance, append the listing after at most one such write, and repeat the greedy strategy. |
+
+Wrong guesses: that the right write was not among the 16 that are postponed (it was the fifth of six), and that inserting a pair of writes into
+the existing order would do (it did not decide the seed).
+
+Each pass used its whole work limit before the next one ran, so seed 7005690 passed only after 46 s of CPU time. All passes now run first with
+1/32 of their limit, and it takes 13 s. Seed 946 takes 28 s.
+
 ## Checking the checker
 
 3,000 small histories with randomly shrunk intervals get the same verdict from a search of all

@@ -47,14 +47,16 @@ primary may use only grants that it stored before its last confirmed round.
 
 The last one mostly overlaps with the marks that an import and a range erasure leave. No test shows the lease failing under a stopped clock.
 
-## An open failure
+## A congestion that was not caused by reads
 
 The random simulations first drew the mode from their generator, which shifted all later draws. Seed 85 of `RandomBackupTest` then never
 drained its workload. It had `turn_bytes=1`, `window_bytes=100`, `fragment_bytes=200`, `link_timeout_ns` and `retransmit_interval_ns` of 2 ms,
 a network delay of up to 2 ms, and no relay of reads. Links kept switching to relays, and probes and grant requests were retransmitted
-without end. One read bypassed a commit in 3 s.
+without end.
 
-- A repeated grant request logged an entry. It no longer does, but the seed still failed.
-- A backoff up to 2.56 s instead of 128 ms did not help either, and was dropped.
+Two guesses failed: a repeated grant request no longer logs an entry, and a backoff up to 2.56 s instead of 128 ms was tried and dropped.
+Later changes paced fragments independently of the replication window, kept held input during a backlog ([bounded-work.md](bounded-work.md)) and stopped
+relays from flapping ([broken-links.md](broken-links.md)). They were not measured separately on this configuration.
 
-The cause is not known. The mode now comes from the cluster's seed, so existing seeds keep their settings and none in CI is known to reach this state.
+The settings above did not suffice to reproduce the failure at e62b165 (0 of 200 seeds). With four servers, no socket buffer, a cache of two grants and a hold
+timeout of 1 ms as well, 4 of 250 seeds failed there, and none after those changes. `CongestedBackupTest` runs 25 of them, one of which failed.

@@ -106,6 +106,15 @@ Planning the blocked listing at each earlier step resolved neither. [Repairing t
 | 43ee980 | 5,000,001 to 5,060,000 | All passed |
 | 5756c88 | 6,000,001 to 6,050,000 | All passed |
 
-## An open result
+## Three seeds during the work on 0.2
 
-Seed 946 of the random simulation at c1cd092 was inconclusive. It has not been explained.
+Seeds 7,000,001 to 7,006,000 at 1ca632d had two failures. None of the three seeds below was a wrong answer.
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 946 at c1cd092 | Inconclusive | The history is linearizable. [The search](linearizability-checker.md#writes-with-an-unknown-outcome) missed a create and a `setxattr` with unknown outcomes. |
+| 7005690 | Inconclusive | Linearizable too. A long listing needed a create and a rename of one file, both with unknown outcomes. |
+| 7005537 | An outbox was not empty after 60 s | The rows of two shards alternated, and each shard merged its rows into the other's at the same time. That shifts boundaries and removes none. |
+
+A shard now refuses a merge into a row that it has offered or is exporting. With only that change, the last seed makes 384 handoffs in all;
+before, it made 56 in each second until the timeout. No scripted test covers this rule.

@@ -71,6 +71,21 @@ It passed once under each sanitizer on two cores, without a retransmission in th
 deliberately stopped dividing directories of up to 1,024 records, which `DividesSmallDirectoryOnlyWhenSaturated` covers. The test now
 uses the default, with 1,500 files per directory instead of 300, and the same bounds.
 
+## Review of the tests that changed for 0.2
+
+| Test | Judgement | Repair |
+| --- | --- | --- |
+| `BurstPushTest` | Weaker: a tenth of the creates, and an exporter to which the client does not subscribe | The earlier scenario is a test again |
+| Two `BalancerTest`s without the burst policy | As strict for the heat policy, but not of the defaults | `BurstSplitTest` checks the grants under the defaults |
+| The final wait of `RandomStaleReadTest` | It checks more reads, but no longer required 100 during the faults | 100 must have started by then |
+| `ServerStatusFailsOnDisconnectOrTimeout` | It no longer covered the disconnect of a server that is up | A test of that case |
+| `CrashedMountLosesItsLocksAndUnlinkedFiles` | A count that the removal of the wrong object would satisfy | No contents may remain |
+| `SimulatedReplayTest` | It ran only without the relay of reads | The packet count is checked in both modes. The saturation test calibrates the simulator for one mode, and stays. |
+| The invalid message type | As strict: the former type is now optional, and skipping one has a test | |
+| The wait for `healthy` with one dead controller | It tolerates an earlier `degraded`, which is right while another controller reconnects | A unit test of the rule |
+| `GeneratorTest` | It missed surplus entries of the root | It lists the root |
+| TLS | The test of repeated and missing records was removed with the own record layer | Restored against libssl |
+
 ## Strengthening the random simulation
 
 The changes were measured together, except where a line says otherwise.

@@ -29,24 +29,55 @@ std::vector<size_t> list_early_writes(const Linearization& linearization) {
   return indexes;
 }
 
-// Repeats the greedy strategy from `step_index`, but appends that step's call only when it is due
-// or required. Returns whether that got past the blocked call, and restores the prefix otherwise.
-bool postpone_write(Linearization& linearization, size_t step_index,
+// Keeps `step_count` steps, calls `prepare`, and repeats the greedy strategy, which appends the
+// calls in `postponed` only when they are due or required. Returns whether that got past the
+// blocked call, and restores the prefix otherwise.
+bool rebuild_suffix(Linearization& linearization, size_t step_count,
+                    absl::FunctionRef<bool()> prepare, const std::vector<Rank>& postponed,
                     const std::function<bool()>& backtrack) {
   const Rank blocked_rank = linearization.get_due_rank();
   const std::vector<Rank> order = linearization.list_suffix(0);
-  linearization.replace_suffix(step_index, {});
-  do {
+  linearization.replace_suffix(step_count, {});
+  for (bool has_advanced = prepare(); has_advanced;) {
     linearization.update_frontier();
-    if (linearization.get_due_rank() > blocked_rank) return true;
-  } while (append_planned_calls(linearization, linearization.get_due_rank(), {order[step_index]}) ||
-           append_planned_calls(linearization, linearization.get_due_rank()) ||
-           (linearization.get_due_rank() < blocked_rank && backtrack()));
-  // Backtracking may have revised steps before `step_index`.
+    const Rank due_rank = linearization.get_due_rank();
+    if (due_rank > blocked_rank) return true;
+    has_advanced =
+        (!postponed.empty() && append_planned_calls(linearization, due_rank, postponed)) ||
+        append_planned_calls(linearization, due_rank) || (due_rank < blocked_rank && backtrack());
+  }
+  // Backtracking may have revised steps before `step_count`.
   const std::vector<Rank> failed_order = linearization.list_suffix(0);
   const size_t common_count = absl::c_mismatch(order, failed_order).first - order.begin();
   linearization.replace_suffix(common_count, std::span(order).subspan(common_count));
   return false;
+}
+
+// The pending writes with an unknown outcome that would change what `reader` reads.
+std::vector<Rank> list_unknown_writes(Linearization& linearization, Rank reader,
+                                      const ReadSet& reads) {
+  std::vector<Rank> writers =
+      linearization.list_pending_writers(linearization.get_footprint(reader).reads);
+  std::erase_if(writers, [&](Rank writer) {
+    return linearization.has_known_outcome(writer) || !linearization.would_change(writer, reads);
+  });
+  return writers;
+}
+
+// Appends `goal`, if necessary after a write with an unknown outcome that increases its distance,
+// as a create does whose file is then renamed.
+bool append_after_unknown_write(Linearization& linearization, Rank goal) {
+  if (append_planned_calls(linearization, goal)) return true;
+  ReadSet reads;
+  linearization.collect_reads(goal, reads);
+  const size_t step_count = linearization.get_steps().size();
+  return absl::c_any_of(list_unknown_writes(linearization, goal, reads), [&](Rank writer) {
+    if (append_planned_calls(linearization, writer, {goal}) &&
+        append_planned_calls(linearization, goal))
+      return true;
+    linearization.truncate_prefix(step_count);
+    return false;
+  });
 }
 
 // Hill climbing on the *score* of an order: the least distance of the blocked call at any step at
@@ -60,23 +91,36 @@ class OrderOptimizer {
         order_(linearization.list_suffix(0)),
         first_index_(order_.size() - std::min(order_.size(), kMaxStepCount)) {}
 
-  bool reduce_score() {
+  // The length of the longest prefix after which the blocked call has its least distance.
+  size_t find_best_step_count() {
     seek_step(first_index_);
-    const uint64_t original_score = score_ = measure_score(get_suffix(first_index_));
+    score_ = measure_score(get_suffix(first_index_));
+    seek_step(order_.size());
+    return score_.step_count;
+  }
+
+  bool reduce_score() {
+    find_best_step_count();
+    const uint64_t original_distance = score_.distance;
     insert_unknown_writes();
     for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
       if (!remove_call(step_index)) advance_call(step_index);
     }
     seek_step(order_.size());
-    return score_ < original_score;
+    return score_.distance < original_distance;
   }
 
  private:
+  struct Score {
+    uint64_t distance = UINT64_MAX;
+    size_t step_count = 0;  // Of the longest prefix with that distance.
+  };
+
   // Only this many of the last steps are revised, which bounds the cost of one candidate.
   static constexpr size_t kMaxStepCount = 10'000;
 
   bool may_continue() const {
-    return score_ > 0 && linearization_.get_work_count() < max_work_count_;
+    return score_.distance > 0 && linearization_.get_work_count() < max_work_count_;
   }
 
   std::span<const Rank> get_suffix(size_t step_index) const {
@@ -90,17 +134,19 @@ class OrderOptimizer {
                                   get_suffix(kept_count).first(step_count - kept_count));
   }
 
-  // Appends `suffix` and removes it again. Returns UINT64_MAX if the model disagrees with it.
-  uint64_t measure_score(std::span<const Rank> suffix) {
+  // Appends `suffix` and removes it again. The distance is UINT64_MAX if the model disagrees with
+  // it.
+  Score measure_score(std::span<const Rank> suffix) {
     const size_t step_count = linearization_.get_steps().size();
-    uint64_t score = UINT64_MAX;
+    Score score;
     for (size_t index = 0;; ++index) {
       if (linearization_.is_pending(blocked_rank_)) {
-        score = std::min(score, linearization_.measure_distance(blocked_rank_));
+        const uint64_t distance = linearization_.measure_distance(blocked_rank_);
+        if (distance <= score.distance) score = {distance, step_count + index};
       }
       if (index == suffix.size()) break;
       if (!linearization_.replace_suffix(step_count + index, suffix.subspan(index, 1))) {
-        score = UINT64_MAX;
+        score = {};
         break;
       }
     }
@@ -110,8 +156,8 @@ class OrderOptimizer {
 
   // Adopts `suffix` as the order after the current prefix if that reduces the score.
   bool adopt_suffix(const std::vector<Rank>& suffix) {
-    const uint64_t score = measure_score(suffix);
-    if (score >= score_) return false;
+    const Score score = measure_score(suffix);
+    if (score.distance >= score_.distance) return false;
     score_ = score;
     order_.resize(linearization_.get_steps().size());
     order_.insert(order_.end(), suffix.begin(), suffix.end());
@@ -119,18 +165,14 @@ class OrderOptimizer {
   }
 
   // Tries each write with an unknown outcome at each step at which it changes what the blocked call
-  // reads. The path of such a write may name another inode by the time that call is due.
+  // reads, because its path may name another inode later.
   void insert_unknown_writes() {
-    seek_step(order_.size());
-    ReadSet blocked_reads;
-    linearization_.collect_reads(blocked_rank_, blocked_reads);
-    const Footprint blocked = linearization_.get_footprint(blocked_rank_);
-    for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
+    seek_step(score_.step_count);
+    ReadSet reads;
+    linearization_.collect_reads(blocked_rank_, reads);
+    for (size_t step_index = score_.step_count; step_index-- > first_index_ && may_continue();) {
       seek_step(step_index);
-      for (const Rank writer : linearization_.list_pending_writers(blocked.reads)) {
-        if (linearization_.has_known_outcome(writer) ||
-            !linearization_.would_change(writer, blocked_reads))
-          continue;
+      for (const Rank writer : list_unknown_writes(linearization_, blocked_rank_, reads)) {
         std::vector<Rank> suffix = {writer};
         absl::c_remove_copy(get_suffix(step_index), std::back_inserter(suffix), writer);
         adopt_suffix(suffix);
@@ -168,19 +210,29 @@ class OrderOptimizer {
   const uint64_t max_work_count_;
   std::vector<Rank> order_;  // The best so far.
   const size_t first_index_;
-  uint64_t score_ = 0;
+  Score score_;
 };
 
 }  // namespace
 
-bool postpone_early_write(Linearization& linearization, uint64_t work_limit,
-                          const std::function<bool()>& backtrack) {
+bool revise_old_step(Linearization& linearization, uint64_t work_limit,
+                     const std::function<bool()>& backtrack) {
   const uint64_t max_work_count = linearization.get_work_count() + work_limit;
   const auto has_work_left = [&] { return linearization.get_work_count() < max_work_count; };
-  return absl::c_any_of(list_early_writes(linearization), [&](size_t step_index) {
-    return has_work_left() && postpone_write(linearization, step_index,
-                                             [&] { return has_work_left() && backtrack(); });
-  });
+  const auto backtrack_within_limit = [&] { return has_work_left() && backtrack(); };
+  const auto postpone_write = [&](size_t step_index) {
+    return has_work_left() &&
+           rebuild_suffix(
+               linearization, step_index, [] { return true; },
+               {linearization.get_steps()[step_index].rank}, backtrack_within_limit);
+  };
+  const auto append_blocked_call = [&, blocked_rank = linearization.get_due_rank()] {
+    return append_after_unknown_write(linearization, blocked_rank);
+  };
+  return rebuild_suffix(linearization,
+                        OrderOptimizer(linearization, work_limit).find_best_step_count(),
+                        append_blocked_call, {}, backtrack_within_limit) ||
+         absl::c_any_of(list_early_writes(linearization), postpone_write);
 }
 
 bool reduce_due_distance(Linearization& linearization, uint64_t work_limit) {

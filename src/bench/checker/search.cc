@@ -194,17 +194,20 @@ bool backtrack_in_narrow_scopes(Linearization& linearization, uint64_t work_limi
 
 // The passes that cannot prove a violation. Returns whether the prefix now holds the due call.
 bool run_incomplete_passes(Linearization& linearization, uint64_t work_limit) {
-  // The postponed writes share `work_limit`.
+  // The attempts of revise_old_step share `work_limit`.
   const auto backtrack = [&] { return backtrack_in_narrow_scopes(linearization, work_limit / 32); };
   return backtrack_in_narrow_scopes(linearization, work_limit) ||
-         postpone_early_write(linearization, work_limit, backtrack) ||
+         revise_old_step(linearization, work_limit, backtrack) ||
          (reduce_due_distance(linearization, work_limit) &&
           backtrack_in_narrow_scopes(linearization, work_limit));
 }
 
 CheckResult resolve_failure(const History& history, Linearization& linearization,
                             uint64_t work_limit) {
-  if (run_incomplete_passes(linearization, work_limit / 8)) return {};
+  // The pass that succeeds usually needs little work, so no other may use its whole limit first.
+  for (const uint64_t divisor : {256, 8}) {
+    if (run_incomplete_passes(linearization, work_limit / divisor)) return {};
+  }
   const Rank blocked_rank = linearization.get_due_rank();
   // A refutation walks back through the whole prefix, which the limit must not prevent.
   constexpr uint64_t kWorkPerCall = 100;

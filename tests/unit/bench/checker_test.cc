@@ -290,6 +290,19 @@ TEST_F(CheckerTest, InsertsUnknownOutcomeBeforeManyConcurrentCalls) {
   EXPECT_EQ(run_check({.work_limit = 100'000}).verdict, Verdict::kLinearizable);
 }
 
+// The listing needs the create and the rename, and precedes the other creates.
+TEST_F(CheckerTest, InsertsTwoUnknownOutcomesAndLongReadBeforeManyConcurrentCalls) {
+  add_call(1, 1, make_request(kMknod, "a"), {kOutcomeUnknown});
+  add_call(2, 2, make_request(kRename, "a", "b"), {kOutcomeUnknown});
+  add_concurrent_creates("/", "cdefghijklmnopqrstuvwxyz");
+  for (int64_t time = 9; time < 2000; time += 2) {
+    add_call(time, time, make_request(kMkdir, "directory"), make_directory(100 + time));
+    add_call(time + 1, time + 1, make_request(kRmdir, "directory"));
+  }
+  add_call(3, 3000, make_request(kReaddir, "/"), make_page("b"));
+  EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
+}
+
 TEST_F(CheckerTest, IsInconclusiveWhenWorkLimitIsReached) {
   add_files("abcdefghij");
   add_call(1, 2, make_request(kStat, "a"), {ENOENT});

@@ -177,9 +177,9 @@ void Execution::report_placement(size_t path_size, std::string_view placement) {
 }
 
 // Grants and probe replies are committed by their senders, except for the grants that an exporter
-// takes for itself.
+// takes for itself. The epoch is confirmed after this run, which has validated the probe's reads.
 bool Execution::is_committed_read() const {
-  return !transaction_.is_mutation() && !transaction_.is_durable() && !has_used_probe_ &&
+  return !transaction_.is_mutation() && !transaction_.is_durable() &&
          transport_.context.store.get_writes().is_committed(last_write_) &&
          transport_.context.output.is_ownership_committed();
 }

@@ -3,6 +3,16 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+constexpr uint32_t kMaxRecordGatherCount = 4;
+
+// A directory's gather has many probes, and the steps of its write pause must follow each other.
+uint32_t get_max_in_flight_count(const Query& query) {
+  return query.kind == QueryKind::kRecord ? kMaxRecordGatherCount : 1;
+}
+
+}  // namespace
 
 std::shared_ptr<Gather> Gatherer::start_gather(const Query& query, const Transaction& reader) {
   if (reader.locks.empty()) return join_next_gather(query);
@@ -13,7 +23,9 @@ std::shared_ptr<Gather> Gatherer::join_next_gather(const Query& query) {
   SharedQuery& shared = shared_queries_[query];
   if (!shared.next_gather) {
     shared.next_gather = std::make_shared<Gather>(Gather{query});
-    if (!shared.is_in_flight) unsent_gathers_.push_back(shared.next_gather);
+    if (shared.in_flight_count < get_max_in_flight_count(query)) {
+      unsent_gathers_.push_back(shared.next_gather);
+    }
   }
   return shared.next_gather;
 }
@@ -22,7 +34,7 @@ std::shared_ptr<Gather> Gatherer::join_next_gather(const Query& query) {
 // ends the pause, then read the same entries.
 void Gatherer::begin_shared_gather(Gather& gather) {
   SharedQuery& shared = shared_queries_.at(gather.query);
-  shared.is_in_flight = true;
+  if (++shared.in_flight_count > 1) mark_trace_point("probe.overlapped");
   shared.next_gather = nullptr;
   if (shared.paused_gather_count == 2) {
     gather.pause = PauseCommand::kResume;
@@ -36,10 +48,10 @@ void Gatherer::begin_shared_gather(Gather& gather) {
 void Gatherer::finish_shared_gather(const Query& query) {
   SharedQuery& shared = shared_queries_.at(query);
   if (shared.paused_gather_count > 0) join_next_gather(query);
-  shared.is_in_flight = false;
+  const bool was_at_limit = shared.in_flight_count-- == get_max_in_flight_count(query);
   if (shared.next_gather) {
-    unsent_gathers_.push_back(shared.next_gather);
-  } else {
+    if (was_at_limit) unsent_gathers_.push_back(shared.next_gather);
+  } else if (shared.in_flight_count == 0) {
     shared_queries_.erase(query);
   }
 }

@@ -29,7 +29,7 @@ class Gatherer {
       : transport_(transport), scheduler_(scheduler) {}
 
   // Every segment is read after this call. Readers without locks share one gather of a query,
-  // which starts when the previous one has completed, so the cost does not grow with their number.
+  // and only a few of those are in flight, so the cost does not grow with their number.
   std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
 
   void handle_reply(ProbeReply reply);
@@ -40,7 +40,7 @@ class Gatherer {
 
  private:
   struct SharedQuery {
-    bool is_in_flight = false;
+    uint32_t in_flight_count = 0;
     std::shared_ptr<Gather> next_gather;
     uint32_t paused_gather_count = 0;  // Consecutive gathers with PauseCommand::kPause.
   };

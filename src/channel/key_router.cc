@@ -12,9 +12,8 @@ constexpr Nanoseconds kHoldTimeoutNs = 2 * kSecond;
 
 enum class Delivery : uint8_t {
   kExactlyOnce,  // Through a redo channel.
-  kAfterCommit,  // At most once.
-  // The message asserts nothing about its sender's state, so it skips output commit. If the handoff
-  // that it follows is undone, it expires like a client's request with a wrong hint.
+  // At most once. No failover of the sender makes the message untrue, so it skips output commit. If
+  // the handoff that it follows is undone, it expires like a client's request with a wrong hint.
   kWithoutCommit,
   kForward,  // The same, on the connection for forwarded requests.
 };
@@ -27,7 +26,6 @@ Delivery get_delivery(KeyedType type) {
     case KeyedType::kDirectoryRemoval:
       return Delivery::kExactlyOnce;
     case KeyedType::kGrantRelease:
-      return Delivery::kAfterCommit;
     case KeyedType::kReadTransaction:
     case KeyedType::kGrantRequest:
     case KeyedType::kProbe:
@@ -113,8 +111,6 @@ void KeyRouter::send_message(KeyedMessage message) {
     case Delivery::kExactlyOnce:
       if (owner.shard == context_.shard) return queue_local_message(encode(message));
       return channels_.send_message(owner.shard, message);
-    case Delivery::kAfterCommit:
-      return messenger_.send_message(owner.shard, message);
     case Delivery::kWithoutCommit:
       return messenger_.send_without_commit(owner.shard, message);
     case Delivery::kForward:

@@ -49,7 +49,17 @@ class PeerMessenger {
 
   template <typename Message>
   void send_message(ShardId destination, const Message& message) {
-    queue_message({destination, Delivery::kAfterCommit}, message);
+    queue_message({destination, Delivery::kAfterCommit}, message).due_ns = 0;
+  }
+  // Like send_message, but waits for another message to `destination`, to share its packet, for up
+  // to half of the retransmit interval.
+  template <typename Message>
+  void send_delayed(ShardId destination, const Message& message) {
+    const QueueId queue{destination, Delivery::kAfterCommit};
+    if (Payload& payload = pending_[queue]; payload.messages.empty()) {
+      payload.due_ns = context_.clock.get_monotonic_ns() + context_.retransmit_interval_ns / 2;
+    }
+    queue_message(queue, message);
   }
   // See ShardOutput::send_without_commit.
   template <typename Message>
@@ -105,25 +115,26 @@ class PeerMessenger {
   };
 
   template <typename Message>
-  void queue_message(QueueId queue, const Message& message) {
-    std::string& messages = pending_[queue].messages;
+  Payload& queue_message(QueueId queue, const Message& message) {
+    Payload& payload = pending_[queue];
+    std::string& messages = payload.messages;
     append_encoded(messages, Message::kType, message);
     if (messages.size() >= context_.budget.get_turn_limit()) send_payload(queue, messages);
+    return payload;
   }
 
   void send_payload(QueueId queue, std::string& messages) {
-    if (queue.delivery == Delivery::kAfterCommit) {
-      messages.insert(
-          0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                               clocks_.get_logical_time_ms(), snapshot_number_, holds_replies_}));
+    const bool is_committed = queue.delivery == Delivery::kAfterCommit;
+    // An uncommitted logical time could expire retry records early.
+    messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
+                                         is_committed ? clocks_.get_logical_time_ms() : 0,
+                                         snapshot_number_, holds_replies_}));
+    if (is_committed) {
       context_.output.send_to_shard(queue.destination, messages);
+    } else if (queue.delivery == Delivery::kForward) {
+      context_.output.forward_requests(queue.destination, messages);
     } else {
-      messages.insert(0, encode(PeerHeader{context_.shard}));  // The clocks may be uncommitted.
-      if (queue.delivery == Delivery::kForward) {
-        context_.output.forward_requests(queue.destination, messages);
-      } else {
-        context_.output.send_without_commit(queue.destination, messages);
-      }
+      context_.output.send_without_commit(queue.destination, messages);
     }
     messages.clear();
   }

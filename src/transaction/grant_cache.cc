@@ -1,5 +1,6 @@
 #include "transaction/grant_cache.h"
 
+#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -21,7 +22,7 @@ RemoteWait& GrantCache::fetch_grant(std::string_view key, bool is_prefetch) {
 }
 
 void GrantCache::prefetch_grant(std::string_view key) {
-  if (!transport_.ownership.owns_key(key) && !find_value(key))
+  if (!transport_.ownership.owns_key(key) && !grants_by_key_.contains(key))
     fetch_grant(key, /*is_prefetch=*/true);
 }
 
@@ -56,7 +57,7 @@ void GrantCache::handle_reply(const GrantReply& reply) {
 
 void GrantCache::handle_offer(const GrantReply& offer) {
   if (offer.ticket.epoch != transport_.context.epoch ||
-      offer.ticket.number <= released_ticket_number_ || find_value(offer.key)) {
+      offer.ticket.number <= released_ticket_number_ || grants_by_key_.contains(offer.key)) {
     return mark_trace_point("grant.discarded_offer");
   }
   mark_trace_point("grant.accepted_offer");
@@ -68,7 +69,21 @@ void GrantCache::handle_offer(const GrantReply& offer) {
   }
 }
 
+// A path reaches a separate inode only through a grant of its entry. After a rename, a request for
+// the inode that waited for that grant would add a round trip to the stall of every such path.
 void GrantCache::handle_revocation(const Revocation& revocation) {
+  const std::string_view key = revocation.key;
+  const auto found = grants_by_key_.find(key);
+  const bool is_needed = found != grants_by_key_.end() && found->second->is_used &&
+                         get_record_table(key) == Table::kInode &&
+                         is_traversable(found->second->value);
+  release_grant(revocation);
+  if (!is_needed) return;
+  mark_trace_point("grant.refetched");
+  prefetch_grant(key);
+}
+
+void GrantCache::release_grant(const Revocation& revocation) {
   mark_trace_point("grant.dropped");
   const std::string_view key = revocation.key;
   ticket_count_ = std::max(ticket_count_, revocation.ticket_number);
@@ -97,7 +112,7 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks)
       capacity_ + (fetches_.empty() && !has_deferred_tasks ? 0 : kFetchReserveCount);
   while (grants_.size() > capacity) {
     mark_trace_point("grant.evicted");
-    handle_revocation({grants_.front().key});
+    release_grant({grants_.front().key});
   }
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;

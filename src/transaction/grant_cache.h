@@ -21,9 +21,10 @@ class GrantCache {
       : transport_(transport), scheduler_(scheduler), changes_(changes), capacity_(capacity) {}
 
   // Returns std::nullopt without a grant.
-  std::optional<std::string_view> find_value(std::string_view key) const {
+  std::optional<std::string_view> find_value(std::string_view key) {
     const auto found = grants_by_key_.find(key);
     if (found == grants_by_key_.end()) return std::nullopt;
+    found->second->is_used = true;
     return found->second->value;
   }
   size_t get_grant_count() const { return grants_.size(); }
@@ -46,6 +47,11 @@ class GrantCache {
   Nanoseconds finish_turn(Nanoseconds now_ns, bool has_deferred_tasks);
 
  private:
+  struct Grant {
+    std::string key;
+    std::string value;
+    bool is_used = false;
+  };
   struct Fetch {
     GrantRequest request;
     RetransmitTimer timer;
@@ -54,6 +60,7 @@ class GrantCache {
 
   Ticket issue_ticket() { return {transport_.context.epoch, ++ticket_count_}; }
   void handle_offer(const GrantReply& offer);
+  void release_grant(const Revocation& revocation);
   void store_grant(std::string_view key, std::string_view value);
   void send_request(std::string_view key, Fetch& fetch);
 
@@ -61,8 +68,8 @@ class GrantCache {
   Scheduler& scheduler_;
   ChangeTracker& changes_;
   const size_t capacity_;
-  std::list<KeyValue> grants_;  // Oldest first.
-  absl::flat_hash_map<std::string_view, std::list<KeyValue>::iterator> grants_by_key_;
+  std::list<Grant> grants_;  // Oldest first.
+  absl::flat_hash_map<std::string_view, std::list<Grant>::iterator> grants_by_key_;
   std::map<std::string, Fetch, std::less<>> fetches_;
   uint64_t ticket_count_ = 0;
   uint64_t released_ticket_number_ = 0;  // The highest in any release of this epoch.

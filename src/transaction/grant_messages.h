@@ -41,7 +41,8 @@ struct Revocation {
 CANOPY_EXTENSIBLE_FIELDS(Revocation, key, ticket_number)
 
 // `sharer` will never again use a grant of this key with a ticket up to `ticket`. That stays true,
-// so a late release cannot cancel a newer grant.
+// so a late release cannot cancel a newer grant. It needs no commit: a write that used the grant
+// either is lost or took effect before the release, and nobody sees it until that is decided.
 struct GrantRelease {
   static constexpr KeyedType kType = KeyedType::kGrantRelease;
   ShardId sharer = 0;

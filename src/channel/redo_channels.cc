@@ -10,6 +10,14 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kMaxDelayedAckBytes = 4 << 10;
+
+// The handoffs of an export wait for the acknowledgements of earlier ones; transactions do not.
+bool may_delay_ack(std::string_view messages) {
+  return messages.size() <= kMaxDelayedAckBytes &&
+         messages.starts_with(static_cast<char>(PeerMessageType::kKeyed));
+}
+
 std::string make_channel_key(ShardId peer) {
   std::string key;
   append_big_endian32(key, peer);
@@ -50,7 +58,12 @@ bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
   }
   sequences.received = batch.sequence;
   store_sequences(sender, sequences);
-  messenger_.send_message(sender, ChannelAck{sequences.received, false});
+  const ChannelAck ack{sequences.received, false};
+  if (may_delay_ack(batch.messages)) {
+    messenger_.send_delayed(sender, ack);
+  } else {
+    messenger_.send_message(sender, ack);
+  }
   return true;
 }
 

@@ -35,7 +35,12 @@ class ShardOutput {
   }
   // `message` is complete, MessageType included.
   virtual void send_to_client(const ClientRoute& route, std::string_view message) = 0;
-  // The same, but exempt from output commit. Only for a message that carries no result.
+  // The same through `route.entry_server`. That adds a hop, but shares packets with the other
+  // messages for that server.
+  virtual void relay_to_client(const ClientRoute& route, std::string_view message) {
+    send_to_client(route, message);
+  }
+  // Like send_to_client, but exempt from output commit. Only for a message that carries no result.
   virtual void reply_without_commit(const ClientRoute& route, std::string_view message) {
     send_to_client(route, message);
   }

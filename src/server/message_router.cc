@@ -17,11 +17,12 @@ void MessageRouter::send_to_shard(ShardId shard, std::string_view message,
   }
 }
 
-void MessageRouter::send_to_client(const ClientRoute& route, std::string_view message) {
+void MessageRouter::send_to_client(const ClientRoute& route, std::string_view message,
+                                   bool prefers_relay) {
   const std::optional<ServerId> relay = client_links_.find_relay(route.client);
   const bool is_entry_server = route.entry_server == process_.server;
-  if (!relay &&
-      (is_entry_server || process_.network.is_connected(route.client, TrafficClass::kClient))) {
+  if (!relay && (is_entry_server || (!prefers_relay && process_.network.is_connected(
+                                                           route.client, TrafficClass::kClient)))) {
     process_.network.send(route.client, TrafficClass::kClient, message);
     if (!is_entry_server) client_links_.record_direct_reply(route);
     return;

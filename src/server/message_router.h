@@ -25,7 +25,9 @@ class MessageRouter {
   // `message` is a whole kShardMessages message.
   void send_to_shard(ShardId shard, std::string_view message,
                      TrafficClass traffic_class = TrafficClass::kShard);
-  void send_to_client(const ClientRoute& route, std::string_view message);
+  // With `prefers_relay`, uses `route.entry_server` even if the client is connected.
+  void send_to_client(const ClientRoute& route, std::string_view message,
+                      bool prefers_relay = false);
   // For a client whose request was addressed to this server.
   void send_to_client(NodeId client, std::string_view message) {
     send_to_client({client, process_.server}, message);

@@ -87,14 +87,15 @@ void OutputQueue::finish_turn(const OutputBarrier& barrier) {
   spare_turns_.pop_back();
 }
 
-void OutputQueue::release_client_message(const ClientRoute& route, std::string_view message) {
+void OutputQueue::release_client_message(const ClientRoute& route, std::string_view message,
+                                         bool prefers_relay) {
   if (are_replies_paused_ && is_client_reply(message)) {
     held_bytes_ += message.size();
     paused_replies_.emplace_back(route, message);
     return;
   }
   --held_reply_count_;
-  router_.send_to_client(route, message);
+  router_.send_to_client(route, message, prefers_relay);
   if (message.size() >= kLargeReplySize) subtract_large_reply(route.client, message.size());
 }
 
@@ -114,7 +115,7 @@ void OutputQueue::release_messages(const Primary& primary) {
       const std::string_view bytes(turn.bytes.data() + offset, message.end_offset - offset);
       offset = message.end_offset;
       if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
-        release_client_message(*route, bytes);
+        release_client_message(*route, bytes, message.prefers_relay);
       } else {
         router_.send_to_shard(std::get<ShardId>(message.destination), bytes);
       }

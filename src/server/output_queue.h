@@ -26,6 +26,10 @@ class OutputQueue : public ShardOutput {
   void send_without_commit(ShardId shard, std::string_view payload) override;
   void forward_requests(ShardId shard, std::string_view payload) override;
   void send_to_client(const ClientRoute& route, std::string_view message) override;
+  void relay_to_client(const ClientRoute& route, std::string_view message) override {
+    send_to_client(route, message);
+    current_.messages.back().prefers_relay = true;
+  }
   void send_read_reply(const ClientRoute& route, std::string_view message) override;
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
     router_.send_to_client(route, message);
@@ -71,6 +75,7 @@ class OutputQueue : public ShardOutput {
   struct HeldMessage {
     std::variant<ShardId, ClientRoute> destination;
     size_t end_offset = 0;  // In TurnOutput::bytes.
+    bool prefers_relay = false;
   };
   struct TurnOutput {
     OutputBarrier barrier;
@@ -82,7 +87,8 @@ class OutputQueue : public ShardOutput {
     Nanoseconds first_reply_ns = 0;
   };
 
-  void release_client_message(const ClientRoute& route, std::string_view message);
+  void release_client_message(const ClientRoute& route, std::string_view message,
+                              bool prefers_relay = false);
   void subtract_large_reply(NodeId client, size_t size);
   void recycle_buffers(TurnOutput turn);
 

@@ -8,6 +8,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxSpareTaskCount = 64;
+constexpr int kDirectReplyBurstCount = 8;
 constexpr uint64_t kWorkBytesPerRun = 64;
 constexpr Nanoseconds kWaitTimeoutNs = 5 * kSecond;  // Above the client's longest reply timeout.
 constexpr Nanoseconds kExpiryScanIntervalNs = kSecond;
@@ -41,7 +42,8 @@ TransactionDriver::TransactionDriver(ShardTransport& transport, const Transactio
       grant_issuer_(grant_issuer),
       limiter_(limiter),
       gate_(gate),
-      execute_(std::move(execute)) {
+      execute_(std::move(execute)),
+      direct_reply_tokens_(kDirectReplyBurstCount, settings.direct_reply_interval_ns) {
   const KeyRange parked = get_prefix_range(kParkedTransactionPrefix);
   context_.get_state().scan_range(
       Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
@@ -343,7 +345,10 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   if (execution.is_committed_read()) {
     gate_.finish_committed_read(transaction, response, execution.get_placement_hint());
   } else {
-    gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint());
+    const bool relays_reply = transaction.is_registered && transaction.is_distributed &&
+                              !direct_reply_tokens_.take_token(context_.clock.get_monotonic_ns());
+    gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint(),
+                             relays_reply);
   }
 
   ++context_.counters.operation_count;

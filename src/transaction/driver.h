@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/token_bucket.h"
 #include "transaction/execution.h"
 #include "transaction/fair_queue.h"
 #include "transaction/grant_issuer.h"
@@ -81,6 +82,7 @@ class TransactionDriver {
   ClientLimiter& limiter_;
   RequestGate& gate_;
   OperationFunction execute_;
+  TokenBucket direct_reply_tokens_;
   absl::flat_hash_map<WaitId, std::unique_ptr<Task>> waiting_tasks_;
   FairQueue deferred_tasks_;
   WaitId last_wait_id_ = 0;

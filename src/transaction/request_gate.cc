@@ -100,9 +100,17 @@ void RequestGate::register_transaction(Transaction& transaction) {
 
 void RequestGate::finish_transaction(const Transaction& transaction, Response& response,
                                      bool has_writes,
-                                     const std::optional<PlacementHint>& placement_hint) {
+                                     const std::optional<PlacementHint>& placement_hint,
+                                     bool relays_reply) {
   const ClientRequest& request = transaction.client_request;
-  send_reply(transaction, ReplyStatus::kExecuted, response, placement_hint);
+  if (relays_reply) {
+    mark_trace_point("transaction.relayed_reply");
+    transport_.context.output.relay_to_client(
+        transaction.route,
+        encode_reply(transaction, ReplyStatus::kExecuted, response, placement_hint));
+  } else {
+    send_reply(transaction, ReplyStatus::kExecuted, response, placement_hint);
+  }
   // The failure of a retransmission is logged because an earlier attempt may still arrive.
   if (!transaction.is_registered && !has_writes &&
       !(transaction.is_mutation() && request.id.attempt > 0)) {

@@ -43,9 +43,10 @@ class RequestGate {
   void send_region_hints(const ClientRoute& route, ClientRequest& request);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
-  // Logs the result where a retransmission needs it, and replies. Consumes `response`.
+  // Logs the result where a retransmission needs it, and replies; with `relays_reply`, through the
+  // entry server. Consumes `response`.
   void finish_transaction(const Transaction& transaction, Response& response, bool has_writes,
-                          const std::optional<PlacementHint>& placement_hint);
+                          const std::optional<PlacementHint>& placement_hint, bool relays_reply);
   // The same for a read that has seen only committed state, whose reply waits for no commit.
   void finish_committed_read(const Transaction& transaction, const Response& response,
                              const std::optional<PlacementHint>& placement_hint);

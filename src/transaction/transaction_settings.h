@@ -10,6 +10,9 @@ struct TransactionSettings {
   uint32_t optimistic_read_count = 3;  // Failed validations before a read takes locks.
   Nanoseconds revocation_timeout_ns = 100 * kMillisecond;
   Nanoseconds retry_retention_ns = 660 * kSecond;
+  // Replies to distributed mutations that follow each other faster go through their entry servers,
+  // in the packets that carry their completions. This relieves the owner of a hot inode.
+  Nanoseconds direct_reply_interval_ns = 500 * kMicrosecond;
   // Beyond these, requests are refused with ReplyStatus::kOverLimit.
   uint64_t max_client_waiting_bytes = 64 << 20;  // Of one client's waiting requests.
   uint64_t max_client_lane_count = 256 << 10;    // Retry records added per `retry_retention_ns`.

@@ -112,6 +112,10 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
   VARY_SETTING(options.controller.replacement_delay_ns, 10 * kMillisecond, 300 * kMillisecond);
   options.server.replication.relays_reads = options.seed % 4 != 0;
   description += fmt::format("relays_reads={} ", options.server.replication.relays_reads);
+  if (options.seed % 3 == 0) {
+    options.server.shard.transaction.direct_reply_interval_ns = 100 * kSecond;
+    description += "direct_reply_interval_ns=100s ";
+  }
   return options;
 }
 

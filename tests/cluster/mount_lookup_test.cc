@@ -1,5 +1,6 @@
 // The results that a mount prefetches for a system call, their cost, and listings.
 #include <dirent.h>
+#include <sys/xattr.h>
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
@@ -129,6 +130,19 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
   expect_cost("mkdir and rmdir", 4, [&] {
     fs::create_directory(directory / "new");
     EXPECT_EQ(rmdir((directory / "new").c_str()), 0);
+  });
+  expect_cost("create, chmod, write and unlink", 6, [&] {
+    {
+      const FileDescriptor created = open_file(directory / "new", O_WRONLY | O_CREAT);
+      EXPECT_EQ(fchmod(created.get(), 0600), 0);
+      write_text(created, "data");
+    }
+    EXPECT_EQ(unlink((directory / "new").c_str()), 0);
+  });
+  const FileDescriptor readable = open_file(file, O_RDONLY);
+  expect_cost("ACL", 0, [&] {
+    EXPECT_EQ(get_errno(fsetxattr(readable.get(), "system.posix_acl_access", "", 0, 0)),
+              EOPNOTSUPP);
   });
   const FileDescriptor parent = open_file(directory, O_PATH);
   expect_cost("mkdirat and unlinkat", 6, [&] {

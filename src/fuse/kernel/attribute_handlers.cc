@@ -11,6 +11,11 @@ constexpr std::string_view kCapabilityXattr = "security.capability";
 // SELinux labels a FUSE mount as a whole. `ls -l` queries each entry unless it gets EOPNOTSUPP.
 constexpr std::string_view kSelinuxXattr = "security.selinux";
 
+// The servers refuse POSIX ACLs too, but `cp -a` tries to set one on each file.
+bool is_unsupported_xattr(std::string_view name) {
+  return name.starts_with("system.") || name == kSelinuxXattr;
+}
+
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
   Result<Attributes> attributes = request.fetch_attributes(inode_number);
   if (attributes.get_status().is_ok()) {
@@ -109,8 +114,7 @@ Status send_xattr_value(KernelRequest& request, uint64_t inode_number, Request q
 Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        size_t buffer_size) {
   if (name == kCapabilityXattr) return {ENODATA};
-  const bool is_posix_acl = std::string_view(name).starts_with("system.");
-  if (is_posix_acl || name == kSelinuxXattr) return {EOPNOTSUPP};
+  if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
   return send_xattr_value(request, inode_number, {.operation = Operation::kGetXattr, .name = name},
                           buffer_size);
 }
@@ -121,7 +125,7 @@ Status handle_listxattr(KernelRequest& request, uint64_t inode_number, size_t bu
 
 Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        const char* value, size_t size, int flags) {
-  if (name == kCapabilityXattr || name == kSelinuxXattr) return {EOPNOTSUPP};
+  if (name == kCapabilityXattr || is_unsupported_xattr(name)) return {EOPNOTSUPP};
   Request change{.operation = Operation::kSetXattr, .name = name, .value = {value, size}};
   if ((flags & XATTR_CREATE) != 0) change.flags |= kExclusive;
   if ((flags & XATTR_REPLACE) != 0) change.flags |= kMustExist;
@@ -129,6 +133,7 @@ Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char
 }
 
 Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const char* name) {
+  if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
   const Request change{.operation = Operation::kRemoveXattr, .name = name};
   return send_status(request, request.execute_at(inode_number, change).get_status());
 }

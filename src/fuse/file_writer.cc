@@ -122,6 +122,11 @@ std::optional<uint64_t> FileWriter::get_exclusive_version() {
   return attributes.content_version;
 }
 
+bool FileWriter::has_changed_object() {
+  const std::lock_guard lock(mutex_);
+  return change_count_ > 0;
+}
+
 bool FileWriter::may_be_registered() {
   const std::lock_guard lock(mutex_);
   return !possible_registrations_.empty();
@@ -160,9 +165,11 @@ Status FileWriter::set_attributes(Caller& caller, Request request) {
     ASSIGN_OR_RETURN(response, calls_.execute_request(call_lock, caller, request));
     if (response.attributes.writer_count == 0) return {};  // Otherwise it had no effect.
   }
-  RETURN_IF_ERROR(
-      execute_settlement(call_lock, caller, WriterRelease::kFirstTime, std::move(request))
-          .get_status());
+  // A chmod or chown of a new file often precedes its first write.
+  const bool precedes_writes =
+      (request.flags & (kSetMtime | kSetMtimeNow)) == 0 && !has_changed_object();
+  const WriterRelease release = precedes_writes ? WriterRelease::kNever : WriterRelease::kFirstTime;
+  RETURN_IF_ERROR(execute_settlement(call_lock, caller, release, std::move(request)).get_status());
   call_lock.unlock();
   // Only the object's mtime shows that another mount's write follows this call.
   if (!get_exclusive_version())

@@ -58,6 +58,7 @@ class FileWriter {
   // The inode in the InodeTable; all zero if the kernel has forgotten it.
   Attributes get_attributes() const;
   void record_write(const Credentials* user, uint64_t content_version);
+  bool has_changed_object();
   bool may_be_registered();
   Result<bool> has_unsettled_writes();
   Result<Settlement> execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,

@@ -12,8 +12,6 @@
 #include <fstream>
 #include <thread>
 
-#include "io/file_descriptor.h"
-
 namespace canopy::fuse {
 namespace {
 
@@ -108,13 +106,18 @@ std::string read_path(pid_t thread, uint64_t address) {
 }
 
 // The number, the arguments and the stack pointer. Returns "" if they are not available.
-std::string read_registers(pid_t thread, int attempt_count = kMaxAttemptCount) {
-  const FileDescriptor file(
-      open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
+std::string read_registers(pid_t thread, FileDescriptor& file,
+                           int attempt_count = kMaxAttemptCount) {
   std::array<char, 256> text{};
+  const auto read_text = [&] { return pread(file.get(), text.data(), text.size(), 0); };
   // The text is "running" between the thread's request and its sleep.
   for (int attempt = 0; attempt < attempt_count; ++attempt) {
-    const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
+    ssize_t size = file.is_open() ? read_text() : -1;
+    if (size < 0) {  // The file may be that of an earlier thread with this id.
+      file = FileDescriptor(
+          open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
+      size = read_text();
+    }
     if (size <= 0) break;
     if (text[0] != 'r') return {text.data(), static_cast<size_t>(size)};
     attempt < kMaxYieldCount ? std::this_thread::yield()
@@ -124,8 +127,8 @@ std::string read_registers(pid_t thread, int attempt_count = kMaxAttemptCount) {
 }
 
 // Sets only the number and the arguments.
-std::optional<SystemCall> read_arguments(pid_t thread) {
-  std::string registers = read_registers(thread);
+std::optional<SystemCall> read_arguments(pid_t thread, FileDescriptor& file) {
+  std::string registers = read_registers(thread, file);
   char* position = registers.data();
   SystemCall call{std::strtoll(position, &position, 10)};
   for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
@@ -151,8 +154,8 @@ bool has_termination_signal(pid_t thread) {
   return false;
 }
 
-std::optional<SystemCall> read_system_call(pid_t thread) {
-  std::optional<SystemCall> result = read_arguments(thread);
+std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file) {
+  std::optional<SystemCall> result = read_arguments(thread, proc_file);
   if (!result) return std::nullopt;
   SystemCall& call = *result;
   const auto* signature = std::ranges::find(kSignatures, call.number, &Signature::number);
@@ -176,12 +179,14 @@ std::optional<SystemCall> read_system_call(pid_t thread) {
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
   if (kill(thread, 0) != 0 && errno == ESRCH) return true;
   if (!call_number) return false;
-  const std::string registers = read_registers(thread, /*attempt_count=*/1);
+  FileDescriptor file;
+  const std::string registers = read_registers(thread, file, /*attempt_count=*/1);
   return !registers.empty() && std::strtoll(registers.c_str(), nullptr, 10) != *call_number;
 }
 
 std::optional<WriteCall> read_write_call(pid_t thread) {
-  const std::optional<SystemCall> call = read_arguments(thread);
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
   if (!call) return std::nullopt;
   const auto& [descriptor, address, count, low_offset, high_offset, flags] = call->arguments;
   if (call->number == SYS_write || call->number == SYS_pwrite64) return WriteCall{count};

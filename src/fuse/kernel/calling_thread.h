@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "io/file_descriptor.h"
+
 namespace canopy::fuse {
 
 // Whether SIGHUP, SIGINT, SIGQUIT, SIGTERM or a fatal signal is pending.
@@ -35,7 +37,8 @@ struct SystemCall {
 
 // Returns std::nullopt if this process may not trace `thread`, if the thread does not go to sleep
 // within a bounded number of attempts, or if it is not in a known system call of the native ABI.
-std::optional<SystemCall> read_system_call(pid_t thread);
+// `proc_file` stays open between the calls for one thread; it is closed at first.
+std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file);
 
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);

@@ -26,12 +26,16 @@ dev_t get_device(const struct statx& attributes) {
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
-FileDescriptor open_start_directory(pid_t thread, const PathArgument& argument) {
+std::string make_start_link(pid_t thread, const PathArgument& argument) {
   const std::string link = argument.path.starts_with('/') ? "root"
                            : argument.directory == AT_FDCWD
                                ? "cwd"
                                : fmt::format("fd/{}", argument.directory);
-  return FileDescriptor(open(fmt::format("/proc/{}/{}", thread, link).c_str(), O_PATH | O_CLOEXEC));
+  return fmt::format("/proc/{}/{}", thread, link);
+}
+
+FileDescriptor open_start_directory(pid_t thread, const PathArgument& argument) {
+  return FileDescriptor(open(make_start_link(thread, argument).c_str(), O_PATH | O_CLOEXEC));
 }
 
 FileDescriptor open_cached_name(const FileDescriptor& directory, const std::string& name) {
@@ -63,9 +67,17 @@ dev_t read_mount_device(const char* mount_point) {
 std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argument,
                                          bool follows_final_symlink, dev_t device) {
   std::string path = argument.path;
+  if (path.empty()) return std::nullopt;
+  struct statx attributes {};
+  // Most relative paths start in the mount, which one call shows.
+  if (!path.starts_with('/') &&
+      read_cached_attributes(AT_FDCWD, make_start_link(thread, argument).c_str(), attributes) ==
+          0 &&
+      get_device(attributes) == device) {
+    return InnerPath{attributes.stx_ino, std::move(path)};
+  }
   FileDescriptor parent;
   FileDescriptor current = open_start_directory(thread, argument);
-  struct statx attributes {};
   int symlink_count = 0;
   while (current.is_open() && read_cached_attributes(current.get(), "", attributes) == 0) {
     const bool is_final = path.find_first_not_of('/') == std::string::npos;

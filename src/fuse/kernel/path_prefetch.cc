@@ -56,7 +56,7 @@ std::optional<uint64_t> find_known_parent(const InodeTable& inodes, uint64_t dir
 }  // namespace
 
 bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_number) {
-  std::optional<SystemCall> call = read_system_call(request.get_thread());
+  std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file_);
   std::vector<InnerPath> paths;
   for (size_t index = 0; call && index < call->paths.size(); ++index) {
     std::optional<InnerPath> path = resolve_path(request, *call, call->paths[index]);
@@ -76,6 +76,7 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (is_entry && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
     pending_paths_.assign(paths.begin(), paths.end());
   const bool is_new_call = !is_same_call && !paths.empty() && !paths_.empty();
+  checked_directory_ = inode_number;
   call_ = std::move(call);
   paths_ = std::move(paths);
   return is_new_call;
@@ -101,11 +102,18 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
 
 Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const KnownInode& directory,
                                                const std::string& name) {
+  const uint64_t directory_number = directory.attributes.inode_number;
+  const auto is_requested = [&](const Lookup& candidate) {
+    return candidate.directory == directory_number && candidate.name == name;
+  };
   // A stacked file system sends lookups without a getattr.
-  if (!paths_.empty() && call_ != read_system_call(request.get_thread())) *this = {};
-  auto lookup = std::ranges::find_if(lookups_, [&](const Lookup& candidate) {
-    return candidate.directory == directory.attributes.inode_number && candidate.name == name;
-  });
+  const bool is_inner_name = std::exchange(checked_directory_, 0) == directory_number &&
+                             lookups_.size() > 1 && is_requested(lookups_.front());
+  if (!is_inner_name && !paths_.empty() &&
+      call_ != read_system_call(request.get_thread(), proc_file_)) {
+    *this = {};
+  }
+  auto lookup = std::ranges::find_if(lookups_, is_requested);
   if (lookup == lookups_.end()) {
     // After a wrong prediction, neither shows which getattr is the last.
     if (may_return_times()) lookups_.clear();

@@ -8,7 +8,8 @@
 // the call during which it was fetched:
 //
 // 1. Each request reads the thread's system call from /proc, and each getattr also resolves the
-//    entry. The results are discarded if either has changed or is unknown.
+//    entry. The results are discarded if either has changed or is unknown. The lookup of an inner
+//    name is exempt if it follows the getattr of its directory, which has just made that check.
 // 2. Every getattr of the entry discards them too, since it may start an identical call.
 //
 // See journal/mount-lookups.md.
@@ -74,6 +75,8 @@ class PathPrefetch {
   Lookup* find_lookup_of(uint64_t inode_number);
   bool needs_times(uint64_t directory) const;
 
+  FileDescriptor proc_file_;
+  uint64_t checked_directory_ = 0;  // Of the last getattr, until the next lookup.
   std::optional<SystemCall> call_;
   std::vector<InnerPath> paths_;  // Of `call_`. The first starts at the entry.
   uint64_t node_version_ = 0;     // NodeTable::get_version() during the last getattr.

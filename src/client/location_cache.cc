@@ -41,6 +41,10 @@ void LocationCache::predict_anchor(const Request& request, std::string& anchor) 
 
 void LocationCache::apply_placement_hint(const Request& request, const PlacementHint& hint) {
   const Location& location = get_anchor_location(request);
+  if (request.operation == Operation::kRename && hint.path_size == location.path.size()) {
+    // The renamed directory keeps its placement.
+    return record_placement(request.destination.base, request.destination.path, hint.placement);
+  }
   std::string_view path = std::string_view(location.path).substr(0, hint.path_size);
   std::string_view placement = hint.placement;
   remove_predictable_components(path, placement);

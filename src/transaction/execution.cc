@@ -176,6 +176,11 @@ void Execution::report_placement(size_t path_size, std::string_view placement) {
   }
 }
 
+void Execution::report_renamed_directory(std::string_view placement) {
+  const size_t path_size = transaction_.client_request.request.location.path.size();
+  renamed_directory_hint_ = PlacementHint{static_cast<uint32_t>(path_size), std::string(placement)};
+}
+
 // Grants and probe replies are committed by their senders, except for the grants that an exporter
 // takes for itself. The epoch is confirmed after this run, which has validated the probe's reads.
 bool Execution::is_committed_read() const {

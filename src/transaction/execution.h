@@ -120,6 +120,8 @@ class Execution {
   uint64_t allocate_inode_number() { return transport_.clocks.allocate_inode_number(); }
   // Reports the directory in which the client should have placed the anchor.
   void report_placement(size_t path_size, std::string_view placement);
+  // Reports the placement of the directory that the request's `location` named before its rename.
+  void report_renamed_directory(std::string_view placement);
 
   // For the driver.
   uint32_t get_read_count() const { return read_count_; }
@@ -129,6 +131,9 @@ class Execution {
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
   const std::optional<DirectoryTime>& get_removed_directory() const { return removed_directory_; }
   const std::optional<PlacementHint>& get_placement_hint() const { return placement_hint_; }
+  const std::optional<PlacementHint>& get_reply_hint() const {
+    return placement_hint_ ? placement_hint_ : renamed_directory_hint_;
+  }
 
  private:
   Status block_execution(Blocker blocker);
@@ -161,6 +166,7 @@ class Execution {
   absl::InlinedVector<Access, 4> accesses_;
   std::optional<DirectoryTime> removed_directory_;
   std::optional<PlacementHint> placement_hint_;
+  std::optional<PlacementHint> renamed_directory_hint_;
 };
 
 }  // namespace canopy

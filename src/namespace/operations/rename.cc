@@ -95,6 +95,7 @@ Status replace_destination(Execution& execution, Side& source, Side& destination
   if (destination.is_directory())
     RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
   if (destination.node) RETURN_IF_ERROR(drop_link(execution, *destination.node));
+  if (source.is_directory()) execution.report_renamed_directory(source.node->inode.placement);
   move_node(execution, std::move(*source.node), destination);
   write_entry(execution, source.get_directory(), source.entry.key, {});
   return {};

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "migration/slice.h"
-#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -14,8 +13,6 @@ namespace {
 constexpr uint64_t kHandoffOverheadRecordCount = 32;
 // A handoff has at most this many retry records per `handoff_record_count`.
 constexpr size_t kRetryRecordFactor = 4;
-// A slot can hold any number of renamed directories, and the grants for them only save time.
-constexpr size_t kMaxAncestorsPerSlot = 4;
 
 }  // namespace
 
@@ -202,20 +199,9 @@ std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
                                                const KeyRange& range) const {
   std::vector<KeyValue> ancestors;
   for (const std::string_view placement : list_enclosing_placements(boundary)) {
-    if (placement.empty()) continue;
-    std::string slot(placement);
-    convert_to_entry_slot(slot);
-    if (!is_slot(slot) || !range.contains(slot)) continue;
-    size_t visited_count = 0;
-    for (const Table table : {Table::kEntry, Table::kInode}) {
-      context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
-                                      [&](std::string_view key, std::string_view value) {
-                                        if (++visited_count > kMaxAncestorsPerSlot) return false;
-                                        // The end of a file's slot has the form of a placement too.
-                                        if (!is_traversable(value)) return true;
-                                        ancestors.push_back({std::string(key), std::string(value)});
-                                        return true;
-                                      });
+    for (KeyValue& record : records_.list_directory_records(placement)) {
+      if (range.contains(round_down_to_boundary(record.key)))
+        ancestors.push_back(std::move(record));
     }
   }
   return ancestors;

@@ -198,7 +198,20 @@ TransactionDriver::Step TransactionDriver::handle_remote_record(Task& task, Exec
   }
   const Step step = lock_accesses(task, execution);
   if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
+  offer_directory_grant(task.transaction, key);
   return move_transaction(task, key);
+}
+
+// The next run resolves the path of the locked entry again. Fetching a grant of its directory would
+// add a round trip and a commit, whereas an offer shares the transaction's log entry and packet.
+void TransactionDriver::offer_directory_grant(const Transaction& transaction,
+                                              std::string_view next_key) {
+  if (transaction.is_distributed || transaction.locks.empty()) return;
+  const ShardId shard = transport_.ownership.get_map().find_owner(next_key).shard;
+  const std::string_view placement = get_placement(transaction.locks.front().key);
+  for (const KeyValue& record : sources_.records.list_directory_records(placement)) {
+    grant_issuer_.offer_grant(record.key, shard);
+  }
 }
 
 // Returns std::nullopt once no record that the task has locked has a sharer.
@@ -347,7 +360,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   } else {
     const bool relays_reply = transaction.is_registered && transaction.is_distributed &&
                               !direct_reply_tokens_.take_token(context_.clock.get_monotonic_ns());
-    gate_.finish_transaction(transaction, response, has_writes, execution.get_placement_hint(),
+    gate_.finish_transaction(transaction, response, has_writes, execution.get_reply_hint(),
                              relays_reply);
   }
 

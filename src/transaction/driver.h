@@ -60,6 +60,7 @@ class TransactionDriver {
   Step lock_accesses(Task& task, Execution& execution);
   // Locks the local records that `execution` has read, then sends the task to the owner of `key`.
   Step handle_remote_record(Task& task, Execution& execution, const std::string& key);
+  void offer_directory_grant(const Transaction& transaction, std::string_view next_key);
   Step move_transaction(Task& task, std::string_view key);
   Step decide_transaction(Task& task, Execution& execution, Response& response);
   void suspend_task(std::unique_ptr<Task> task);

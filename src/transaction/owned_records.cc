@@ -1,10 +1,37 @@
 #include "transaction/owned_records.h"
 
 #include "base/check.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
+namespace {
+
+// A slot can hold any number of renamed directories, and the grants for them only save time.
+constexpr size_t kMaxVisitedRecordCount = 4;
+
+}  // namespace
+
+std::vector<KeyValue> OwnedRecords::list_directory_records(std::string_view placement) const {
+  if (placement.empty()) return {};
+  std::string slot(placement);
+  convert_to_entry_slot(slot);
+  if (!is_slot(slot)) return {};
+  std::vector<KeyValue> records;
+  size_t visited_count = 0;
+  for (const Table table : {Table::kEntry, Table::kInode}) {
+    context_.get_state().scan_range(table, slot, get_prefix_range(slot).end,
+                                    [&](std::string_view key, std::string_view value) {
+                                      if (++visited_count > kMaxVisitedRecordCount) return false;
+                                      // The end of a file's slot has the form of a placement too.
+                                      if (is_traversable(value))
+                                        records.push_back({std::string(key), std::string(value)});
+                                      return true;
+                                    });
+  }
+  return records;
+}
 
 void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) {
   CHECK_INVARIANT(ownership_.owns_key(key), "shard={} writes key={}, which it does not own",

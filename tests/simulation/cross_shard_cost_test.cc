@@ -65,6 +65,24 @@ TEST_F(CrossShardCostTest, SharerFetchesTheInodeOfARenamedAncestorAgainOnlyIfItH
   EXPECT_EQ(get_error(make_stat("/second/f")), ENOENT);
 }
 
+TEST_F(CrossShardCostTest, ClientThatRenamedADirectoryPredictsItsKeys) {
+  require_success(make_mkdir("/a/directory"));
+  require_success(make_create("/a/directory/f"));
+  require_success(make_rename("/a/directory", "/b/directory"));
+  const uint64_t move_count = get_trace_point_count("transaction.moved_read");
+  require_success(make_stat("/b/directory/f"));
+  EXPECT_EQ(get_trace_point_count("transaction.moved_read"), move_count);
+}
+
+TEST_F(CrossShardCostTest, TransactionFromANewDirectoryFetchesNoGrant) {
+  for (const char* path : {"/b/linked", "/b/renamed"}) require_success(make_mkdir(path));
+  require_success(make_create("/b/renamed/g"));
+  const uint64_t fetch_count = get_trace_point_count("grant.issued");
+  require_success(make_link("/a/f", "/b/linked/f"));
+  require_success(make_rename("/b/renamed/g", "/a/g"));
+  EXPECT_EQ(get_trace_point_count("grant.issued"), fetch_count);
+}
+
 TEST_F(CrossShardCostTest, StatOfALinkWaitsOnlyForTheWritesThatItHasSeen) {
   require_success(make_link("/a/f", "/b/g"));
   wait_until_quiescent(*this);

@@ -90,7 +90,7 @@ enum class Operation : uint8_t {
   kRemoveXattr = 16,  // name, kFollowSymlink.
   kRetainHandle =
       17,          // kFollowSymlink. Returns a handle that stays valid while the inode has a link.
-  kMountCall = 18  // value. Sessions, locks and file contents; only for `canopy mount`.
+  kMountCall = 18  // value. Sessions, locks, file contents and seals; only for `canopy`.
 };
 
 constexpr bool is_mutation(Operation operation) { return operation >= Operation::kMkdir; }
@@ -158,11 +158,13 @@ struct Attributes {
   int64_t atime_ns = 0;  // Reads do not update it (noatime).
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
-  // The rest is 0 unless a mount has opened the regular file for writing. See docs/mount.md.
+  // The next three are 0 unless a mount has opened the regular file for writing. See docs/mount.md.
   uint64_t block_count = 0;      // The object's st_blocks. Not 0 if it has an object and a size.
   uint64_t content_version = 0;  // Rises whenever a mount stores the size and mtime.
   // While not 0, mounts may have written more than the size, mtime and ctime reflect.
   uint32_t writer_count = 0;
+  // In a sealed tree, the inode number of its top directory. Then changes fail with EROFS.
+  uint64_t sealed_tree = 0;
 
   bool operator==(const Attributes&) const = default;
 };

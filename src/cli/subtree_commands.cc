@@ -1,4 +1,4 @@
-// canopy subtree list | owner | move | pin | unpin | history | cancel.
+// canopy subtree list | owner | move | pin | unpin | history | cancel | seal | unseal | sealed.
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
@@ -6,6 +6,7 @@
 #include "cli/monitoring/move_report.h"
 #include "client/admin/subtree.h"
 #include "client/admin/subtree_ranges.h"
+#include "client/tree_sealer.h"
 
 namespace canopy {
 namespace {
@@ -145,9 +146,49 @@ void run_list(ClientSession& session, const SubtreeArguments& arguments) {
   }
 }
 
+void run_seal(ClientSession& session, const SubtreeArguments& arguments) {
+  const bool has_changed =
+      seal_tree(session.get_client(), session.get_credentials(), arguments.path);
+  print_result(session, arguments, {{"was_sealed", !has_changed}},
+               has_changed ? "sealed" : "was sealed already");
+}
+
+void run_unseal(ClientSession& session, const SubtreeArguments& arguments) {
+  const bool was_sealed =
+      unseal_tree(session.get_client(), session.get_credentials(), arguments.path);
+  print_result(session, arguments, {{"was_sealed", was_sealed}},
+               was_sealed ? "unsealed" : "was not sealed");
+}
+
+const char* get_state_name(TreeSealState state) {
+  if (state == TreeSealState::kSealed) return "sealed";
+  return state == TreeSealState::kMarking ? "sealing" : "unsealing";
+}
+
+void run_sealed(ClientSession& session, const SubtreeArguments& arguments) {
+  ReportJson report = {{"trees", ReportJson::array()}};
+  for (const auto& [path, state] :
+       list_sealed_trees(session.get_client(), session.get_credentials(), arguments.path)) {
+    set_bytes_field(report["trees"].emplace_back(ReportJson{{"state", get_state_name(state)}}),
+                    "path", path);
+    if (!arguments.is_json)
+      session.print_line(fmt::format("{}: {}", format_name(path), get_state_name(state)));
+  }
+  if (arguments.is_json) session.print_json(report);
+}
+
+template <auto kRun>
+void run_seal_command(ClientSession& session, const SubtreeArguments& arguments) try {
+  kRun(session, arguments);
+} catch (const TreeSealError& failure) {
+  if (failure.error == kOutcomeUnknown) session.report_error(failure.path, failure.error);
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("{}: {}", format_name(failure.path), failure.what()));
+}
+
 void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options) {
   const auto commands = SessionCommands<SubtreeArguments>{&program, &global_options}.add_group(
-      "subtree", "Show and change which servers own which subtrees");
+      "subtree", "Show and change which servers own which subtrees, and seal subtrees");
   SubtreeArguments& arguments = *commands.arguments;
   commands.add_report("list", "List the owned ranges, the moves in flight and the pins", run_list);
   CLI::App* owner = commands.add_report("owner", "Show who owns a directory's contents", run_owner);
@@ -160,7 +201,15 @@ void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options
       ->add_option("-n,--count", arguments.move_count, "Number of moves")
       ->check(CLI::PositiveNumber.description(""))
       ->capture_default_str();
-  for (CLI::App* command : {owner, move, pin, unpin, cancel}) {
+  auto client_commands = commands;
+  client_commands.required_role = Role::kClient;
+  CLI::App* seal = client_commands.add_report(
+      "seal", "Make a subtree read-only, so that mounts cache it", run_seal_command<run_seal>);
+  CLI::App* unseal = client_commands.add_report("unseal", "Make a sealed subtree writable again",
+                                                run_seal_command<run_unseal>);
+  CLI::App* sealed = client_commands.add_report(
+      "sealed", "List the sealed trees at or below a directory", run_seal_command<run_sealed>);
+  for (CLI::App* command : {owner, move, pin, unpin, cancel, seal, unseal, sealed}) {
     command->add_option("PATH", arguments.path, "A directory")
         ->check(check_absolute_path)
         ->required();

@@ -87,6 +87,16 @@ Status FileWriter::register_mappable(Caller& caller) {
   return register_writer(caller, nullptr);
 }
 
+void FileWriter::keep_registration(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  has_released_ = true;
+  if (is_refused_) return;
+  lock.unlock();
+  const int error = register_writer(caller, nullptr).error;
+  lock.lock();
+  is_refused_ = error != 0 && error != EINTR;
+}
+
 Status FileWriter::renew_writer(Caller& caller) {
   std::unique_lock lock(mutex_);
   const bool is_outdated = is_mappable_ && registration_ &&

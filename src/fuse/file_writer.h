@@ -33,6 +33,8 @@ class FileWriter {
   Status change_object(Caller& caller, const Credentials* user, absl::FunctionRef<Status()> change);
   // Registers until release_writer, because the kernel can change the object without a request.
   Status register_mappable(Caller& caller);
+  // Registers, and makes WriterRelease::kFirstTime keep that. Does not repeat a refused attempt.
+  void keep_registration(Caller& caller);
   bool is_mappable();
   // Whether this instance has adopted the registration of a kCreate.
   bool is_file_new();
@@ -76,6 +78,7 @@ class FileWriter {
   bool is_mappable_ = false;
   bool has_been_mappable_ = false;
   bool has_released_ = false;
+  bool is_refused_ = false;
   bool is_file_new_ = false;
   size_t active_change_count_ = 0;
   uint64_t change_count_ = 0;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Nanoseconds kStartTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kShutdownTimeoutNs = 5 * kSecond;
+// Delays an unseal. After it, the kernel asks the mount again, but not the cluster.
+constexpr Nanoseconds kMaxKernelTimeoutNs = 2 * kSecond;
 constexpr std::chrono::milliseconds kScanPageInterval{2};
 
 class DeadlineCaller : public Caller {
@@ -99,6 +101,15 @@ Status renew_session(Session& session, Caller& caller) {
   return {};
 }
 
+// After a signal, the kernel still answers the remaining users of the mount from its cache.
+bool drop_sealed_trees(SealedCache& sealed, Caller& caller) {
+  while (!sealed.drop_all_trees()) {
+    if (caller.is_interrupted(/*is_repeatable=*/true)) return false;
+    std::this_thread::sleep_for(kInterruptPollInterval);
+  }
+  return true;
+}
+
 Status scan_orphans(Reclaimer& reclaimer, Caller& caller) {
   while (!caller.is_interrupted(/*is_repeatable=*/true)) {
     ASSIGN_OR_RETURN(has_next_page, reclaimer.scan_page(caller));
@@ -122,13 +133,15 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   open_session(session, data, options);
 
   const MountServices services{metadata, data, session, inodes};
-  FileSystem file_system{services, OpenFileTable(services),
+  SealedCache sealed(metadata, session, clock,
+                     {std::min(options.session_timeout_ns / 16, kMaxKernelTimeoutNs)});
+  FileSystem file_system{services, OpenFileTable(services), sealed,
                          tls_context.get_role() == Role::kClient};
   OpenFileTable& files = file_system.files;
   const absl::Cleanup close_session = [&] {
     DeadlineCaller caller(kShutdownTimeoutNs);
     if (!files.settle_open_files(caller, /*is_unmounting=*/true).is_ok() ||
-        !session.close_session(caller).is_ok())
+        !drop_sealed_trees(sealed, caller) || !session.close_session(caller).is_ok())
       spdlog::warn("cannot close session {}; it will expire", session.get_status().session);
   };
 
@@ -139,11 +152,22 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   // Lags by one interval, so that a file that is open for less than that is rarely registered.
   uint64_t sequence = 0;
   const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {
-    RETURN_IF_ERROR(files.register_files(caller, sequence));
+    RETURN_IF_ERROR(files.register_files(caller, sequence, [&](uint64_t inode_number) {
+      return sealed.find_inode(inode_number).has_value();
+    }));
     sequence = session.get_status().sequence;
     RETURN_IF_ERROR(files.settle_open_files(caller));
+    RETURN_IF_ERROR(sealed.release_ended_holders(caller));
     return files.settle_abandoned_files(caller);
   });
+  const PeriodicTask writer_registration(
+      "writer registration", kOpenWriterScanIntervalNs,
+      std::bind_front(&OpenFileTable::register_open_writers, &files));
+  const PeriodicTask seal_polling("polling of sealed trees", sealed.get_update_interval_ns(),
+                                  [&](Caller& /*caller*/) {
+                                    sealed.update_holds();
+                                    return Status{};
+                                  });
   Reclaimer reclaimer(services);
   const PeriodicTask reclamation("reclamation", interval_ns,
                                  std::bind_front(scan_orphans, std::ref(reclaimer)));

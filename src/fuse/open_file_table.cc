@@ -131,17 +131,38 @@ Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Requ
   return status.error == EIO && file->is_lost() ? Status{ESTALE} : status;
 }
 
-Status OpenFileTable::register_files(Caller& caller, uint64_t sequence) {
+Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
+                                     const std::function<bool(uint64_t)>& is_sealed) {
   {
     const std::lock_guard lock(mutex_);
     min_linked_sequence_ = sequence;
   }
   for (const auto& file : list_files()) {
+    if (is_sealed && is_sealed(file->get_inode_number())) continue;
     const Status status = file->registration.register_if_older(caller, sequence);
     if (!status.is_ok() && !file->is_lost()) return status;
   }
   services_.session.acknowledge_sequence(sequence);
   return {};
+}
+
+Status OpenFileTable::register_open_writers(Caller& caller) {
+  std::vector<std::shared_ptr<OpenFile>> files;
+  std::unique_lock lock(mutex_);
+  for (auto& [inode_number, entry] : entries_) {
+    const bool is_writable = entry.file->writable_description_count > 0;
+    if (!std::exchange(entry.was_writable, is_writable) || !is_writable || entry.file->is_lost())
+      continue;
+    ++entry.open_count;  // A concurrent last close would precede the registration.
+    files.push_back(entry.file);
+  }
+  lock.unlock();
+  Status result;
+  for (const auto& file : files) {
+    file->writer.keep_registration(caller);
+    if (const Status status = close_file(caller, file); !status.is_ok()) result = status;
+  }
+  return result;
 }
 
 Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {

@@ -6,6 +6,7 @@
 // since.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "fuse/open_file.h"
@@ -36,8 +37,13 @@ class OpenFileTable {
   // See FileWriter::set_attributes.
   Status set_attributes(Caller& caller, uint64_t inode_number, Request request);
 
-  // Registers the files that `sequence` requires, and acknowledges it.
-  Status register_files(Caller& caller, uint64_t sequence);
+  // Registers the files that `sequence` requires, and acknowledges it. `is_sealed` tells by the
+  // inode number that a file is certain to have a link.
+  Status register_files(Caller& caller, uint64_t sequence,
+                        const std::function<bool(uint64_t)>& is_sealed = {});
+  // Registers as a writer of each file that has been open for writing since the previous call, so
+  // that its tree cannot be sealed.
+  Status register_open_writers(Caller& caller);
   Status settle_open_files(Caller& caller, bool is_unmounting = false);
   // Settles the files in which report_attributes has found writers whose sessions have ended.
   Status settle_abandoned_files(Caller& caller);
@@ -46,6 +52,7 @@ class OpenFileTable {
   struct Entry {
     std::shared_ptr<OpenFile> file;
     uint64_t open_count = 0;
+    bool was_writable = false;  // At the previous register_open_writers.
   };
 
   std::shared_ptr<OpenFile> add_open(const KnownInode& inode);

@@ -47,7 +47,8 @@ CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups, approval)
 CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
 CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
-                         atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count)
+                         atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count,
+                         sealed_tree)
 CANOPY_EXTENSIBLE_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
 CANOPY_EXTENSIBLE_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
 

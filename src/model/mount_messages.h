@@ -7,6 +7,7 @@
 
 #include "model/client_messages.h"
 #include "model/record.h"
+#include "model/tree_seal_messages.h"
 
 namespace canopy {
 
@@ -160,7 +161,9 @@ using MountCall = NumberedVariant<
     Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
     Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
     Alternative<8, SetFileLock>, Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>,
-    Alternative<11, RegisterWriter>, Alternative<12, SettleContents>>;
+    Alternative<11, RegisterWriter>, Alternative<12, SettleContents>, Alternative<30, GetTreeSeal>,
+    Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
+    Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

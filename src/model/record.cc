@@ -20,7 +20,8 @@ enum InodeField : uint16_t {
   kHasFormat1FileState = 8,
   kHasEntryHint = 16,
   kHasFileState = 32,
-  kAllInodeFields = 63
+  kHasSeal = 128,
+  kAllInodeFields = 63 | kHasSeal
 };
 
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
@@ -40,6 +41,7 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
   if (inode.file_state) inode.describe_contents();
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
+  if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   decoder.require_known_fields();  // The next write of the inode would drop them.
@@ -91,10 +93,11 @@ std::string encode_record(const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
-  const uint32_t fields = (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
-                          (inode.xattrs.empty() ? 0 : kHasXattrs) |
-                          (inode.file_state ? kHasFileState : 0) |
-                          (inode.entry_hint.empty() ? 0 : kHasEntryHint);
+  const bool has_seal = inode.has_seal_fields();
+  const uint32_t fields =
+      (has_seal ? kHasSeal : 0) | (has_times ? kHasTimes : 0) |
+      (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
+      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -103,6 +106,7 @@ std::string encode_record(const Inode& inode) {
   if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
   if (inode.file_state) append_encoded(value, *inode.file_state);
   if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
+  if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);

@@ -17,6 +17,7 @@
 #include "base/ids.h"
 #include "canopy/types.h"
 #include "model/file_state.h"
+#include "model/tree_seal.h"
 
 namespace canopy {
 
@@ -56,10 +57,13 @@ struct Inode {
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
   Nanoseconds mtime_set_ns = 0;  // When mtime_ns was assigned; supersedes older directory times.
+  TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
+  bool is_sealed() const { return attributes.sealed_tree != 0; }
+  bool has_seal_fields() const { return is_sealed() || seal.contains_tree(); }
   bool is_orphan() const { return file_state && attributes.link_count == 0; }
   // Derives the last three attributes from `file_state`, which must be set.
   void describe_contents();
@@ -79,7 +83,8 @@ struct Forwarding {
 };
 CANOPY_FIELDS(Forwarding, entry_key, logical_time_ms)
 
-// A part of the session table (src/namespace/operations/sessions.cc), at an inode key.
+// A part of the session table (src/namespace/operations/sessions.cc), or of the holders of a sealed
+// tree (tree_seals.cc), at an inode key.
 struct SessionRecord {
   std::string payload;
 };

@@ -66,6 +66,11 @@ bool remove_privileges_on_chown(const Credentials& user, Inode& inode) {
 
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access) {
   const Attributes& attributes = inode.attributes;
+  // As on a read-only file system, special files stay writable.
+  if ((access & W_OK) != 0 && inode.is_sealed() &&
+      (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode) || S_ISLNK(attributes.mode))) {
+    return {EROFS};
+  }
   uint32_t allowed = attributes.mode;
   if (is_privileged(user, attributes)) {
     const bool is_executable =
@@ -89,7 +94,7 @@ Status check_may_delete(const Credentials& user, const Inode& directory, const I
     return {EPERM};
   }
   if (victim.is_directory() != expects_directory) return {expects_directory ? ENOTDIR : EISDIR};
-  return {};
+  return victim.seal.is_top() ? Status{EBUSY} : check_unsealed(victim);
 }
 
 void squash_root(Credentials& user) {

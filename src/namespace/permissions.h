@@ -29,14 +29,17 @@ bool remove_privileges_on_chown(const Credentials& user, Inode& inode);
 // The mode of a non-directory after a chown by `user`, or after a write by a user other than root.
 uint32_t compute_unprivileged_mode(const Credentials& user, const Attributes& attributes);
 
-// `access` is a set of R_OK, W_OK and X_OK. Fails with EACCES.
+// Precedes every change of the attributes or the names of `inode`.
+inline Status check_unsealed(const Inode& inode) { return {inode.is_sealed() ? EROFS : 0}; }
+// `access` is a set of R_OK, W_OK and X_OK. Fails with EROFS or EACCES.
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access);
-// Whether `user` may add an entry to `directory`. Fails with EACCES.
+// Whether `user` may add an entry to `directory`. Fails with EROFS or EACCES.
 inline Status check_may_create(const Credentials& user, const Inode& directory) {
   return check_access(user, directory, W_OK | X_OK);
 }
-// Whether `user` may remove the entry of `victim` from `directory`. Fails with EACCES or EPERM,
-// then with ENOTDIR or EISDIR if the type of `victim` does not match `expects_directory`.
+// Whether `user` may remove the entry of `victim` from `directory`. Fails with EROFS, EACCES or
+// EPERM, then with ENOTDIR or EISDIR if the type of `victim` does not match `expects_directory`,
+// then with EBUSY for the top of a sealed tree.
 Status check_may_delete(const Credentials& user, const Inode& directory, const Inode& victim,
                         bool expects_directory);
 

@@ -58,19 +58,25 @@ Result<Node> read_addressed_node(Execution& execution, InodeAddress address, Rea
 }
 
 Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number) {
-  if (directory.get_inode_number() == inode_number) return true;
+  ASSIGN_OR_RETURN(ancestor, find_ancestor(execution, directory, inode_number));
+  return ancestor.has_value();
+}
+
+Result<std::optional<InodeAddress>> find_ancestor(Execution& execution, const Node& directory,
+                                                  uint64_t inode_number) {
+  if (directory.get_inode_number() == inode_number) return std::optional(directory.get_address());
   InodeAddress ancestor = directory.inode.parent;
   // A deposed primary can combine its outdated records with current grants into a cycle. Its
   // result is discarded, but the walk must end, so it applies Brent's cycle detection.
   uint64_t marked_inode_number = 0;
   for (uint64_t depth = 1; ancestor.inode_number != inode_number; ++depth) {
-    if (ancestor.inode_number == kRootInodeNumber) return false;
+    if (ancestor.inode_number == kRootInodeNumber) return std::optional<InodeAddress>();
     if (ancestor.inode_number == marked_inode_number) return Status{EIO};
     if (std::has_single_bit(depth)) marked_inode_number = ancestor.inode_number;
     ASSIGN_OR_RETURN(node, read_addressed_node(execution, ancestor, ReadMode::kShared));
     ancestor = std::move(node.inode.parent);
   }
-  return true;
+  return std::optional(std::move(ancestor));
 }
 
 }  // namespace canopy

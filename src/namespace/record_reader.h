@@ -32,5 +32,8 @@ inline Result<Node> read_entry_node(Execution& execution, const Entry& entry) {
 Result<Node> read_addressed_node(Execution& execution, InodeAddress address, ReadMode mode);
 // Whether `directory` is `inode_number` or lies below it.
 Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number);
+// The same, with the address of `inode_number` for true.
+Result<std::optional<InodeAddress>> find_ancestor(Execution& execution, const Node& directory,
+                                                  uint64_t inode_number);
 
 }  // namespace canopy

@@ -28,6 +28,7 @@ class SimulatedMount : public fuse::MetadataService, public fuse::Caller, public
     raised_size = size;
   }
 
+  const Clock& get_clock() { return client_.get_host(); }
   // Opens the file that a kStat or kCreate returns.
   Result<OpenFilePointer> open_file(Request request);
   // Leaves it open for writing.

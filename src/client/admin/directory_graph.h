@@ -29,6 +29,11 @@ class DirectoryGraph {
   void check_structure();
   std::string format_directory_path(uint32_t directory_index) const;
   std::string format_entry_path(std::string_view entry_key);
+  uint64_t get_entry_count(uint32_t index) const { return nodes_[index].entry_count; }
+  std::optional<uint32_t> get_parent_index(uint32_t index) const {
+    return nodes_[index].parent_index;
+  }
+  void add_problem(ProblemKind kind, uint32_t index, std::string_view detail);
 
  private:
   struct Node {
@@ -44,7 +49,6 @@ class DirectoryGraph {
   void check_placement(uint32_t index);
   void check_parent(uint32_t index);
   void check_cycles();
-  void add_problem(ProblemKind kind, uint32_t index, std::string_view detail);
 
   std::vector<FsckProblem>& problems_;
   std::deque<Node> nodes_;

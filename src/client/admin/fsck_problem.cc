@@ -5,15 +5,17 @@
 namespace canopy {
 
 std::string_view get_problem_name(ProblemKind kind) {
-  static constexpr std::array kNames = {
-      "unowned_range",      "multiple_owners",      "misplaced_record",
-      "invalid_record",     "missing_root",         "orphan",
-      "dangling_reference", "duplicate_inode",      "wrong_link_count",
-      "wrong_parent",       "wrong_placement",      "cycle",
-      "leftover_lock",      "leftover_transaction", "replica_mismatch",
-      "lagging_replica",    "missing_object",       "surplus_object",
-      "mismatched_object"};
-  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kMismatchedObject) + 1);
+  static constexpr std::array kNames = {"unowned_range",      "multiple_owners",
+                                        "misplaced_record",   "invalid_record",
+                                        "missing_root",       "orphan",
+                                        "dangling_reference", "duplicate_inode",
+                                        "wrong_link_count",   "wrong_parent",
+                                        "wrong_placement",    "cycle",
+                                        "leftover_lock",      "leftover_transaction",
+                                        "replica_mismatch",   "lagging_replica",
+                                        "missing_object",     "surplus_object",
+                                        "mismatched_object",  "wrong_seal"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kWrongSeal) + 1);
   return kNames[static_cast<size_t>(kind)];
 }
 

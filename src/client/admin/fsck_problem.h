@@ -27,6 +27,7 @@ enum class ProblemKind : uint8_t {
   kMissingObject,
   kSurplusObject,
   kMismatchedObject,
+  kWrongSeal,
 };
 
 struct FsckProblem {

@@ -67,7 +67,10 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
   }
   std::optional<uint32_t> directory_index;
   if (inode.is_directory()) directory_index = directories_.add_directory(key, inode);
+  if (directory_index) seals_.add_directory(*directory_index, inode);
+  const uint64_t inherited_mark = inode.seal.is_top() ? 0 : attributes.sealed_tree;
   if (is_inline) {
+    seals_.add_entry(key, inherited_mark, /*is_hard_link=*/false);
     if (directory_index) directories_.set_link(*directory_index, key);
     return;
   }
@@ -80,11 +83,13 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
   target.inode_number = attributes.inode_number;
   target.file_type = attributes.mode & S_IFMT;
   target.link_count = key == get_root_inode_key() ? 0 : attributes.link_count;
+  target.inherited_mark = inherited_mark;
   target.directory_index = directory_index;
 }
 
 void TreeChecker::check_links(const std::string& inode_key, const LinkTarget& target) {
   for (const Link& link : target.links) {
+    seals_.add_entry(link.entry_key, target.inherited_mark, target.links.size() > 1);
     if (link.inode_number == target.inode_number && link.file_type == target.file_type) continue;
     add_problem(ProblemKind::kDanglingReference, link.entry_key,
                 fmt::format("no inode {} of file type {:o} is at key {}", link.inode_number,
@@ -136,6 +141,7 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
   }
   for (const auto& [inode_key, target] : link_targets_) check_links(inode_key, target);
   directories_.check_structure();
+  seals_.check_trees();
   check_duplicates();
   for (auto& [key, problem] : record_problems_) {
     const bool is_entry = is_record_key(key) && get_record_table(key) == Table::kEntry;

@@ -10,6 +10,7 @@
 
 #include "client/admin/directory_graph.h"
 #include "client/admin/fsck_problem.h"
+#include "client/admin/tree_seal_checker.h"
 #include "model/table.h"
 
 namespace canopy {
@@ -55,6 +56,7 @@ class TreeChecker {
     uint64_t inode_number = 0;  // 0 if there is no inode at the key.
     uint32_t file_type = 0;
     uint32_t link_count = 0;
+    uint64_t inherited_mark = 0;
     std::optional<uint32_t> directory_index;
     std::vector<Link> links;
   };
@@ -69,6 +71,7 @@ class TreeChecker {
   std::vector<FsckProblem> problems_;
   std::vector<std::pair<std::string, FsckProblem>> record_problems_;  // With their keys.
   DirectoryGraph directories_{problems_};
+  TreeSealChecker seals_{directories_};
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
   TreeCounts counts_;

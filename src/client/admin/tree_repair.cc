@@ -3,7 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
-#include "model/record.h"
+#include "client/admin/tree_checker.h"
+#include "model/tree_seal_messages.h"
 
 namespace canopy {
 namespace {
@@ -32,6 +33,7 @@ class TreeRepairPlanner {
     for (auto& [key, node] : nodes_) repair_links(node);
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
+    if (has_seals_) repair_seals(scan);
     return std::move(repair_);
   }
 
@@ -76,7 +78,11 @@ class TreeRepairPlanner {
     }
     if (auto* reference = std::get_if<Reference>(&record)) {
       references_.emplace(key, std::move(*reference));
+    } else if (std::holds_alternative<SessionRecord>(record)) {
+      // The session table may be lost, and then issues the ids of the holders again.
+      if (is_holder_key(key)) repair_.writes[std::string(key)].clear();
     } else if (auto* inode = std::get_if<Inode>(&record)) {
+      has_seals_ |= inode->has_seal_fields();
       const auto copies = duplicates_.find(inode->attributes.inode_number);
       if (copies != duplicates_.end()) copies->second.emplace_back(key);
       if (copies != duplicates_.end() || table == Table::kInode || inode->is_directory()) {
@@ -263,7 +269,35 @@ class TreeRepairPlanner {
     write_node(node);
   }
 
+  // A seal holds no data, so its owner can restore it.
+  void repair_seals(absl::FunctionRef<void(NamespaceVisitor)> scan) {
+    TreeChecker checker;
+    std::map<std::string, std::string> unsealed_records;
+    checker.set_inode_observer([&](std::string_view key, const Inode& inode) {
+      if (!inode.has_seal_fields()) return;
+      Inode unsealed = inode;
+      unsealed.attributes.sealed_tree = 0;
+      unsealed.seal = {};
+      ++unsealed.attributes.ctime_ns;
+      unsealed_records.emplace(key, encode_record(unsealed));
+    });
+    scan([&](Table table, std::string_view key, std::string_view value) {
+      if (table != Table::kDirectoryTime && !repair_.writes.contains(key))
+        checker.add_record(table, key, value);
+    });
+    for (const auto& [key, value] : repair_.writes) {
+      if (!value.empty()) checker.add_record(get_record_table(key), key, value);
+    }
+    for (const FsckProblem& problem : checker.find_problems()) {
+      if (problem.kind != ProblemKind::kWrongSeal) continue;
+      report_problem(problem.kind, problem.description + ": unsealed all trees");
+      for (auto& [key, value] : std::exchange(unsealed_records, {}))
+        repair_.writes[key] = std::move(value);
+    }
+  }
+
   TreeRepair repair_;
+  bool has_seals_ = false;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.
   std::map<std::string, Node> nodes_;  // By key: directories, separate inodes and duplicates.
   std::map<std::string, Node*> directories_;      // By placement.

@@ -12,9 +12,10 @@ struct TreeRepair {
   std::vector<FsckProblem> problems;                       // Each says what the writes do about it.
 };
 
-// Calls `scan` twice, which must visit the same records both times. Erases only names that lead
-// nowhere and older copies of an inode; what has no path is linked into a new lost+found directory.
-// After any subset of the writes, another call completes the repair. Ignores invalid records.
+// Calls `scan` up to three times, which must visit the same records each time. Erases only names
+// that lead nowhere and older copies of an inode; what has no path is linked into a new lost+found
+// directory. After any subset of the writes, another call completes the repair. Ignores invalid
+// records.
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan);
 
 }  // namespace canopy

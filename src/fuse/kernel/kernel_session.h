@@ -3,12 +3,14 @@
 
 #include "fuse/mount.h"
 #include "fuse/open_file_table.h"
+#include "fuse/sealed_cache.h"
 
 namespace canopy::fuse {
 
 // What the request handlers share.
 struct FileSystem : MountServices {
   OpenFileTable files;
+  SealedCache& sealed;
   bool squashes_root = false;  // As the servers do for this mount's key.
 };
 

@@ -100,7 +100,7 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   settlement.has_conflict = !apply_settlement(context, call, settled);
   if (settlement.has_conflict) mark_trace_point("contents.conflict");
   settlement.is_stored =
-      may_change_contents(context, inode) &&
+      !inode.is_sealed() && may_change_contents(context, inode) &&
       (settled.attributes != inode.attributes || settled.file_state != inode.file_state);
   settled.file_state->content_version += settlement.is_stored;
   settled.describe_contents();
@@ -151,6 +151,7 @@ Result<bool> settle_before_setattr(OperationContext& context, Inode& inode) {
 
 Status execute_call(OperationContext& context, const RegisterWriter& call) {
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
+  RETURN_IF_ERROR(check_unsealed(node.inode));
   if (!may_change_contents(context, node.inode)) return {EACCES};
   std::vector<Writer>& writers = get_file_state(node).writers;
   auto writer = std::ranges::find(writers, call.registration, &Writer::registration);

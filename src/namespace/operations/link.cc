@@ -27,6 +27,7 @@ Status execute_link(OperationContext& context) {
   if (!name.get_status().is_ok()) context.execution.declare_read_only();
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
   RETURN_IF_ERROR(name.get_status());
+  RETURN_IF_ERROR(check_unsealed(node.inode));
   if (!may_link(context.user, node.inode)) return {EPERM};
   RETURN_IF_ERROR(check_may_create(context.user, name.get_value().directory->inode));
   if (node.inode.is_directory()) return {EPERM};

@@ -17,6 +17,11 @@ Status execute_call(OperationContext& context, const EvictSession& call);
 Status execute_call(OperationContext& context, const SetFileLock& call);
 Status execute_call(OperationContext& context, const EraseOrphan& call);
 Status execute_call(OperationContext& context, const ListOrphans& call);
+Status execute_call(OperationContext& context, const GetTreeSeal& call);
+Status execute_call(OperationContext& context, const SetTreeSealState& call);
+Status execute_call(OperationContext& context, const UpdateSealMark& call);
+Status execute_call(OperationContext& context, const HoldSealedTree& call);
+Status execute_call(OperationContext& context, const ReleaseSealedTree& call);
 
 // Decodes Request::value. Fails with EINVAL or kUnsupportedRequest.
 template <typename T>

@@ -11,6 +11,7 @@ struct Side {
 
   const Node& get_directory() const { return *parent.directory; }
   bool is_directory() const { return node && node->inode.is_directory(); }
+  bool contains_sealed_tree() const { return node && node->inode.seal.contains_tree(); }
 };
 
 // Reads the inode key beside `entry_key`, which move_node writes if `node` is inline.
@@ -126,7 +127,7 @@ Status execute_rename(OperationContext& context) {
   Side source{std::move(from), std::move(source_entry), std::move(source_node)};
   Side destination{std::move(to)};
   ASSIGN_OR_RETURN(closes_cycle, is_ancestor(execution, source, destination));
-  if (closes_cycle) execution.declare_read_only();
+  if (closes_cycle || source.contains_sealed_tree()) execution.declare_read_only();
 
   ASSIGN_OR_RETURN(entry, read_entry(execution, destination.get_directory(),
                                      destination.parent.name, ReadMode::kExclusive));
@@ -144,6 +145,8 @@ Status execute_rename(OperationContext& context) {
   if (destination.node && destination.node->get_inode_number() == source.node->get_inode_number())
     return {};
   RETURN_IF_ERROR(check_permissions(context, source, destination));
+  if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
+    return {EBUSY};
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||
        (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {

@@ -49,6 +49,10 @@ Status check_times(const OperationContext& context, const Inode& inode) {
   return check_access(context.user, inode, W_OK);
 }
 
+auto get_permissions(const Inode& inode) {
+  return std::tuple(inode.attributes.mode, inode.attributes.uid, inode.attributes.gid);
+}
+
 void apply_changes(const OperationContext& context, Inode& inode) {
   const Request& request = context.request;
   Attributes& attributes = inode.attributes;
@@ -84,6 +88,7 @@ void apply_changes(const OperationContext& context, Inode& inode) {
 Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetSize) && context.request.size > INT64_MAX) return {EINVAL};
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  RETURN_IF_ERROR(check_unsealed(node.inode));
   ASSIGN_OR_RETURN(may_proceed, settle_before_setattr(context, node.inode));
   if (!may_proceed) {
     describe_node(node, context.response);
@@ -99,7 +104,10 @@ Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetMtime | kSetMtimeNow)) {
     RETURN_IF_ERROR(add_entry_times(context.execution, node));
   }
+  const auto permissions = get_permissions(node.inode);
   apply_changes(context, node.inode);
+  // Mounts have cached the path to the tree.
+  if (node.inode.seal.contains_tree() && get_permissions(node.inode) != permissions) return {EBUSY};
   update_node(context.execution, node);
   describe_node(node, context.response);
   return {};

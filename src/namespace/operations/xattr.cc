@@ -37,6 +37,7 @@ Result<Node> resolve_xattr_node(OperationContext& context, uint32_t access) {
     return Status{E2BIG};
   }
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (access == W_OK) RETURN_IF_ERROR(check_unsealed(node.inode));
   RETURN_IF_ERROR(check_xattr_access(context, node.inode, access));
   return std::move(node);
 }

@@ -755,6 +755,26 @@ TEST(GoldenBytesTest, Records) {
   expect_record_bytes("420161", SessionRecord{"a"});
 }
 
+TEST(GoldenBytesTest, SealedTrees) {
+  expect_bytes("03020203",
+               TreeSeal{.state = TreeSealState::kSealed, .version = 2, .sealed_child_count = 3});
+  expect_bytes("06030000000102", TreeSealStatus{.seal = {}, .holders = {2}});
+  expect_bytes("020103",
+               SetTreeSealState{.expected_version = 1, .state = TreeSealState::kRevoking});
+  expect_bytes("03000002", UpdateSealMark{.top = {}, .version = 2});
+  expect_bytes("020102", HoldSealedTree{.tree = 1, .session = 2});
+  expect_bytes("020102", ReleaseSealedTree{.tree = 1, .session = 2});
+  expect_bytes("0e0000000000000000000000000001", Attributes{.sealed_tree = 1});
+  expect_bytes("050001020304", std::vector{TreeSealState::kUnsealed, TreeSealState::kMarking,
+                                           TreeSealState::kSealed, TreeSealState::kRevoking,
+                                           TreeSealState::kUnmarking});
+  expect_bytes("051e1f202122", list_numbers<MountCall, GetTreeSeal, SetTreeSealState,
+                                            UpdateSealMark, HoldSealedTree, ReleaseSealedTree>());
+  expect_record_bytes("8001018080010000000000010302020300000000",
+                      Inode{.attributes = {.inode_number = 1, .mode = S_IFDIR, .sealed_tree = 1},
+                            .seal = {TreeSealState::kSealed, 2, 3}});
+}
+
 std::string read_source(const std::filesystem::path& path) {
   std::ifstream file(path);
   return {std::istreambuf_iterator<char>(file), {}};

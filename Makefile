@@ -32,7 +32,7 @@ PYTHON_FILES = $(shell find python scripts tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
 	$(wildcard tests/*/*.sh scripts/*.sh spec/*.sh)
 
-.PHONY: build build-all test test-upgrade demo bench package lint format configure install-packages clean
+.PHONY: build build-all test test-upgrade check-promises demo bench package lint format configure install-packages clean
 .NOTPARALLEL:
 
 build: configure
@@ -47,6 +47,10 @@ test: build-all
 
 test-upgrade: build
 	tests/upgrade/two_builds_test.sh $(BUILD_DIRECTORY)/bin/canopy build/next-release $(JOBS)
+
+check-promises: build-all
+	$(BUILD_DIRECTORY)/bin/cluster_test --gtest_also_run_disabled_tests --gtest_filter='*PromiseCheck*'
+	$(BUILD_DIRECTORY)/bin/mount_model_test --seed $$(date +%s) --seconds 60
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/bin/canopy $(BUILD_DIRECTORY)

@@ -11,9 +11,6 @@
 namespace canopy {
 namespace {
 
-// Ends the faults on a machine that is too slow to finish the workloads between them.
-constexpr uint32_t kMaxFaultCount = 12;
-
 // Directory `index` of each workload.
 std::array<std::string, 3> list_moved_directories(uint32_t index) {
   return {CheckedWorkload::get_directory(index), fmt::format("/races/d{}", index),
@@ -23,10 +20,8 @@ std::array<std::string, 3> list_moved_directories(uint32_t index) {
 }  // namespace
 
 void FaultTest::run_under_load(const std::function<void(ServerId)>& inject_fault) {
-  prepare_workload("races", {"--rate", "300"});
-  prepare_workload("write-rename",
-                   {"--rate", "300", "--clients", "200", "--files", "8000", "--projects", "4",
-                    "--bursts", "1", "--burst-rate", "300", "--warmup-seconds", "0"});
+  prepare_workload("races", load.races_options);
+  prepare_workload(load.burst_kind, load.burst_options);
   CheckedWorkload workload(get_client_configuration());
   workload_ = &workload;
   for (uint32_t index = 0; index < CheckedWorkload::kDirectoryCount; ++index) {
@@ -38,18 +33,18 @@ void FaultTest::run_under_load(const std::function<void(ServerId)>& inject_fault
     move_directory(path, random() % kServerCount);
   });
   auto races = std::async(std::launch::async, [this] { replay_and_check("races"); });
-  auto renames = std::async(std::launch::async, [this] { replay_and_check("write-rename"); });
+  auto bursts = std::async(std::launch::async, [this] { replay_and_check(load.burst_kind); });
   uint32_t fault_count = 0;
   do {
     require_progress();
     inject_fault(fault_count++ % kServerCount);
     wait_until_healthy();
-  } while (!HasFailure() && fault_count < kMaxFaultCount &&
-           renames.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
+  } while (!HasFailure() && fault_count < load.max_fault_count &&
+           bursts.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
   require_progress();
   workload.stop_and_verify();
   races.get();
-  renames.get();
+  bursts.get();
   const auto report = nlohmann::json::parse(check_canopy({"fsck", "--json"}));
   EXPECT_TRUE(report.at("warnings").empty()) << report;
   fmt::print("fault_count={}\n", fault_count);
@@ -71,7 +66,7 @@ void FaultTest::kill_processes(const std::vector<std::string>& process_names) co
 
 void FaultTest::prepare_workload(const std::string& kind, const Arguments& options) const {
   const std::string directory = get_scratch().get_path() / kind;
-  Arguments command{"bench", "generate", kind, directory, "--seconds", "4"};
+  Arguments command{"bench", "generate", kind, directory};
   command.insert(command.end(), options.begin(), options.end());
   check_canopy(command);
   check_canopy({"bench", "setup", directory});
@@ -81,7 +76,7 @@ void FaultTest::replay_and_check(const std::string& kind) const {
   const std::string directory = get_scratch().get_path() / kind;
   const std::string history = directory + "/history.tsv";
   check_canopy({"bench", "replay", directory, "--skip-setup", "--history", history});
-  check_canopy({"bench", "check", directory, "--history", history});
+  fmt::print("{}: {}", kind, check_canopy({"bench", "check", directory, "--history", history}));
 }
 
 void FaultTest::move_directory(const std::string& path, ShardId importer) const {

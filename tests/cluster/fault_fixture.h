@@ -10,6 +10,17 @@ class FaultTest : public ClusterTest {
  protected:
   static constexpr uint32_t kServerCount = 4;
 
+  // The two recorded workloads, with options of `canopy bench generate`.
+  struct Load {
+    Arguments races_options{"--seconds", "4", "--rate", "300"};
+    std::string burst_kind = "write-rename";
+    Arguments burst_options{"--seconds",    "4",    "--rate",           "300", "--clients", "200",
+                            "--files",      "8000", "--projects",       "4",   "--bursts",  "1",
+                            "--burst-rate", "300",  "--warmup-seconds", "0"};
+    // Ends the faults on a machine that is too slow to finish the workloads between them.
+    uint32_t max_fault_count = 12;
+  };
+
   // Calls `inject_fault` with one server after another while two recorded workloads, a
   // CheckedWorkload and continuous moves run. It must repair its fault before it returns. Then
   // checks every result, the histories, the final tree and fsck. Requires a running cluster.
@@ -20,6 +31,8 @@ class FaultTest : public ClusterTest {
   void kill_processes(const std::vector<std::string>& process_names) const;
 
   static std::string get_server_name(ServerId server) { return fmt::format("server-{}", server); }
+
+  Load load;
 
  private:
   void prepare_workload(const std::string& kind, const Arguments& options) const;

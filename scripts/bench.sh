@@ -3,6 +3,7 @@
 # Usage: scripts/bench.sh [BENCHMARK...]      CANOPY names another build of the program.
 # KIND@RATE runs bursts of RATE creates per second.
 # BALANCER=off runs the bursts and the steady load without the balancer.
+# FILE_COUNT is the size of the tree of full-load.
 # LOAD_PERCENT scales the load of many-processes, which runs only if named.
 set -euo pipefail
 
@@ -115,7 +116,7 @@ run_benchmark() {
         " settled_moves=\(.worst_burst.migrations)"' replay "$workload"
       ;;
     full-load)
-      generate_workload task-directories "${short_bursts[@]}" --rate 400000
+      generate_workload task-directories "${short_bursts[@]}" --rate 400000 --files "${FILE_COUNT:-200000}"
       start_cluster 64
       measure "$burst_figures" replay "$workload" --processes 8
       ;;

@@ -82,6 +82,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The stages of a commit under load](commit-latency.md)
 - [Sync pacing and batch size against latency](sync-pacing.md)
 - [CPU per operation](cpu-per-operation.md)
+- [The CPU time that 0.2 had lost against 0.1](cpu-regression.md)
 
 ## Runs at scale
 

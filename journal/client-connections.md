@@ -42,7 +42,7 @@ handshakes that have begun go first. Those between servers stay on the worker's 
 | **Four threads** | 3,719, 3,699, 3,758 | 5.4 s | 1,147, 1,171, 1,120 | 66, 67, 62 |
 
 The guess was no extra CPU time; it is 28% more. At this rate the loop already spends a quarter of its time on adding connections, hence the limit of four.
-The restart of a real server with 20,000 connections was not run, because the machine allows 20,000 descriptors per process.
+[A real server](#a-real-servers-restart) was restarted with 14,000.
 
 ## Connecting in the background
 
@@ -82,3 +82,20 @@ evenly spread client are forwarded. Only unit tests cover this. A forwarded requ
 
 Not built: a server that tells clients how fast to connect, which 100,000 clients of a small cluster would need (6,250 handshakes/s each), and
 connections that the short-lived processes of a host share.
+
+## A real server's restart
+
+Three servers and 14,000 clients of the library in 28 processes, on one otherwise idle machine; its 20,000 descriptors per process admit no more than 15,000. Each client stats a path of shard 0 every 3.2 s.
+Server 0 is killed, and started a second later. Three runs at ee64b67:
+
+| | runs |
+| --- | --- |
+| From the start of the client processes until all are connected to server 0, s | 25, 22, 22 |
+| From its restart until all are connected again, s | 17, 18, 18 |
+| Its turns over 3 ms meanwhile | One each, of 3.6, 3.1 and 3.1 ms |
+| Its resident memory, MiB | 354 |
+| Longest call in the two seconds after the kill, ms | **524, 433, 426** |
+| Longest call after that, ms | 234, 230, 229 |
+
+No call failed. The reconnection follows the clients' 16 s, not the server's capacity. With 300 clients the two longest calls took 62 and 17 ms. Neither was traced. The first
+may be the failure timeout, if the kernel closes the dead process's client sockets before those of its peers. Both include a new cluster map for 14,000 subscribers of three servers.

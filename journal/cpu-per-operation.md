@@ -233,6 +233,5 @@ but make each commit wait for one particular backup.
 
 ## 0.2 against 0.1
 
-Three alternating runs of 09a7edf and 2605982 gave [the figures in the manual](../docs/performance.md#02-against-01): 18 to 20% less peak rate per shard, and 21% more CPU time per operation
-in `task-directories`. The ranges do not overlap. [libssl's records](tls-records.md) explain 6 to 8%. One profile of `pipelined` on a loaded machine, with none of 0.1 beside it, had no
-function of Canopy above 5%. Untested candidates: decoding an entry before its acknowledgement, the turn budget, and the extensible encoding. No bisection has run.
+Three alternating runs of 09a7edf and 2605982 gave 84,000 instead of 105,000 creates/s in `single`, 322,000 instead of 392,000 in `pipelined`, and 67 instead of 55 µs per operation
+in `task-directories`. The ranges do not overlap. [Another entry](cpu-regression.md) has the causes.

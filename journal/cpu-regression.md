@@ -1,0 +1,62 @@
+# The CPU time that 0.2 had lost against 0.1
+
+## Problem
+
+At 2605982 the main job on one machine took 21% more server CPU time per operation than 0.1, and one shard's peak rates were 18 to 20% lower. Only libssl's 6 to 8% were attributed.
+
+## Method
+
+The machine has no performance counters and was shared. So instructions come from callgrind, and profiles and system call counts from two clusters of six servers that ran
+**at the same time**, one per build, with the main job's load per server. Rates and CPU times come from another machine that ran nothing else, three alternating runs.
+
+Sampling single processes inflates `finish_task_switch`, because each switch reprograms a timer. The profiles sampled all CPUs instead.
+
+## Causes
+
+| cause | evidence | share of 0.1's CPU time | now |
+| --- | --- | --- | --- |
+| More sends, because reads no longer leave with the commits | 192,000 → 243,000 to clients and 171,000 → 194,000 between servers, with or without the relay. The median call went from 3.0 to 2.1 ms. | 3 to 4% in `send`, more with TLS and on a quiet machine | Remains |
+| libssl's records | Samples in libssl and libcrypto | 5% | Remains |
+| libssl allocates 17 KB per record, and jemalloc trims a thread's cache after every 64 KiB | Samples in jemalloc: +64%, then +15% | 2.5% | Every 16 MiB |
+| Each relayed read armed a timer and called `getsockopt` 100 ms later | Samples, and 170,000 more system calls of all kinds per 406,000 operations | 1.3% | One check per client and 10 ms |
+| The burst policy sorted its samples again and again for a directory that stayed hot | Samples | 1 to 3%; 8% of the loop in `single` | See [the split](burst-split.md) |
+| The loop blocked on a session's mutex, and inside glibc's `notify_one` | Futex waits of the loop in `pipelined` | Not measured | It reads other connections first; a semaphore |
+
+| instructions on the primaries | 0.1 | before | after |
+| --- | --- | --- | --- |
+| Create | 11,610 | 12,479 | 12,252 |
+| Cross-shard directory rename | 58,400 | | 64,200 |
+
+A create paid about 300 for the limit on colliding names, 230 for deltas and the tables of the read bypass, and 50 for the assertion of ownership. Hashing only a slot's last word, an inline size check before a delta and a look at the
+separators instead of two rank queries took 227 off. A rename pays most for decoding each channel batch twice, which keeps a later release's fields from being dropped.
+
+Wrong guesses: the extensible encoding and the turn budget. Decoding a request takes fewer instructions than in 0.1, and the budget shows in no profile.
+
+The fixes were timed only together, with a temporary limit on the sorting:
+
+| | 0.1 | before | after |
+| --- | --- | --- | --- |
+| `task-directories`, CPU µs | 53.7, 52.9, 52.4 | 65.8, 64.9, 65.7 | 63.6, 62.8, 60.9 |
+| `single`, thousand creates/s | 106, 120, 116 | 102, 92, 97 | 107, 99, 105 |
+| `pipelined`, thousand creates/s | 375, 417, 395 | 329, 368, 354 | 362, 351, 370 |
+
+## Two thirds of 0.1's CPU time: missed
+
+A turn of a server serves three to seven operations, so its costs are per turn, send and sync, not per operation. With 16 servers, `send` takes 23% of the time, `recv` 8%, a sync with its handoff 15%,
+TLS 10% and the state machine 14%. That runs about three times slower than in `shard_benchmark`, because each turn starts with cold caches. Without any work in user space, half the time would remain.
+So only fewer turns can reach two thirds, and 0.1 would gain as much from them.
+
+| design, by itself | benchmark | CPU µs without | with | median write ms | kept |
+| --- | --- | --- | --- | --- | --- |
+| Turns up to 2 ms apart instead of 1 ms | `full-load` | 41.4, 41.3, 40.4 | 33.8, 33.9, 34.4 | 6.9 → 7.7 | yes |
+| The same on 24 cores, with 2 million files | `full-load` | 37.0, 37.2, 34.8 | 32.5, 33.0, 31.7 | 9.7 → 10.2 | |
+| One turn for replication and requests unless the loop is saturated, and backups apply 4 KiB at a time | `full-load` | 41.4, 41.3, 40.4 | 40.8, 41.3, 41.5 | 6.9 → 7.1 | no |
+| The same | `task-directories` | 63.6, 62.8, 60.9 | 64.8, 65.9, 64.0 | 2.7 → 2.8 | no |
+| A third longer sync and turn intervals | `task-directories` | (another series) | 53.3, 56.0, 58.2 | 2.7 → 3.2 | no |
+
+The limit of 2 ms matters only where `sync_interval_us` exceeds 2,000, as in a local cluster of over 33 servers. On 24 cores it took the longest write from 400, 500 and 579 ms to 311, 295 and 476 ms.
+The last row returns to about 0.1's CPU time, but delays the writes that the main job measures. The third runs on 24 cores and of that row had 31 to 60 s of steal time.
+
+Not built: `io_submit` from the loop, which would save the 4.5% that the handoff to the disk thread costs. It [can block](system-calls.md#without-the-disk-thread) the loop for as long as the disk stalls.
+So a lone create still takes the [29 system calls](system-calls.md) of its five messages and three syncs. On ext4 without a journal, a sync also writes the inode whenever the
+coarse clock has ticked, which is an eighth of the disk thread's time; a process cannot suppress that.

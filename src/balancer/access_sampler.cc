@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "model/key.h"
-
 namespace canopy {
 
 void AccessSampler::add_sample(std::string_view key) {
@@ -28,16 +26,30 @@ uint64_t AccessSampler::find_sample(uint64_t access_index) const {
   return low;
 }
 
-std::vector<std::string_view> AccessSampler::list_samples(uint64_t begin_access,
-                                                          uint64_t end_access) const {
+std::vector<std::string_view> AccessSampler::list_unsorted_samples(uint64_t begin_access,
+                                                                   uint64_t end_access) const {
   const uint64_t first = find_sample(begin_access);
   const uint64_t available_count = find_sample(end_access) - first;
   std::vector<std::string_view> slots(std::min<uint64_t>(available_count, kMaxListSize));
   for (size_t index = 0; index < slots.size(); ++index) {
     slots[index] = samples_[(first + index * available_count / slots.size()) % kCapacity].slot;
   }
-  std::sort(slots.begin(), slots.end());
   return slots;
+}
+
+std::vector<std::string_view> AccessSampler::list_samples(uint64_t begin_access,
+                                                          uint64_t end_access) const {
+  std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
+  std::ranges::sort(slots);
+  return slots;
+}
+
+double AccessSampler::compute_share(const KeyRange& range, uint64_t begin_access,
+                                    uint64_t end_access) const {
+  const std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
+  const double count =
+      std::ranges::count_if(slots, [&](std::string_view slot) { return range.contains(slot); });
+  return count / std::max<size_t>(slots.size(), 1);
 }
 
 SampleSpan find_samples(SampleSpan samples, std::string_view begin, std::string_view end) {

@@ -9,10 +9,15 @@
 #include <string_view>
 #include <vector>
 
+#include "model/key.h"
+
 namespace canopy {
 
 // Slots in key order, with repetitions.
 using SampleSpan = std::span<const std::string_view>;
+
+// Fewer samples are no evidence of heat.
+inline constexpr size_t kMinSampleCount = 4;
 
 // Accesses are numbered from 0. Keeps the last kCapacity samples.
 class AccessSampler {
@@ -33,6 +38,13 @@ class AccessSampler {
   // order. The views are valid until the next record_access.
   std::vector<std::string_view> list_samples(
       uint64_t begin_access, uint64_t end_access = std::numeric_limits<uint64_t>::max()) const;
+  // The fraction of those samples that lie in `range`; 0 if there is none.
+  double compute_share(const KeyRange& range, uint64_t begin_access,
+                       uint64_t end_access = std::numeric_limits<uint64_t>::max()) const;
+  // The first access that the retained samples represent.
+  uint64_t get_oldest_access() const {
+    return sample_count_ <= kCapacity ? 0 : samples_[sample_count_ % kCapacity].access_index;
+  }
 
  private:
   struct Sample {
@@ -41,6 +53,8 @@ class AccessSampler {
   };
 
   void add_sample(std::string_view key);
+  std::vector<std::string_view> list_unsorted_samples(uint64_t begin_access,
+                                                      uint64_t end_access) const;
   // Index of the oldest retained sample whose access index is at least `access_index`.
   uint64_t find_sample(uint64_t access_index) const;
 

@@ -2,17 +2,17 @@
 
 #include <array>
 
-#include "balancer/burst_policy.h"
 #include "balancer/capacity_policy.h"
 #include "balancer/heat_policy.h"
 #include "balancer/merge_policy.h"
 #include "balancer/reservations.h"
 #include "balancer/size_policy.h"
+#include "balancer/spread_policy.h"
 
 namespace canopy {
 namespace {
 
-constexpr int kTicksPerBurstWindow = 8;
+constexpr Nanoseconds kTickNs = kMillisecond;  // The resolution of the load meter.
 
 // Distinct across epochs and policies, so that a reply matches only its own round.
 uint64_t make_first_round_id(Epoch epoch, MoveReason reason) {
@@ -45,8 +45,8 @@ struct Balancer::State {
   }
 
   LoadReport make_current_report(Nanoseconds now_ns) {
-    // A short window shows load that began too recently for the report window.
-    const LoadWindow burst = context.meter.find_window(context.settings.burst_window_ns,
+    // A shorter window shows load that began too recently for the report window.
+    const LoadWindow burst = context.meter.find_window(context.settings.short_window_ns,
                                                        context.settings.burst_access_count / 4);
     const LoadWindow recent = context.find_report_window();
     const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
@@ -55,8 +55,7 @@ struct Balancer::State {
 
   void answer_offer(ShardId sender, const OfferRequest& request, Nanoseconds now_ns) {
     const LoadReport load = make_current_report(now_ns);
-    const OfferReply reply{request.round_id, admit_offer(request.offer, load, now_ns),
-                           sweep_filter.get_remaining_ns(now_ns)};
+    const OfferReply reply{request.round_id, admit_offer(request.offer, load, now_ns)};
     gossip.send_message(sender, {load, reply});
   }
 
@@ -67,21 +66,19 @@ struct Balancer::State {
     deadline_ns = gossip.send_reports(now_ns);
     for (OfferRound& round : rounds)
       deadline_ns = std::min(deadline_ns, round.advance_round(now_ns));
-    // A survey follows each export, because there may be more to split or to merge.
+    // An evaluation follows each export, because there may be more to split or to merge.
     if (!context.host.get_exports().empty())
-      survey_ns = now_ns + context.settings.survey_interval_ns;
-    if (survey_ns > now_ns) deadline_ns = std::min(deadline_ns, survey_ns);
-    next_tick_ns =
-        std::min(deadline_ns, now_ns + context.settings.burst_window_ns / kTicksPerBurstWindow);
+      evaluation_ns = now_ns + context.settings.evaluation_interval_ns;
+    if (evaluation_ns > now_ns) deadline_ns = std::min(deadline_ns, evaluation_ns);
+    next_tick_ns = std::min(deadline_ns, now_ns + kTickNs);
   }
 
   const ShardContext& shard_context;
   BalancerContext context;
   LoadGossip gossip{context};
   Reservations reservations;
-  SweepFilter sweep_filter{context};
-  HeatPolicy heat_policy{context, sweep_filter};
-  BurstPolicy burst_policy{context};
+  HeatPolicy heat_policy{context};
+  SpreadPolicy spread_policy{context, gossip};
   SizePolicy size_policy{context};
   MergePolicy merge_policy{context};
   CapacityPolicy capacity_policy{context};
@@ -91,7 +88,7 @@ struct Balancer::State {
                                       make_round(capacity_policy, MoveReason::kCapacity)};
   Nanoseconds next_tick_ns = 0;  // Turns before this time do nothing.
   Nanoseconds deadline_ns = 0;   // A turn is needed by this time, even without input.
-  Nanoseconds survey_ns = 0;
+  Nanoseconds evaluation_ns = 0;
 };
 
 Balancer::Balancer(const ShardContext& context, const BalancerSettings& settings,
@@ -100,27 +97,31 @@ Balancer::Balancer(const ShardContext& context, const BalancerSettings& settings
 
 Balancer::~Balancer() = default;
 
-void Balancer::set_paused(bool is_paused) { state_->context.is_paused = is_paused; }
+void Balancer::set_pause_version(uint64_t version) { state_->context.pause_version = version; }
+
+bool Balancer::is_active() const {
+  return state_->context.settings.is_enabled && !state_->context.is_paused();
+}
 
 void Balancer::record_access(std::string_view key) {
   if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
 }
 
-void Balancer::record_client_arrival(std::string_view slot, bool is_write) {
-  ++state_->context.client_arrival_count;
-  if (is_write && state_->context.settings.is_enabled) state_->burst_policy.record_write(slot);
+void Balancer::record_client_arrival() { ++state_->context.client_arrival_count; }
+
+void Balancer::record_write(const WriteAccess& write) {
+  if (state_->context.settings.is_enabled) state_->spread_policy.record_write(write);
 }
 
-void Balancer::record_linked_inode(std::string_view key) {
-  if (!state_->context.settings.is_enabled) return;
-  state_->context.sampler.record_access(key);
-  state_->burst_policy.record_linked_inode(key);
+void Balancer::spread_directory(std::string_view placement, size_t depth) {
+  state_->spread_policy.spread_directory(placement, depth,
+                                         state_->context.clock.get_monotonic_ns());
 }
 
 void Balancer::record_import(const KeyRange& range, MoveReason reason) {
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
   state_->context.holds.add_hold(range, reason, now_ns);
-  if (is_hot_move(reason)) state_->heat_policy.record_import(range, now_ns);
+  if (is_hot_move(reason)) state_->heat_policy.record_import();
 }
 
 void Balancer::record_operator_move(const KeyRange& range) {
@@ -132,12 +133,17 @@ void Balancer::handle_message(ShardId sender, std::string_view payload) {
   const auto message = decode<BalancerMessage>(payload);
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
   state_->context.loads.record_report(sender, message.load);
+  if (message.load.pause_version > state_->context.pause_version) {
+    set_pause_version(message.load.pause_version);
+    state_->context.host.store_pause_version(message.load.pause_version);
+  }
   if (const auto* request = std::get_if<OfferRequest>(&message.body)) {
     state_->answer_offer(sender, *request, now_ns);
   } else if (const auto* reply = std::get_if<OfferReply>(&message.body)) {
     for (OfferRound& round : state_->rounds) round.handle_reply(sender, *reply, now_ns);
-    state_->sweep_filter.activate_until(now_ns + reply->sweep_filter_ns);
     state_->next_tick_ns = 0;
+  } else if (const auto* forecast = std::get_if<BurstForecast>(&message.body)) {
+    state_->spread_policy.handle_forecast(*forecast, now_ns);
   } else if (std::holds_alternative<LoadQuery>(message.body)) {
     state_->gossip.send_message(sender, {state_->make_current_report(now_ns), {}});
   }
@@ -150,10 +156,10 @@ void Balancer::handle_cluster_map(const ClusterMap& cluster_map) {
 Nanoseconds Balancer::finish_turn(Nanoseconds now_ns) {
   const BalancerSettings& settings = state_->context.settings;
   if (!settings.is_enabled) return kNoDeadline;
-  state_->burst_policy.finish_turn(now_ns);
+  state_->spread_policy.finish_turn(now_ns);
   if (now_ns < state_->next_tick_ns) {
     // A later tick must account for this turn even if no more input arrives.
-    return std::min(state_->deadline_ns, state_->next_tick_ns + settings.gossip_interval_ns);
+    return std::min(state_->deadline_ns, state_->next_tick_ns + settings.evaluation_interval_ns);
   }
   state_->run_tick(now_ns);
   return state_->deadline_ns;

@@ -18,15 +18,19 @@ class Balancer {
   Balancer(const ShardContext& context, const BalancerSettings& settings, BalancerHost& host);
   ~Balancer();
 
-  // While it is paused, the balancer starts no export and admits no offer.
-  void set_paused(bool is_paused);
+  // Each pause and each resumption raises the version by one. While it is odd, the balancer starts
+  // no export and admits no offer. The highest version spreads to all shards, new ones included.
+  void set_pause_version(uint64_t version);
+  // Whether it is enabled and not paused.
+  bool is_active() const;
   // Counts one unit of work (a request, a transaction step or a remote read) on an owned slot or
   // record key. On the critical path.
   void record_access(std::string_view key);
   // The last access was a request of a client that had sent none for some milliseconds.
-  void record_client_arrival(std::string_view slot, bool is_write);
-  // The last access also used the inode `key`, through a link in another slot.
-  void record_linked_inode(std::string_view key);
+  void record_client_arrival();
+  void record_write(const WriteAccess& write);
+  // Spreads what this shard owns of a directory, for a burst `depth` levels below it.
+  void spread_directory(std::string_view placement, size_t depth);
   // A handoff made this shard the owner of `range`.
   void record_import(const KeyRange& range, MoveReason reason);
   // An operator asked to move `range`; called on every shard, repeatedly until the move is done.

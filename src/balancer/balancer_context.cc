@@ -6,8 +6,8 @@ namespace canopy {
 namespace {
 
 constexpr double kMaxRowFractionOfShard = 1.0 / 32;
-constexpr Nanoseconds kLatencySlackNs = kMillisecond;  // A smaller excess is noise.
-constexpr double kMaxSlowness = 8;
+constexpr double kSaturatedBusyFraction = 0.95;
+constexpr double kCongestedLatencyRatio = 3;  // Of the commit latency to the peers' mean.
 
 }  // namespace
 
@@ -21,7 +21,7 @@ BalancerContext::BalancerContext(const ShardContext& shard_context,
       capacity_level(shard_context.capacity_level),
       host(balancer_host),
       sampler(settings.sample_stride, shard_context.random_seed),
-      meter(take_reading(clock.get_monotonic_ns()), 2 * settings.sustained_window_ns),
+      meter(take_reading(clock.get_monotonic_ns()), 2 * settings.long_window_ns),
       loads(shard, settings, shard_context.random_seed),
       holds(settings, state, host) {
   loads.raise_shard_count(shard_context.shard_count);
@@ -36,9 +36,13 @@ uint64_t BalancerContext::get_size_limit() const {
                             mean_record_count * kMaxRowFractionOfShard);
 }
 
-double BalancerContext::compute_slowness() const {
-  const double normal_ns = loads.compute_mean_latency_us() * kMicrosecond + kLatencySlackNs;
-  return std::clamp(host.get_commit_latency_ns() / normal_ns, 1.0, kMaxSlowness);
+bool BalancerContext::is_saturated(const LoadWindow& window) const {
+  return window.get_busy_fraction() >= kSaturatedBusyFraction || is_congested();
+}
+
+bool BalancerContext::is_congested() const {
+  const double normal_ns = loads.compute_mean_latency_us() * kMicrosecond + kLatencyToleranceNs;
+  return host.get_commit_latency_ns() >= kCongestedLatencyRatio * normal_ns;
 }
 
 ShardId BalancerContext::find_previous_owner(std::string_view boundary) const {

@@ -16,19 +16,17 @@ struct BalancerContext {
   LoadReading take_reading(Nanoseconds now_ns) const {
     return {now_ns, sampler.get_access_count(), clock.get_busy_ns(), client_arrival_count};
   }
-  bool is_saturated(const LoadWindow& window) const {
-    return window.get_busy_fraction() >= settings.saturated_busy_fraction || is_congested();
-  }
+  bool is_saturated(const LoadWindow& window) const;
   // Whether packets queue at this machine, which the busy time of its event loop does not show.
-  bool is_congested() const { return compute_slowness() >= settings.congested_slowness; }
-  // By what factor this shard's commits are slower than is normal among its peers; at least 1.
-  double compute_slowness() const;
+  bool is_congested() const;
+  bool is_paused() const { return pause_version % 2 == 1; }
   bool accepts_imports() const {
-    return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused;
+    return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused();
   }
-  LoadWindow find_burst_window() const {
-    return meter.find_window(settings.burst_window_ns, settings.burst_access_count);
+  LoadWindow find_short_window() const {
+    return meter.find_window(settings.short_window_ns, settings.burst_access_count);
   }
+  LoadWindow find_long_window() const { return meter.find_window(settings.long_window_ns); }
   LoadWindow find_report_window() const { return meter.find_window(settings.report_window_ns); }
   // The record count above which a row is split. It is proportional to the mean shard's size in a
   // large namespace, which bounds the number of rows per shard.
@@ -45,7 +43,7 @@ struct BalancerContext {
   const StateStore& state;
   const CapacityLevel& capacity_level;
   BalancerHost& host;
-  bool is_paused = false;
+  uint64_t pause_version = 0;
   uint64_t client_arrival_count = 0;
   AccessSampler sampler;
   LoadMeter meter;

@@ -9,6 +9,14 @@
 
 namespace canopy {
 
+// A mutation that has succeeded on this shard.
+struct WriteAccess {
+  std::string_view slot;
+  bool is_from_distinct_client = false;  // Its client had sent nothing for some milliseconds.
+  std::string_view linked_inode;         // The key of an inode that it reached through a link.
+  std::string_view new_directory;        // The placement of the directory that it made.
+};
+
 class BalancerHost {
  public:
   virtual ~BalancerHost() = default;
@@ -20,6 +28,8 @@ class BalancerHost {
   // Starts to export what the shard owns in `range`, replacing its other exports of that range.
   // Requires is_valid_range(range). Does not check pins. Exports run concurrently.
   virtual void start_export(const KeyRange& range, ShardId importer, MoveReason reason) = 0;
+  // Stores a version that another shard has reported; see Balancer::set_pause_version.
+  virtual void store_pause_version(uint64_t /*version*/) {}
   // Delivers `payload` to Balancer::handle_message on `shard`, at most once.
   virtual void send_to_balancer(ShardId shard, std::string_view payload) = 0;
 };

@@ -15,9 +15,10 @@ struct LoadReport {
   uint64_t record_count = 0;  // Of Table::kEntry.
   bool refuses_imports = false;
   uint64_t commit_latency_us = 0;
+  uint64_t pause_version = 0;  // See Balancer::set_pause_version.
 };
 CANOPY_EXTENSIBLE_FIELDS(LoadReport, shard_rate, process_rate, record_count, refuses_imports,
-                         commit_latency_us)
+                         commit_latency_us, pause_version)
 
 // Admitted if the rate of the receiver's process is at most `max_process_rate`.
 struct HeatOffer {
@@ -51,16 +52,23 @@ CANOPY_EXTENSIBLE_FIELDS(OfferRequest, round_id, offer)
 struct OfferReply {
   uint64_t round_id = 0;
   bool is_admitted = false;
-  Nanoseconds sweep_filter_ns = 0;  // How long the sender's SweepFilter stays active.
 };
-CANOPY_EXTENSIBLE_FIELDS(OfferReply, round_id, is_admitted, sweep_filter_ns)
+CANOPY_EXTENSIBLE_FIELDS(OfferReply, round_id, is_admitted)
 
 // Asks for a report that includes the last milliseconds.
 struct LoadQuery {};
 
+// A subdirectory of `parent` has had a burst, so the next `job_count` new ones will probably too.
+struct BurstForecast {
+  std::string parent;  // A placement.
+  uint32_t job_count = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(BurstForecast, parent, job_count)
+
 struct BalancerMessage {
   using Body = NumberedVariant<Alternative<0, std::monostate>, Alternative<1, OfferRequest>,
-                               Alternative<2, OfferReply>, Alternative<3, LoadQuery>>;
+                               Alternative<2, OfferReply>, Alternative<3, LoadQuery>,
+                               Alternative<4, BurstForecast>>;
 
   LoadReport load;  // The sender's. With an OfferReply, it includes earlier reservations.
   Body body;

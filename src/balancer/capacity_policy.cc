@@ -11,7 +11,8 @@ std::vector<Proposal> CapacityPolicy::make_proposals(Nanoseconds now_ns) {
   if (context_.capacity_level < CapacityLevel::kShedding || !context_.host.get_exports().empty()) {
     return {};
   }
-  schedule_survey(now_ns + context_.settings.idle_interval_ns);  // Unless a peer admits the offer.
+  schedule_evaluation(now_ns +
+                      context_.settings.idle_interval_ns);  // Unless a peer admits the offer.
   const std::optional<KeyRange> piece = find_piece(now_ns);
   if (!piece) return {};
   const Offer offer = SizeOffer{context_.count_records(*piece)};
@@ -26,7 +27,7 @@ void CapacityPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds n
   const std::optional<KeyRange> piece = find_piece(now_ns);
   if (!piece) return;
   mark_trace_point("balancer.shed_for_capacity");
-  schedule_survey(now_ns + context_.settings.survey_interval_ns);
+  schedule_evaluation(now_ns + context_.settings.evaluation_interval_ns);
   const ShardId importer = *absl::c_min_element(importers, [&](ShardId left, ShardId right) {
     return context_.loads.get_report(left).record_count <
            context_.loads.get_report(right).record_count;

@@ -27,6 +27,12 @@ std::optional<std::vector<std::string>> list_subdirectories(const StateStore& st
   return children;
 }
 
+void cut_last_piece(std::vector<KeyRange>& pieces, std::string boundary) {
+  if (boundary <= pieces.back().begin) return;  // Two names have one hash.
+  std::string end = std::exchange(pieces.back().end, boundary);
+  pieces.push_back({std::move(boundary), std::move(end)});
+}
+
 }  // namespace
 
 std::vector<KeyRange> divide_directory(const StateStore& state, std::string_view placement,
@@ -49,9 +55,24 @@ std::vector<KeyRange> divide_directory(const StateStore& state, std::string_view
     } else {
       convert_to_entry_slot(boundary);  // An entry stays with its subtree.
     }
-    if (boundary <= pieces.back().begin) continue;  // Two names have one hash.
-    std::string end = std::exchange(pieces.back().end, boundary);
-    pieces.push_back({std::move(boundary), std::move(end)});
+    cut_last_piece(pieces, std::move(boundary));
+  }
+  return pieces;
+}
+
+std::vector<KeyRange> divide_entries(const StateStore& state, std::string_view placement,
+                                     const KeyRange& range, uint64_t piece_count,
+                                     uint64_t share_count) {
+  const uint64_t slot_count =
+      find_first_slot(placement, range.end) - find_first_slot(placement, range.begin);
+  piece_count = std::min(piece_count, slot_count * share_count / kSlotCount);
+  const uint64_t record_count = state.skip_entries(range.begin, range.end, UINT64_MAX).record_count;
+  std::vector<KeyRange> pieces = {range};
+  for (uint64_t index = 1; index < piece_count; ++index) {
+    const std::string key =
+        state.skip_entries(range.begin, range.end, index * record_count / piece_count).next_key;
+    if (get_placement(key) != placement) return {};
+    cut_last_piece(pieces, std::string(round_down_to_boundary(key)));
   }
   return pieces;
 }

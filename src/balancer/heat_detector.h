@@ -26,7 +26,7 @@ class HeatDetector {
   void handle_reading();
   // A split is expected to leave this shard with `access_rate`. Until that load ends, the shard is
   // hot only if it is saturated or well above that rate, so that a split does not cascade.
-  void tolerate_rate(double access_rate);
+  void set_baseline_rate(double access_rate);
   // Excludes the accesses so far from all decisions, because their keys may have been exported.
   void discard_history() { history_begin_ = context_.meter.get_last_reading(); }
 
@@ -36,22 +36,22 @@ class HeatDetector {
   // Compares `window` with the current reports of the peers.
   HotSpot make_hot_spot(const LoadWindow& window, bool is_onset) const;
   // Whether the shard is hot also over a window as long as moving `record_count` records takes.
-  bool justifies_move(const HotSpot& hot_spot, uint64_t record_count) const;
+  bool is_hot_for_move_time(const HotSpot& hot_spot, uint64_t record_count) const;
 
  private:
   double get_colocated_rate(const LoadWindow& window) const;
   double get_hot_ratio(const LoadWindow& window) const;
   // The rate above which the shard is hot, given the busy fraction of `window`.
   double compute_threshold(const LoadWindow& window) const;
-  bool has_new_distribution(const LoadWindow& window) const;
+  // Whether the keys of `window` are distributed unlike those of the accesses [begin, end).
+  bool has_other_keys(const LoadWindow& window, uint64_t begin_access, uint64_t end_access) const;
   bool is_demand_rising() const;
   bool is_overloaded() const;
-  bool may_saturate_network(double access_rate) const;
 
   const BalancerContext& context_;
   LoadReading history_begin_ = context_.meter.get_last_reading();
-  double tolerated_rate_ = 0;
-  Nanoseconds tolerated_since_ns_ = 0;
+  double baseline_rate_ = 0;
+  Nanoseconds baseline_since_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -2,58 +2,26 @@
 
 #include <absl/algorithm/container.h>
 
-#include "balancer/directory_atoms.h"
+#include "balancer/indivisible_directories.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
-// Without saturation, a split adds importers until each is within this multiple of the mean rate.
-constexpr double kLevelRatio = 1.25;
-// A split that would shed less than this fraction of the load is not worth its cuts.
-constexpr double kMinShedFraction = 0.15;
-// Unless the process is saturated, a segment of more than this many size limits stays.
-constexpr uint64_t kMaxSegmentSizeFactor = 2;
 // A slot with a larger fraction of the load would only make its importer hot.
 constexpr double kMaxSlotFraction = 0.6;
-// After a wide split, a saturated exporter needs this part of its share to forward its backlog.
-constexpr double kForwardingFraction = 0.6;
-// A process that is less busy divides no small directory.
-constexpr double kSmallDirectoryBusyFraction = 0.75;
-constexpr size_t kMinWideImporterCount = 4;
-constexpr size_t kMinSegmentCount = 6;
-constexpr size_t kMinSegmentSampleCount = 8;
-constexpr int kMaxEmptyPlanCount = 24;
 
 }  // namespace
 
-void HeatPolicy::handle_reading() {
-  detector_.handle_reading();
-  sweep_filter_.handle_reading();
-}
-
-void HeatPolicy::record_import(const KeyRange& range, Nanoseconds now_ns) {
-  detector_.tolerate_rate(admitted_rate_);
-  sweep_filter_.record_import(range, now_ns);
-}
-
 std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
-  if (context_.find_burst_window().begin.time_ns < last_split_ns_ || !detector_.is_rate_high())
+  if (context_.find_short_window().begin.time_ns < last_split_ns_ || !detector_.is_rate_high())
     return {};
-  schedule_survey(now_ns + 2 * context_.settings.burst_window_ns);
-  const int previous_empty_plan_count = std::exchange(empty_plan_count_, 0);
+  schedule_evaluation(now_ns + 2 * context_.settings.short_window_ns);
   const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
-  if (!hot_spot || !sweep_filter_.accept_hot_spot()) return {};
+  if (!hot_spot) return {};
   hot_spot_ = *hot_spot;
 
   const Plan plan = make_plan(context_.loads.list_available_peers(now_ns), now_ns);
-  // A plan takes a millisecond of a saturated thread, and a pinned hot spot never gets one.
-  empty_plan_count_ =
-      plan.exports.empty() ? std::min(previous_empty_plan_count + 1, kMaxEmptyPlanCount) : 0;
-  // The first plans of a burst are empty too, while its directory is small. They must not delay it.
-  if (empty_plan_count_ == kMaxEmptyPlanCount) {
-    schedule_survey(now_ns + (2 + kMaxEmptyPlanCount / 2) * context_.settings.burst_window_ns);
-  }
   std::vector<Proposal> proposals;
   for (const PlannedExport& planned : plan.exports) {
     if (proposals.empty() || proposals.back().importer != planned.importer) {
@@ -67,7 +35,7 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
 }
 
 void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
-  // After a wide split, or a rise of all load, the earlier reports make every shard look hot.
+  // The replies have updated the peers' loads, which may have risen as much as this shard's.
   hot_spot_ = detector_.make_hot_spot(hot_spot_.window, hot_spot_.is_onset);
   const Plan plan = make_plan(std::move(importers), now_ns);
   if (plan.exports.empty()) return;
@@ -77,74 +45,70 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   }
   detector_.discard_history();
   // Load that stayed for lack of importers or because of a hold remains a reason to split.
-  const double share_rate =
-      hot_spot_.window.get_access_rate() / (context_.settings.max_importer_count + 1);
-  detector_.tolerate_rate(std::min(plan.retained_rate, 2 * share_rate));
+  const double share_rate = hot_spot_.window.get_access_rate() / (get_max_importer_count() + 1);
+  detector_.set_baseline_rate(std::min(plan.retained_rate, 2 * share_rate));
   last_split_ns_ = now_ns;
-  schedule_survey(now_ns);
+  schedule_evaluation(now_ns);
+}
+
+size_t HeatPolicy::get_max_importer_count() const {
+  const size_t count = context_.settings.max_importer_count;
+  return hot_spot_.urgency == Urgency::kImbalance ? (count + 1) / 2 : count;
 }
 
 bool HeatPolicy::admit_offer(const HeatOffer& offer, const LoadReport& load) {
   if (load.process_rate > offer.max_process_rate) return false;
-  admitted_rate_ = load.process_rate + offer.offered_rate;
+  admitted_rate_ = load.process_rate + (1 + kRateTolerance) * offer.offered_rate;
   return true;
 }
 
 HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const {
   std::erase_if(importers, [&](ShardId peer) {
-    return context_.loads.get_report(peer).refuses_imports ||
-           context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate ||
-           absl::c_linear_search(context_.loads.get_colocated_shards(), peer);
+    return !context_.loads.may_import(peer) ||
+           context_.loads.get_report(peer).process_rate > hot_spot_.max_importer_rate;
   });
   std::vector<std::string_view> samples =
       context_.sampler.list_samples(hot_spot_.window.begin.access_count);
   const size_t total_count = samples.size();
-  erase_departed_samples(samples);
+  erase_exported_samples(samples);
   if (samples.empty()) return {};
   const double sample_rate = hot_spot_.window.get_access_rate() / total_count;
   if (sample_rate * samples.size() <= hot_spot_.threshold_rate) return {};
+  const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
+  if (absl::c_all_of(candidates, [](const SampledRange& part) { return part.samples.empty(); })) {
+    return {};  // The rest takes a millisecond, which a pinned hot spot would pay for ever.
+  }
   const double demand_rate = hot_spot_.demand_rate * samples.size() / total_count;
   const std::vector<ImporterShare> shares = compute_shares(std::move(importers), demand_rate);
   if (shares.empty()) return {};
 
   double shed_rate = 0;
   for (const ImporterShare& share : shares) shed_rate += share.access_rate;
-  if (hot_spot_.urgency != Urgency::kImbalance && shares.size() >= kMinWideImporterCount) {
-    shed_rate += kForwardingFraction * (demand_rate - shed_rate) * demand_rate /
-                 (demand_rate + hot_spot_.colocated_rate);
+  // At an onset, a saturated exporter needs half of its share to forward its backlog.
+  if (hot_spot_.urgency != Urgency::kImbalance && hot_spot_.is_onset) {
+    shed_rate += (demand_rate - shed_rate) / 2;
   }
   const auto shed_count = static_cast<size_t>(samples.size() * shed_rate / demand_rate);
   const HotRangeLimits limits{
       .sample_count = shed_count,
-      .segment_sample_count =
-          std::max(kMinSegmentSampleCount,
-                   std::min(shed_count / shares.size(), samples.size() / kMinSegmentCount)),
+      .segment_sample_count = std::max(2 * kMinSampleCount, shed_count / (shares.size() + 1)),
       .max_slot_sample_count = static_cast<size_t>(kMaxSlotFraction * samples.size()),
-      .cheap_record_count = context_.settings.cheap_record_count,
-      .max_segment_record_count = hot_spot_.urgency == Urgency::kImbalance
-                                      ? kMaxSegmentSizeFactor * context_.get_size_limit()
-                                      : context_.state.get_record_count(Table::kEntry)};
-  const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
-  // A slow server's first hot window is already this long. A longer one would include the idle time
-  // before the onset, and so postpone the split to the next survey.
-  const Nanoseconds busy_window_ns =
-      std::max(hot_spot_.window.get_duration_ns(), 2 * context_.settings.burst_window_ns);
-  const double busy_fraction = context_.meter.find_window(busy_window_ns).get_busy_fraction();
-  const AtomLimits atom_limits{
+      .small_record_count = context_.settings.small_record_count};
+  const IndivisibleLimits indivisible_limits{
       .max_sample_count = static_cast<size_t>(
           samples.size() * std::min(kMaxSlotFraction, hot_spot_.threshold_rate / demand_rate)),
-      .max_small_sample_count = busy_fraction < kSmallDirectoryBusyFraction
+      .max_small_sample_count = hot_spot_.urgency == Urgency::kImbalance
                                     ? samples.size()
                                     : std::min(limits.max_slot_sample_count, kMaxSamplesPerListing),
-      .small_record_count = context_.settings.small_directory_record_count};
-  collapse_directories(samples, atom_limits, context_.state);
+      .small_record_count = context_.settings.small_record_count};
+  collapse_directories(samples, indivisible_limits, context_.state);
   const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
-  if (selected_count < kMinShedFraction * samples.size()) return {};
+  if (selected_count < kRateTolerance * samples.size()) return {};
   uint64_t record_count = 0;
   for (const SampledRange& range : ranges) record_count += context_.count_records(range.range);
-  if (!detector_.justifies_move(hot_spot_, record_count)) return {};
+  if (!detector_.is_hot_for_move_time(hot_spot_, record_count)) return {};
   return {divide_ranges(ranges, shares), demand_rate / samples.size(),
           sample_rate * (samples.size() - selected_count)};
 }
@@ -158,13 +122,10 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
     return std::pair(loads.is_on_backup_server(left), get_rate(left)) <
            std::pair(loads.is_on_backup_server(right), get_rate(right));
   });
-  const size_t max_count = hot_spot_.urgency == Urgency::kImbalance
-                               ? settings.max_importer_count
-                               : settings.max_saturated_importer_count;
   const size_t peer_count = loads.get_peers().size();
   const double mean_rate =
       (loads.compute_mean_rate() * peer_count + demand_rate) / (peer_count + 1);
-  const double level_ratio = hot_spot_.urgency == Urgency::kImbalance ? kLevelRatio : 1;
+  const double level_ratio = hot_spot_.urgency == Urgency::kImbalance ? 1 + kRateTolerance : 1;
   const double sufficient_level = std::max(level_ratio * mean_rate, settings.min_hot_rate / 2);
 
   // Water-filling: `level` is the rate of this process and of each importer after the exports.
@@ -172,7 +133,8 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
   double level = process_rate;
   std::vector<ImporterShare> shares;
   for (const ShardId importer : importers) {
-    if (shares.size() == max_count || (!shares.empty() && level <= sufficient_level)) break;
+    if (shares.size() == get_max_importer_count() || (!shares.empty() && level <= sufficient_level))
+      break;
     if (get_rate(importer) >= level) continue;
     shares.push_back({importer});
     level = (level * shares.size() + get_rate(importer)) / (shares.size() + 1);
@@ -185,7 +147,7 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
   return shares;
 }
 
-void HeatPolicy::erase_departed_samples(std::vector<std::string_view>& samples) const {
+void HeatPolicy::erase_exported_samples(std::vector<std::string_view>& samples) const {
   std::erase_if(samples, [&](std::string_view slot) {
     return context_.host.get_range_map().find_owner(slot).shard != context_.shard ||
            absl::c_any_of(context_.host.get_exports(),

@@ -7,12 +7,8 @@
 namespace canopy {
 namespace {
 
-// Fewer samples are no evidence of heat.
-constexpr size_t kMinRangeSampleCount = 4;
 // A segment with this many times the selection's records per sample is background traffic.
 constexpr double kMaxRelativeCost = 4;
-// The selection counts as at least this, because hot inodes have almost no records.
-constexpr double kMinRecordsPerSample = 8;
 
 // Consecutive samples of one candidate.
 struct Segment {
@@ -38,16 +34,14 @@ class HotRangeSelector {
       }
     }
     if (samples.front() == samples.back() && samples.size() > limits_.max_slot_sample_count) return;
-    const uint64_t max_count = limits_.max_segment_record_count;
-    const uint64_t record_count = count_records(samples.front(), samples.back(), max_count);
-    if (record_count <= max_count) segments_.push_back({&candidate, samples, record_count});
+    segments_.push_back({&candidate, samples, count_records(samples.front(), samples.back())});
   }
 
   std::vector<SampledRange> select_ranges() {
     keep_densest_segments();
     std::vector<SampledRange> ranges;
     for (const Segment& run : join_segments()) {
-      if (run.samples.size() >= kMinRangeSampleCount) {
+      if (run.samples.size() >= kMinSampleCount) {
         ranges.push_back({{choose_begin(run), choose_end(run)}, run.samples});
       }
     }
@@ -55,19 +49,18 @@ class HotRangeSelector {
   }
 
  private:
-  // Returns max_count + 1 if there are more than `max_count`.
-  uint64_t count_records(std::string_view begin, std::string_view end, uint64_t max_count) const {
-    return begin < end ? state_.skip_entries(begin, end, max_count + 1).record_count : 0;
+  uint64_t count_records(std::string_view begin, std::string_view end) const {
+    return begin < end ? state_.skip_entries(begin, end, UINT64_MAX).record_count : 0;
   }
 
-  bool is_cheap(std::string_view begin, std::string_view end, const Segment& neighbor) const {
-    const uint64_t max_count = limits_.cheap_record_count + neighbor.record_count;
-    return count_records(begin, end, max_count) <= max_count;
+  bool has_few_records(std::string_view begin, std::string_view end,
+                       const Segment& neighbor) const {
+    return count_records(begin, end) <= limits_.small_record_count + neighbor.record_count;
   }
 
   void keep_densest_segments() {
     const auto get_cost = [&](const Segment& segment) {
-      return static_cast<double>(segment.record_count + limits_.cheap_record_count) /
+      return static_cast<double>(segment.record_count + limits_.small_record_count) /
              segment.samples.size();
     };
     absl::c_stable_sort(segments_, [&](const Segment& left, const Segment& right) {
@@ -83,10 +76,9 @@ class HotRangeSelector {
     for (const Segment& segment : segments_) {
       if (sample_count + segment.samples.size() / 2 >= limits_.sample_count) continue;
       if (sample_count > 0 && sample_count >= min_sample_count) {
-        const double cost =
-            std::max(kMinRecordsPerSample, static_cast<double>(record_count) / sample_count);
+        const double cost = static_cast<double>(record_count) / sample_count;
         if (segment.record_count >
-            limits_.cheap_record_count + kMaxRelativeCost * cost * segment.samples.size()) {
+            limits_.small_record_count + kMaxRelativeCost * cost * segment.samples.size()) {
           continue;
         }
       }
@@ -116,7 +108,7 @@ class HotRangeSelector {
 
   bool can_join(const Segment& left, const Segment& right) const {
     return left.candidate == right.candidate && &left.samples.back() + 1 == right.samples.data() &&
-           is_cheap(left.samples.back(), right.samples.front(), left);
+           has_few_records(left.samples.back(), right.samples.front(), left);
   }
 
   // The placements that enclose `slot` from the common directory of `run` downward; none if `run`
@@ -138,7 +130,7 @@ class HotRangeSelector {
         is_first ? run.candidate->range.begin : make_cut(*(&slot - 1), slot);
     for (const std::string_view prefix : list_prefixes(run, slot)) {
       std::string begin = std::max(min_begin, std::string(prefix));
-      if (is_cheap(begin, slot, run)) return begin;
+      if (has_few_records(begin, slot, run)) return begin;
     }
     return std::max(min_begin, std::string(slot));
   }
@@ -149,7 +141,7 @@ class HotRangeSelector {
     const std::string max_end = is_last ? run.candidate->range.end : make_cut(slot, *(&slot + 1));
     for (const std::string_view prefix : list_prefixes(run, slot)) {
       std::string end = std::min(max_end, get_prefix_range(prefix).end);
-      if (is_cheap(slot, end, run)) return end;
+      if (has_few_records(slot, end, run)) return end;
     }
     return std::min(max_end, get_prefix_range(slot).end);
   }

@@ -18,8 +18,7 @@ struct HotRangeLimits {
   size_t sample_count = 0;           // Stop once the selected ranges hold this many samples.
   size_t segment_sample_count = 0;   // The granularity of the selection; positive.
   size_t max_slot_sample_count = 0;  // A slot with more samples is not selected.
-  uint64_t cheap_record_count = 0;   // Records without samples that may be added to a range.
-  uint64_t max_segment_record_count = 0;
+  uint64_t small_record_count = 0;   // Records without samples that may be added to a range.
 };
 
 // Selects the parts of `candidates` with the most samples per record of `state`, in key order.

@@ -6,8 +6,6 @@
 namespace canopy {
 namespace {
 
-constexpr double kRateTolerance = 0.3;
-constexpr double kMinLatencyScaleUs = 4000;
 constexpr double kRecordCountTolerance = 0.05;
 
 // Whether the values differ by more than `tolerance` times the largest of them and `min_scale`.
@@ -20,10 +18,11 @@ bool exceeds_tolerance(double first, double second, double tolerance, double min
 LoadReport LoadGossip::make_report(const LoadWindow& window) const {
   const auto shard_rate = static_cast<uint64_t>(window.get_access_rate());
   return {shard_rate,
-          static_cast<uint64_t>(shard_rate * context_.compute_slowness()) +
-              context_.loads.sum_colocated_rates(),
-          context_.state.get_record_count(Table::kEntry), !context_.accepts_imports(),
-          static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond)};
+          shard_rate + context_.loads.sum_colocated_rates(),
+          context_.state.get_record_count(Table::kEntry),
+          !context_.accepts_imports(),
+          static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond),
+          context_.pause_version};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -37,8 +36,9 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
   const LoadReport& sent = entry->second;
   const BalancerSettings& settings = context_.settings;
   return sent.refuses_imports != current.refuses_imports ||
+         sent.pause_version != current.pause_version ||
          exceeds_tolerance(sent.commit_latency_us, current.commit_latency_us, kRateTolerance,
-                           kMinLatencyScaleUs) ||
+                           kLatencyToleranceNs / kRateTolerance / kMicrosecond) ||
          exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
                            settings.min_hot_rate) ||
          exceeds_tolerance(sent.process_rate, current.process_rate, kRateTolerance,
@@ -49,7 +49,7 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
 
 Nanoseconds LoadGossip::send_reports(Nanoseconds now_ns) {
   if (now_ns < next_interval_ns_) return next_interval_ns_;
-  next_interval_ns_ = now_ns + context_.settings.gossip_interval_ns;
+  next_interval_ns_ = now_ns + context_.settings.evaluation_interval_ns;
   const bool is_refresh_due = now_ns >= next_refresh_ns_;
   if (is_refresh_due) next_refresh_ns_ = now_ns + context_.settings.idle_interval_ns;
 

@@ -11,7 +11,7 @@ namespace canopy {
 // of date, and to repair losses one peer gets one per BalancerSettings::idle_interval_ns.
 class LoadGossip {
  public:
-  static constexpr size_t kMaxReportsPerInterval = 4;
+  static constexpr size_t kMaxReportsPerInterval = 8;
 
   explicit LoadGossip(const BalancerContext& context) : context_(context) {}
 

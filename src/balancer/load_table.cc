@@ -25,6 +25,10 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
   colocated_shards_.clear();
   for (ShardId shard = 0; shard < cluster_map.shards.size(); ++shard) {
     const ShardEntry& other = cluster_map.shards[shard];
+    const auto is_down = [&](ServerId server) { return !cluster_map.servers.at(server).is_up; };
+    entries_[shard].is_down =
+        other.members.empty() || is_down(other.primary) ||
+        2 * absl::c_count_if(other.members, is_down) >= std::ssize(other.members);
     if (shard == shard_ || other.epoch == 0) continue;
     entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
     if (other.primary == own.primary) colocated_shards_.push_back(shard);
@@ -44,8 +48,14 @@ void LoadTable::record_timeout(ShardId shard, Nanoseconds now_ns) {
 
 std::vector<ShardId> LoadTable::list_available_peers(Nanoseconds now_ns) const {
   std::vector<ShardId> peers = peers_;
-  std::erase_if(peers, [&](ShardId peer) { return now_ns < entries_[peer].unavailable_until_ns; });
+  std::erase_if(peers, [&](ShardId peer) {
+    return entries_[peer].is_down || now_ns < entries_[peer].unavailable_until_ns;
+  });
   return peers;
+}
+
+bool LoadTable::may_import(ShardId shard) const {
+  return !get_report(shard).refuses_imports && !absl::c_linear_search(colocated_shards_, shard);
 }
 
 uint64_t LoadTable::sum_colocated_rates() const {

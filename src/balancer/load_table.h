@@ -34,6 +34,8 @@ class LoadTable {
   const std::vector<ShardId>& get_colocated_shards() const { return colocated_shards_; }
   std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
 
+  // Whether `shard` accepts imports, and another process than this one serves it.
+  bool may_import(ShardId shard) const;
   uint64_t sum_colocated_rates() const;
   // Means over the peers; 0 if there is none.
   double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
@@ -45,6 +47,7 @@ class LoadTable {
     LoadReport report;
     Nanoseconds unavailable_until_ns = 0;
     bool is_on_backup_server = false;
+    bool is_down = false;  // By the cluster map.
   };
 
   double compute_mean(uint64_t LoadReport::*field) const;

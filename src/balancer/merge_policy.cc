@@ -23,7 +23,7 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
   if (rows.size() <= context_.settings.merge_row_count) return {};
 
   const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);
-  const LoadWindow window = context_.meter.find_window(context_.settings.sustained_window_ns);
+  const LoadWindow window = context_.meter.find_window(context_.settings.long_window_ns);
   const std::vector<std::string_view> samples =
       context_.sampler.list_samples(window.begin.access_count);
   const double sample_rate = window.get_access_rate() / std::max<size_t>(samples.size(), 1);
@@ -48,7 +48,7 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
 }
 
 std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
-  schedule_survey(now_ns + context_.settings.idle_interval_ns);
+  schedule_evaluation(now_ns + context_.settings.idle_interval_ns);
   offered_fragments_.clear();
   std::vector<Proposal> proposals;
   for (const KeyRange& fragment : list_fragments(now_ns)) {
@@ -71,7 +71,7 @@ void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_
       continue;
     mark_trace_point("balancer.merge");
     context_.host.start_export(fragment, importer, MoveReason::kMerge);
-    schedule_survey(now_ns + context_.settings.survey_interval_ns);
+    schedule_evaluation(now_ns + context_.settings.evaluation_interval_ns);
   }
 }
 

@@ -8,24 +8,16 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
-namespace {
-
-// If none of this many importers answers, the replies are probably in this shard's own backlog,
-// which only grows until it exports. Such a round waits longer for its first reply.
-constexpr size_t kMinWideRoundSize = 3;
-constexpr int kFirstReplyTimeoutFactor = 10;
-
-}  // namespace
 
 void OfferRound::handle_reply(ShardId sender, const OfferReply& reply, Nanoseconds now_ns) {
   if (reply.round_id != round_id_ || std::erase(pending_shards_, sender) == 0) return;
   if (reply.is_admitted) admitting_shards_.push_back(sender);
-  deadline_ns_ = std::min(deadline_ns_, now_ns + context_.settings.offer_timeout_ns);
+  deadline_ns_ = std::min(deadline_ns_, now_ns + context_.settings.report_window_ns);
   if (pending_shards_.empty()) {
     deadline_ns_ = now_ns;
   } else if (admitting_shards_.size() >= pending_shards_.size()) {
     // A slow or failed minority must not delay the exports.
-    deadline_ns_ = std::min(deadline_ns_, now_ns + context_.settings.burst_window_ns / 2);
+    deadline_ns_ = std::min(deadline_ns_, now_ns + context_.settings.short_window_ns / 2);
   }
 }
 
@@ -39,7 +31,7 @@ Nanoseconds OfferRound::advance_round(Nanoseconds now_ns) {
 }
 
 void OfferRound::start_round(Nanoseconds now_ns) {
-  if (context_.is_paused || !policy_.is_survey_due(now_ns)) return;
+  if (context_.is_paused() || !policy_.is_evaluation_due(now_ns)) return;
   std::vector<Proposal> proposals = policy_.make_proposals(now_ns);
   if (proposals.empty()) return;
   if (policy_.is_urgent()) {
@@ -48,8 +40,8 @@ void OfferRound::start_round(Nanoseconds now_ns) {
   }
   mark_trace_point("balancer.sent_offers");
   ++round_id_;
-  const int timeout_factor = proposals.size() >= kMinWideRoundSize ? kFirstReplyTimeoutFactor : 1;
-  deadline_ns_ = now_ns + timeout_factor * context_.settings.offer_timeout_ns;
+  // The first reply may be in this shard's own backlog, which grows until it exports.
+  deadline_ns_ = now_ns + context_.settings.idle_interval_ns;
   const LoadReport report = gossip_.make_report(context_.find_report_window());
   for (Proposal& proposal : proposals) {
     pending_shards_.push_back(proposal.importer);
@@ -67,7 +59,7 @@ void OfferRound::finish_round(Nanoseconds now_ns) {
   for (const ShardId shard : std::exchange(pending_shards_, {})) {
     context_.loads.record_timeout(shard, now_ns);
   }
-  if (context_.is_paused) admitting_shards_.clear();
+  if (context_.is_paused()) admitting_shards_.clear();
   if (!admitting_shards_.empty())
     policy_.start_exports(std::exchange(admitting_shards_, {}), now_ns);
 }

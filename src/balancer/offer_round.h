@@ -26,13 +26,13 @@ class ExportPolicy {
   // Whether a round also queries the peers that get no offer.
   virtual bool needs_current_loads() const { return false; }
   // Whether make_proposals may be called.
-  bool is_survey_due(Nanoseconds now_ns) const { return now_ns >= next_survey_ns_; }
+  bool is_evaluation_due(Nanoseconds now_ns) const { return now_ns >= next_evaluation_ns_; }
 
  protected:
-  void schedule_survey(Nanoseconds time_ns) { next_survey_ns_ = time_ns; }
+  void schedule_evaluation(Nanoseconds time_ns) { next_evaluation_ns_ = time_ns; }
 
  private:
-  Nanoseconds next_survey_ns_ = 0;
+  Nanoseconds next_evaluation_ns_ = 0;
 };
 
 // Runs the rounds of one policy, one at a time. A reply also shows that the importer is serving, so

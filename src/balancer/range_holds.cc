@@ -2,13 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
-#include <span>
-
 namespace canopy {
 namespace {
 
-// The handoffs of one migration extend one hold if it is among this many most recent ones.
-constexpr size_t kExtensibleHoldCount = 64;
+// Outlasts the interval at which a running `canopy subtree move` renews its hold.
+constexpr Nanoseconds kOverloadedOperatorHoldNs = 50 * kMillisecond;
 
 }  // namespace
 
@@ -22,6 +20,11 @@ RangeSet::RangeSet(std::vector<KeyRange> ranges) {
       ranges_.back().end = std::move(range.end);
     }
   }
+}
+
+void RangeSet::add_range(KeyRange range) {
+  ranges_.push_back(std::move(range));
+  *this = RangeSet(std::move(ranges_));
 }
 
 std::vector<KeyRange>::const_iterator RangeSet::find_first_ending_after(
@@ -51,7 +54,8 @@ void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds 
                   [&](const Hold& hold) { return !is_binding(hold, Urgency::kMerge, now_ns); });
     next_expiry_ns_ = now_ns + settings_.idle_interval_ns;
   }
-  for (Hold& hold : std::span(holds_).last(std::min(holds_.size(), kExtensibleHoldCount))) {
+  for (size_t index = holds_.size(); index-- > 0;) {  // The handoffs of a migration share a hold.
+    Hold& hold = holds_[index];
     if (hold.reason == reason && hold.range.begin <= range.begin && range.begin <= hold.range.end) {
       hold.range.end = std::max(hold.range.end, range.end);
       hold.started_ns = now_ns;
@@ -64,8 +68,8 @@ void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds 
 bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_ns) const {
   const Nanoseconds age_ns = now_ns - hold.started_ns;
   if (hold.reason == MoveReason::kOperator) {
-    return age_ns < (urgency == Urgency::kOverload ? settings_.overloaded_operator_hold_ns
-                                                   : settings_.operator_hold_ns);
+    return age_ns <
+           (urgency == Urgency::kOverload ? kOverloadedOperatorHoldNs : settings_.operator_hold_ns);
   }
   const bool is_hot = is_hot_move(hold.reason);
   if (urgency == Urgency::kMerge)

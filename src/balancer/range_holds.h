@@ -22,6 +22,7 @@ class RangeSet {
  public:
   explicit RangeSet(std::vector<KeyRange> ranges);
 
+  void add_range(KeyRange range);
   // The parts of `range` that are not in this set, in order.
   std::vector<KeyRange> subtract_from(KeyRange range) const;
   bool overlaps_range(const KeyRange& range) const;

@@ -53,7 +53,7 @@ bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& ran
 }  // namespace
 
 std::vector<Proposal> SizePolicy::make_proposals(Nanoseconds now_ns) {
-  schedule_survey(now_ns + context_.settings.survey_interval_ns);
+  schedule_evaluation(now_ns + context_.settings.evaluation_interval_ns);
   if (!context_.host.get_exports().empty() || !find_oversized_range(now_ns)) return {};
 
   std::vector<ShardId> peers = context_.loads.list_available_peers(now_ns);

@@ -1,4 +1,4 @@
-// canopy subtree list | owner | move | pin | unpin | history | cancel | seal | unseal | sealed.
+// The commands of `canopy subtree`.
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
@@ -15,6 +15,7 @@ struct SubtreeArguments {
   std::string path;
   std::optional<ShardId> shard;
   size_t move_count = 50;
+  uint32_t depth = 0;
   bool is_json = false;
 };
 
@@ -26,11 +27,20 @@ void print_result(ClientSession& session, const SubtreeArguments& arguments, Rep
                          : fmt::format("{}: {}", format_name(arguments.path), summary));
 }
 
-void run_owner(ClientSession& session, const SubtreeArguments& arguments) {
-  const SubtreeOwners owners = find_subtree_owners(session.get_client(), arguments.path);
+void print_owners(ClientSession& session, const SubtreeArguments& arguments,
+                  const SubtreeOwners& owners) {
   print_result(session, arguments, {{"servers", owners.servers}, {"shards", owners.shards}},
                fmt::format("servers {} (shards {})", fmt::join(owners.servers, ", "),
                            fmt::join(owners.shards, ", ")));
+}
+
+void run_owner(ClientSession& session, const SubtreeArguments& arguments) {
+  print_owners(session, arguments, find_subtree_owners(session.get_client(), arguments.path));
+}
+
+void run_spread(ClientSession& session, const SubtreeArguments& arguments) {
+  print_owners(session, arguments,
+               spread_subtree(session.get_client(), arguments.path, arguments.depth));
 }
 
 void print_move(ClientSession& session, const SubtreeArguments& arguments, const SubtreeMove& move,
@@ -193,6 +203,13 @@ void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options
   commands.add_report("list", "List the owned ranges, the moves in flight and the pins", run_list);
   CLI::App* owner = commands.add_report("owner", "Show who owns a directory's contents", run_owner);
   CLI::App* move = commands.add_report("move", "Move a subtree and wait for completion", run_move);
+  CLI::App* spread = commands.add_report(
+      "spread", "Divide a directory among the servers before a burst", run_spread);
+  spread
+      ->add_option("--depth", arguments.depth,
+                   "Levels from PATH down to the directories that get new entries")
+      ->check(CLI::Range(0, 32).description(""))
+      ->capture_default_str();
   CLI::App* pin = commands.add_report("pin", "Stop the balancer from moving a subtree", run_pin);
   CLI::App* unpin = commands.add_report("unpin", "Remove a pin", run_unpin);
   CLI::App* cancel =
@@ -209,7 +226,7 @@ void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options
                                                 run_seal_command<run_unseal>);
   CLI::App* sealed = client_commands.add_report(
       "sealed", "List the sealed trees at or below a directory", run_seal_command<run_sealed>);
-  for (CLI::App* command : {owner, move, pin, unpin, cancel, seal, unseal, sealed}) {
+  for (CLI::App* command : {owner, move, spread, pin, unpin, cancel, seal, unseal, sealed}) {
     command->add_option("PATH", arguments.path, "A directory")
         ->check(check_absolute_path)
         ->required();

@@ -6,7 +6,7 @@ namespace canopy {
 namespace {
 
 // Each importer may have one handoff in flight even if that exceeds its part of the window.
-constexpr size_t kMaxImporterCount = 32;
+constexpr size_t kMaxImporterCount = 64;
 // About 50 ms of the event loop, during which requests get a tenth of it.
 constexpr uint64_t kMaxPriorityHandoffCount = 96;
 // A long export fills its window with a standing queue at the importer.

@@ -20,11 +20,13 @@ enum class MoveReason : uint8_t {
   kSize = 2,
   kMerge = 3,
   kCapacity = 4,
-  kBurst = 5
+  kBurst = 5,
+  kSpread = 6  // In advance of a burst.
 };
 
 inline bool is_hot_move(MoveReason reason) {
-  return reason == MoveReason::kHeat || reason == MoveReason::kBurst;
+  return reason == MoveReason::kHeat || reason == MoveReason::kBurst ||
+         reason == MoveReason::kSpread;
 }
 
 // A range that the balancer of the shard holding this record does not export.
@@ -84,6 +86,14 @@ struct MoveRange {
 };
 CANOPY_EXTENSIBLE_FIELDS(MoveRange, range, importer, move_id)
 
+// Starts to divide what the shard owns of a directory among its peers, for new entries `depth`
+// levels below it. Returns what MoveRange does.
+struct SpreadDirectory {
+  std::string placement;
+  uint32_t depth = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(SpreadDirectory, placement, depth)
+
 // Stops the exports of keys in `range`. Returns a ShardStatus whose exports are the stopped ones.
 struct CancelMoves {
   KeyRange range;
@@ -128,15 +138,17 @@ struct DumpOwnedRecords {
 };
 CANOPY_EXTENSIBLE_FIELDS(DumpOwnedRecords, query)
 
-using AdminRequest = NumberedVariant<
-    Alternative<0, GetShardStatus>, Alternative<1, MoveRange>, Alternative<2, SetPin>,
-    Alternative<3, DumpRecords>, Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
-    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>, Alternative<8, RestoreRecords>,
-    Alternative<9, CancelMoves>, Alternative<10, GetExportHistory>,
-    Alternative<11, GetShardActivity>, Alternative<12, GetBlockedRequests>,
-    Alternative<13, SetBalancerPaused>, Alternative<14, EvictClient>,
-    Alternative<15, DumpOwnedRecords>, Alternative<20, RestoreRecordsPart>,
-    Alternative<21, EraseRestoredRecords>, Alternative<30, RepairShard>>;
+using AdminRequest =
+    NumberedVariant<Alternative<0, GetShardStatus>, Alternative<1, MoveRange>,
+                    Alternative<2, SetPin>, Alternative<3, DumpRecords>,
+                    Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
+                    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>,
+                    Alternative<8, RestoreRecords>, Alternative<9, CancelMoves>,
+                    Alternative<10, GetExportHistory>, Alternative<11, GetShardActivity>,
+                    Alternative<12, GetBlockedRequests>, Alternative<13, SetBalancerPaused>,
+                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>,
+                    Alternative<17, SpreadDirectory>, Alternative<20, RestoreRecordsPart>,
+                    Alternative<21, EraseRestoredRecords>, Alternative<30, RepairShard>>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.

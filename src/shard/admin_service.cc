@@ -73,6 +73,18 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
   return describe_range(request.range);
 }
 
+AdminReply AdminService::execute_request(const SpreadDirectory& request) {
+  if (request.placement.size() > kMaxPlacementSize ||
+      get_placement(request.placement) != request.placement) {
+    return AdminError{false, fmt::format("invalid placement {}", format_key(request.placement))};
+  }
+  if (!balancer_.is_active()) {
+    return AdminError{false, "the balancer is paused or disabled, so it knows no importers"};
+  }
+  balancer_.spread_directory(request.placement, request.depth);
+  return describe_range(get_prefix_range(request.placement));
+}
+
 AdminReply AdminService::execute_request(const SetPin& request) {
   const KeyRange& range = request.pin.range;
   if (!is_valid_range(range)) return make_range_error(range);
@@ -156,8 +168,10 @@ AdminReply AdminService::execute_request(const GetBlockedRequests& /*request*/) 
 }
 
 AdminReply AdminService::execute_request(const SetBalancerPaused& request) {
-  controls_.set_balancer_paused(request.is_paused);
-  balancer_.set_paused(request.is_paused);
+  if (request.is_paused != controls_.is_balancer_paused()) {
+    controls_.set_pause_version(controls_.get_pause_version() + 1);
+    balancer_.set_pause_version(controls_.get_pause_version());
+  }
   return describe_counters();
 }
 

@@ -30,6 +30,7 @@ class AdminService {
 
   AdminReply execute_request(const GetShardStatus& request) const;
   AdminReply execute_request(const MoveRange& request);
+  AdminReply execute_request(const SpreadDirectory& request);
   AdminReply execute_request(const SetPin& request);
   AdminReply execute_request(const DumpRecords& request) const;
   AdminReply execute_request(const DumpOwnedRecords& request) const;

@@ -38,7 +38,7 @@ class Shard::Components : public BalancerHost {
       : settings_(settings),
         transport_(context),
         balancer_(transport_.context, balancer_settings, *this) {
-    balancer_.set_paused(controls_.is_balancer_paused());
+    balancer_.set_pause_version(controls_.get_pause_version());
   }
 
   void handle_client_request(const ClientRoute& route, const Peer& sender,
@@ -166,6 +166,7 @@ class Shard::Components : public BalancerHost {
     // The importer could be a new shard, which the restore has not fenced.
     if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
   }
+  void store_pause_version(uint64_t version) override { controls_.set_pause_version(version); }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
     transport_.messenger.send_without_commit(shard, BalancerEnvelope{payload});
   }
@@ -227,23 +228,38 @@ class Shard::Components : public BalancerHost {
     // The request has entered at a shard that was added after the eviction.
     if (controls_.is_evicted(execution.get_route().client.index)) return {kClientEvicted};
     const Status status = namespace_.execute_request(request, execution, response);
-    if (status.error != kBlocked) record_linked_inodes(execution);
+    if (status.error != kBlocked) record_result(execution, status, response);
     placement_announcer_.record_run(execution, status);
     return status;
   }
 
-  // After a split, an inode that is reached through a link elsewhere gets an access of its own.
-  // Counting it beforehand lets the first split separate hot inodes from each other.
-  void record_linked_inodes(Execution& execution) {
+  // A write that fails, or whose anchor is mispredicted, would not profit from a move of its
+  // anchor.
+  void record_result(Execution& execution, Status status, const Response& response) {
+    const std::string_view linked_inode = find_linked_inode(execution);
+    // After a split, the inode gets an access of its own. Counting it beforehand lets the first
+    // split separate hot inodes from each other.
+    if (!linked_inode.empty()) balancer_.record_access(linked_inode);
+    const ClientRequest& message = execution.get_client_request();
+    const Operation operation = message.request.operation;
+    if (!status.is_ok() || !is_mutation(operation) || execution.get_placement_hint()) return;
+    balancer_.record_write(
+        {message.anchor, message.follows_idle_period, linked_inode,
+         operation == Operation::kMkdir ? get_handle_placement(response.handle) : ""});
+  }
+
+  // The key of a local inode that the operation has reached through a link in another slot, if any.
+  static std::string_view find_linked_inode(Execution& execution) {
     const std::span<const Access> accesses = execution.get_accesses();
-    if (accesses.empty() || accesses.front().is_locked) return;
+    if (accesses.empty() || accesses.front().is_locked) return {};
     for (const Access& access : accesses.subspan(1)) {
       if (access.was_present && !access.is_locked &&
           get_record_table(access.key) == Table::kInode &&
           !access.key.starts_with(round_down_to_boundary(accesses.front().key))) {
-        balancer_.record_linked_inode(access.key);
+        return access.key;
       }
     }
+    return {};
   }
 
   void handle_peer_messages(ShardId sender, std::string_view messages) {

@@ -14,13 +14,13 @@ ShardControls::ShardControls(ShardContext& context) : context_(context) {
   for (const uint64_t client : load_evictions()) evicted_.insert(client);
 }
 
-bool ShardControls::is_balancer_paused() const {
-  const auto is_paused = context_.get_state().find_value(Table::kAdministration, kPausedKey);
-  return is_paused && decode<bool>(*is_paused);
+uint64_t ShardControls::get_pause_version() const {
+  const auto version = context_.get_state().find_value(Table::kAdministration, kPausedKey);
+  return version ? decode<uint64_t>(*version) : 0;  // Format 1 has a bool, encoded like 0 and 1.
 }
 
-void ShardControls::set_balancer_paused(bool is_paused) {
-  context_.store.put_record(Table::kAdministration, kPausedKey, encode(is_paused));
+void ShardControls::set_pause_version(uint64_t version) {
+  context_.store.put_record(Table::kAdministration, kPausedKey, encode(version));
 }
 
 void ShardControls::evict_client(uint64_t client) {

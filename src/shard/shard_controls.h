@@ -13,8 +13,10 @@ class ShardControls {
 
   explicit ShardControls(ShardContext& context);
 
-  bool is_balancer_paused() const;
-  void set_balancer_paused(bool is_paused);
+  // See Balancer::set_pause_version.
+  uint64_t get_pause_version() const;
+  void set_pause_version(uint64_t version);
+  bool is_balancer_paused() const { return get_pause_version() % 2 == 1; }
   void evict_client(uint64_t client);
   // On the critical path.
   bool is_evicted(uint64_t client) const { return !evicted_.empty() && evicted_.contains(client); }

@@ -100,8 +100,7 @@ void TaskDispatcher::run_ready_work() {
 
 void TaskDispatcher::record_access(std::string_view key, const ClientRequest& request) {
   balancer_.record_access(key);
-  if (request.follows_idle_period)
-    balancer_.record_client_arrival(key, is_mutation(request.request.operation));
+  if (request.follows_idle_period) balancer_.record_client_arrival();
 }
 
 void TaskDispatcher::handle_message(const KeyedMessage& message) {

@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kServerCount = 8;
 constexpr uint32_t kDirectoryCount = 64;
 constexpr uint32_t kLogicalClientCount = 200;
-constexpr BalancerSettings kWithoutBurstPolicy{.onset_write_count = UINT32_MAX};
+constexpr BalancerSettings kWithoutBurstPolicy{.burst_write_count = UINT32_MAX};
 
 // The requests of one task, which run one after another.
 using MakeTask = std::function<std::vector<Request>(const std::string& root, uint64_t index)>;
@@ -110,8 +110,8 @@ class BalancerTest : public testing::Test {
   uint64_t finished_task_count = 0;
 };
 
-// This server needs 13 ms for the accesses of one burst window, and the next survey is 16 ms later.
-TEST_F(BalancerTest, SlowServerSplitsANewDirectoryInItsFirstSurvey) {
+// This server needs 13 ms for the accesses of one short window; it evaluates again 16 ms later.
+TEST_F(BalancerTest, SlowServerSplitsANewDirectoryInItsFirstEvaluation) {
   start_cluster(kWithoutBurstPolicy, /*message_ns=*/25 * kMicrosecond);
   cluster->require_success(make_mkdir("/job"));
   run_tasks(make_flat_task, "/job", 200, 1000);  // Fills each client's location cache.
@@ -155,7 +155,7 @@ TEST_F(BalancerTest, RenamesInsideDirectoriesStayLocalAfterSplit) {
 }
 
 TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
-  start_cluster({.small_directory_record_count = 1});
+  start_cluster({.small_record_count = 1});
   create_tree("/job");
   create_tree("/genome");
   const auto make_task = [](const std::string& root, uint64_t index) {

@@ -1,6 +1,7 @@
 // The split of a directory at the first writes of a burst, and the hints that precede its commit.
 #include <gmock/gmock.h>
 
+#include "client/admin/subtree.h"
 #include "simulation/scripted_cluster.h"
 
 namespace canopy::simulation {
@@ -42,6 +43,25 @@ class BurstSplitTest : public testing::Test, public SimulatedCluster {
 
   std::vector<ShardId> fetch_subtree_owners(const std::string& path) {
     return fetch_owners(fetch_subtree_range(path));
+  }
+
+  SubtreeOwners spread_directory(const std::string& path, uint32_t depth = 0) {
+    BlockingClient client = get_client().make_blocking_client();
+    return spread_subtree(client, path, depth);
+  }
+
+  void run_burst(const std::string& directory) {
+    start_requests(
+        200, [&](uint32_t index) { return make_create(fmt::format("{}/f{}", directory, index)); });
+    wait_for_requests();
+  }
+
+  // Returns the number of owners of a directory that is created after a pause.
+  size_t create_job(const std::string& path) {
+    run_for(2 * kSecond);
+    require_success(make_mkdir(path));
+    run_for(100 * kMillisecond);
+    return fetch_subtree_owners(path).size();
   }
 
   uint32_t outstanding_count = 0;
@@ -131,6 +151,87 @@ TEST_F(BurstSplitTest, OverridesAnOperatorsMove) {
   start_requests(200, make_flat_create);
   wait_for_requests();
   EXPECT_EQ(fetch_subtree_owners("/job").size(), kImporterCount);
+}
+
+TEST_F(BurstSplitTest, FailedWritesAreNoBurst) {
+  for (uint32_t index = 0; index < 200; ++index) {
+    get_client().submit_request(
+        make_create(fmt::format("/absent/f{}", index)), [](const Response&) {}, index);
+    run_for(20 * kMicrosecond);
+  }
+  run_for(100 * kMillisecond);
+  EXPECT_EQ(get_trace_point_count("migration.started"), 0);
+}
+
+TEST_F(BurstSplitTest, ExportsNothingToAShardWithoutAMajority) {
+  constexpr ShardId kShard = 5;
+  for (const ServerId server : {kShard, kShard + 1}) crash_server(server);
+  run_for(2 * kSecond);
+  run_burst("/job");
+  EXPECT_EQ(get_trace_point_count("balancer.split_by_burst"), 1);
+  for (const ServerId server : {kShard, kShard + 1}) restart_server(server);
+  EXPECT_THAT(fetch_subtree_owners("/job"), testing::Not(testing::Contains(kShard)));
+}
+
+TEST_F(BurstSplitTest, SpreadsTheNextJobsOfAProjectInAdvance) {
+  for (const char* path : {"/other", "/project", "/project/job0"})
+    require_success(make_mkdir(path));
+  run_burst("/project/job0");
+  EXPECT_EQ(create_job("/other/job"), 1);
+  for (int index = 1; index <= 8; ++index) {
+    EXPECT_EQ(create_job(fmt::format("/project/job{}", index)), kImporterCount) << index;
+  }
+  run_burst("/project/job8");
+  EXPECT_EQ(get_trace_point_count("balancer.split_by_burst"), 1);
+  EXPECT_EQ(create_job("/project/job9"), 1);  // The forecast is used up.
+}
+
+TEST_F(BurstSplitTest, SpreadsNoTaskDirectoryInAdvance) {
+  require_success(make_mkdir("/job/first"));
+  run_burst("/job/first");
+  for (int index = 0; index < 40; ++index) {
+    require_success(make_mkdir(fmt::format("/job/task{}", index)));
+    run_for(50 * kMillisecond);
+  }
+  EXPECT_EQ(get_trace_point_count("balancer.spread_by_forecast"), 0);
+}
+
+TEST_F(BurstSplitTest, SpreadCommandLeavesNothingToSplitAndIsIdempotent) {
+  EXPECT_EQ(spread_directory("/job").shards.size(), kImporterCount);
+  const uint64_t export_count = get_trace_point_count("migration.started");
+  run_for(kSecond);
+  EXPECT_EQ(spread_directory("/job").shards.size(), kImporterCount);
+  run_burst("/job");
+  EXPECT_EQ(get_trace_point_count("migration.started"), export_count);
+}
+
+TEST_F(BurstSplitTest, SpreadCommandDividesTheDirectoryAtItsDepth) {
+  require_success(make_mkdir("/job/output"));
+  spread_directory("/job", /*depth=*/1);
+  EXPECT_EQ(fetch_subtree_owners("/job/output").size(), kImporterCount);
+}
+
+TEST_F(BurstSplitTest, SpreadCommandNamesAPinOrAPause) {
+  const auto throws_text = [](const char* text) {
+    return testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(text));
+  };
+  get_client().execute_admin_request(0, SetPin{{fetch_subtree_range("/job"), "/job"}, true});
+  EXPECT_THAT([&] { spread_directory("/job"); }, throws_text("pinned"));
+  require_success(make_mkdir("/other"));
+  get_client().make_blocking_client().call_all_shards(SetBalancerPaused{true});
+  EXPECT_THAT([&] { spread_directory("/other"); }, throws_text("paused"));
+}
+
+TEST_F(BurstSplitTest, PauseAndResumptionReachTheShardsThatMissedTheCommand) {
+  for (const bool is_paused : {true, false, true}) {
+    get_client().execute_admin_request(3, SetBalancerPaused{is_paused});
+    run_for(2 * kSecond);
+    for (ShardId shard = 0; shard < kServerCount; ++shard) {
+      EXPECT_EQ(fetch_shard_status(shard).is_balancer_paused, is_paused) << "shard=" << shard;
+    }
+  }
+  run_burst("/job");
+  EXPECT_THAT(fetch_subtree_owners("/job"), testing::ElementsAre(0));
 }
 
 TEST_F(BurstSplitTest, RespectsAPin) {

@@ -35,7 +35,8 @@ std::string format_range(const KeyRange& range, const RangePath& location) {
 }
 
 const char* get_reason_name(MoveReason reason) {
-  return get_enumerator_name(reason, {"operator", "heat", "size", "merge", "capacity", "burst"});
+  return get_enumerator_name(reason,
+                             {"operator", "heat", "size", "merge", "capacity", "burst", "spread"});
 }
 
 ReportJson make_move_json(const Move& move) {

@@ -153,6 +153,38 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   return {ranges.size(), std::move(skipped_pins)};
 }
 
+SubtreeOwners spread_subtree(BlockingClient& client, const std::string& path, uint32_t depth) {
+  const std::string placement = find_directory_placement(client, path);
+  for (const auto& [begin, pin] : fetch_pins(client)) {
+    if (!pin.range.contains(placement)) continue;
+    throw std::runtime_error(fmt::format("the directory is pinned, as a part of {:?}", pin.path));
+  }
+  const KeyRange range = get_prefix_range(placement);
+  const auto count_pending_records = [&](const std::vector<ShardStatus>& statuses) {
+    std::optional<uint64_t> record_count;  // Handed off by the exports in progress, if any.
+    for (const ShardStatus& status : statuses) {
+      for (const Export& migration : status.exports) {
+        if (!migration.range.overlaps_range(range)) continue;
+        record_count = record_count.value_or(0) + migration.record_count;
+      }
+    }
+    return record_count;
+  };
+  auto record_count =
+      count_pending_records(client.call_all_shards(SpreadDirectory{placement, depth}));
+  const Nanoseconds start_ns = client.get_monotonic_ns();
+  for (Nanoseconds progress_ns = start_ns; record_count;) {
+    if (client.get_monotonic_ns() - progress_ns > BlockingClient::kProgressTimeoutNs) {
+      throw UnavailableError("the moves make no progress; run `canopy status`");
+    }
+    client.wait_poll_interval(start_ns);
+    const auto polled_count = count_pending_records(client.call_all_shards(GetShardStatus{}));
+    if (std::exchange(record_count, polled_count) != polled_count)
+      progress_ns = client.get_monotonic_ns();
+  }
+  return find_subtree_owners(client, path);
+}
+
 SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
                         std::optional<ShardId> importer) {
   if (importer) check_shard_exists(client, *importer);

@@ -25,6 +25,11 @@ struct SubtreeMove {
 // of `path` or of an ancestor does not prevent the move, and then applies at the importer.
 SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardId importer);
 
+// Divides the subtree among the least loaded shards, for new entries `depth` levels below `path`,
+// and tells the clients. Returns its owners afterwards. Pinned subtrees below `path` stay, as do
+// those renamed into it. Throws std::runtime_error if `path` itself is pinned.
+SubtreeOwners spread_subtree(BlockingClient& client, const std::string& path, uint32_t depth);
+
 // Stops the balancer from moving any part of the subtree, and moves it to `importer` if given.
 SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
                         std::optional<ShardId> importer);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "balancer/cut_point.h"
-#include "balancer/directory_atoms.h"
+#include "balancer/indivisible_directories.h"
 #include "balancer/range_division.h"
 #include "balancer/range_holds.h"
 #include "unit/balancer/test_keys.h"
@@ -55,7 +55,7 @@ TEST(CutPointTest, CutIsValidBoundaryBetweenAnyTwoSlots) {
   }
 }
 
-TEST(DirectoryAtomsTest, DominantSmallDirectoryIsIndivisibleOnlyIfItIsListed) {
+TEST(IndivisibleDirectoriesTest, DominantSmallDirectoryIsIndivisibleOnlyIfItIsListed) {
   for (const bool is_listed : {false, true}) {
     std::vector<std::string> slots(100);
     for (size_t index = 0; index < slots.size(); ++index)
@@ -99,8 +99,7 @@ class HotRangesTest : public testing::Test {
     const HotRangeLimits limits{.sample_count = sample_count,
                                 .segment_sample_count = 20,
                                 .max_slot_sample_count = 100,
-                                .cheap_record_count = 100,
-                                .max_segment_record_count = 1'000'000};
+                                .small_record_count = 100};
     return select_hot_ranges({{get_prefix_range(""), samples}}, limits, state);
   }
 
@@ -139,7 +138,7 @@ TEST_F(HotRangesTest, SelectsNoColdSegmentInsteadOfAnImmovableSlot) {
   EXPECT_EQ(ranges[0].range, make_subtree_range("/job"));
 }
 
-TEST_F(HotRangesTest, DivisionUsesEveryImporterDespiteHotSlots) {
+TEST_F(HotRangesTest, DivisionSeparatesHotSlots) {
   add_accesses("/job", 120);
   for (const char* path : {"/a", "/b", "/c"}) add_slot_accesses(path, 90);
   std::vector<ImporterShare> shares;
@@ -148,7 +147,7 @@ TEST_F(HotRangesTest, DivisionUsesEveryImporterDespiteHotSlots) {
   for (const PlannedExport& planned : divide_ranges(select_ranges(390), shares)) {
     sample_counts[planned.importer] += planned.sample_count;
   }
-  EXPECT_EQ(sample_counts.size(), shares.size());
+  EXPECT_GE(sample_counts.size(), 6);
   for (const auto& [importer, sample_count] : sample_counts) EXPECT_LE(sample_count, 110);
 }
 

@@ -26,6 +26,12 @@ Traffic make_flat_burst(double rate, uint64_t name_count = UINT64_MAX) {
   return {rate, [=](uint64_t value) { return fmt::format("/home0/job/f{}", value % name_count); }};
 }
 
+Traffic make_tree_walk(const std::string& subtree) {
+  Traffic traffic = make_task_burst(kCapacity, subtree);
+  traffic.kind = TrafficKind::kPipelined;
+  return traffic;
+}
+
 uint64_t get_max_served_count(const ModelCluster::Statistics& statistics) {
   return *absl::c_max_element(statistics.served_counts);
 }
@@ -89,12 +95,6 @@ TEST_P(HeatPolicyTest, SpreadsBurstWithoutDividingTasks) {
   }
 }
 
-TEST_P(HeatPolicyTest, SplitsWidelyIfTheNetworkMayLimitTheMeasuredRate) {
-  start_cluster(2000, 32);
-  run_for(60, {make_task_burst(25'000)});
-  EXPECT_GT(list_job_owners().size(), BalancerSettings().max_importer_count + 1);
-}
-
 TEST_P(HeatPolicyTest, FormerImporterSplitsALaterBurstOfItsEarlierRate) {
   start_cluster(6000, 4);
   run_for(700, {make_task_burst(40'000)});
@@ -118,6 +118,19 @@ TEST_P(HeatPolicyTest, SplitsFlatDirectoryAboveTheSizeLimit) {
     cluster->create_entry(fmt::format("/home0/job/old{}", index));
   EXPECT_LE(run_for(500, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 300 * kMillisecond);
   EXPECT_LE(run_for(500, {make_flat_burst(3 * kCapacity)}).max_latency_ns, 10 * kMillisecond);
+}
+
+TEST_P(HeatPolicyTest, DividesALargeDirectoryOnlyWhileItIsInUse) {
+  start_cluster(6000);
+  for (int index = 0; index < 10'000; ++index)
+    cluster->create_entry(fmt::format("/home0/job/old{}", index));
+  Traffic creates = make_flat_burst(100);
+  creates.kind = TrafficKind::kDistinctWriters;
+  EXPECT_EQ(run_for(1000, {creates}).started_exports.size(), 0);
+  creates.rate = 2000;
+  run_for(1000, {creates});
+  EXPECT_THAT(list_job_owners().size(), testing::AllOf(testing::Ge(4), testing::Le(6)));
+  EXPECT_EQ(run_for(1000, {creates}).started_exports.size(), 0);
 }
 
 TEST_P(HeatPolicyTest, SpreadsSlowBurstInSmallIdleCluster) {
@@ -187,32 +200,31 @@ TEST_P(HeatPolicyTest, PulsingBurstStaysSpread) {
   EXPECT_LE(moved_record_count, 30'000);  // Of 80,000 created.
 }
 
-TEST_P(HeatPolicyTest, StopsFollowingTreeWalkAndStillSplitsBurst) {
+TEST_P(HeatPolicyTest, IgnoresTreeWalkAndStillSplitsPipelinedBurst) {
   start_cluster(1000, 8);
   const auto walk_subtrees = [&](int first_index, int end_index) {
     size_t export_count = 0;
     for (int index = first_index; index < end_index; ++index) {
       const std::string subtree = fmt::format("/home{}/walk{}", index % 8, index);
       export_count += absl::c_count_if(
-          run_for(30, {make_task_burst(kCapacity, subtree)}).started_exports,
+          run_for(30, {make_tree_walk(subtree)}).started_exports,
           [](const Export& migration) { return migration.reason == MoveReason::kHeat; });
     }
     return export_count;
   };
-  walk_subtrees(0, 16);
-  EXPECT_LE(walk_subtrees(16, 100), 7);  // One split, for 84 subtrees.
-  EXPECT_LE(run_for(500, {make_task_burst(3 * kCapacity)}).max_latency_ns, 300 * kMillisecond);
+  EXPECT_EQ(walk_subtrees(0, 100), 0);
+  Traffic burst = make_task_burst(3 * kCapacity);
+  burst.kind = TrafficKind::kPipelined;
+  EXPECT_LE(run_for(500, {burst}).max_latency_ns, 300 * kMillisecond);
   EXPECT_GE(list_job_owners().size(), 6);
 }
 
 TEST_P(HeatPolicyTest, TreeWalkDoesNotDelayBurstOfDistinctClients) {
   start_cluster(1000, 8);
   for (int index = 0; index < 32; ++index) {
-    run_for(30, {make_task_burst(kCapacity, fmt::format("/home{}/walk{}", index % 8, index))});
+    run_for(30, {make_tree_walk(fmt::format("/home{}/walk{}", index % 8, index))});
   }
-  Traffic burst = make_task_burst(3 * kCapacity);
-  burst.has_distinct_clients = true;
-  run_for(30, {burst});
+  run_for(30, {make_task_burst(3 * kCapacity)});
   EXPECT_GE(list_job_owners().size(), 4);
 }
 
@@ -244,7 +256,7 @@ TEST_P(HeatPolicyTest, ExportsNothingToUnresponsiveShard) {
 
 TEST_P(HeatPolicyTest, SplitsAlthoughRepliesQueueLongerThanTheOfferTimeout) {
   start_cluster(3000);
-  cluster->set_message_delay(0, 2 * settings.offer_timeout_ns);
+  cluster->set_message_delay(0, 2 * settings.report_window_ns);
   run_for(300, {make_task_burst(3 * kCapacity)});
   EXPECT_GE(list_job_owners().size(), 4);
 }

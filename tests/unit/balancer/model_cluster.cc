@@ -18,7 +18,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
   struct Request {
     std::string key;
     Nanoseconds arrival_ns = 0;
-    bool is_client_arrival = false;
+    TrafficKind kind = TrafficKind::kPipelined;
   };
   struct Message {
     ShardId sender = 0;
@@ -97,7 +97,11 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
       return;
     }
     balancer.record_access(request.key);
-    if (request.is_client_arrival) balancer.record_client_arrival(request.key, /*is_write=*/true);
+    if (request.kind != TrafficKind::kPipelined) balancer.record_client_arrival();
+    if (request.kind == TrafficKind::kDistinctWriters) {
+      balancer.record_write(
+          {round_down_to_boundary(request.key), /*is_from_distinct_client=*/true});
+    }
     state.put_record(Table::kEntry, request.key, "value");
     Statistics& statistics = cluster.statistics_;
     ++statistics.served_counts[context.shard];
@@ -145,6 +149,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
 ModelCluster::ModelCluster(uint32_t shard_count, uint64_t seed, const BalancerSettings& settings)
     : random_(seed), servers_(shard_count) {
   for (ShardId shard = 0; shard < shard_count; ++shard) {
+    cluster_map_.servers.push_back({.is_up = true});
     cluster_map_.shards.push_back(
         {1, shard, {shard, (shard + 1) % shard_count, (shard + 2) % shard_count}});
     shards_.push_back(std::make_unique<ModelShard>(*this, shard, settings));
@@ -190,7 +195,7 @@ ModelCluster::Statistics ModelCluster::run_traffic(Nanoseconds duration_ns,
       for (int count = std::poisson_distribution(source.rate * kStepNs / kSecond)(random_);
            count > 0; --count) {
         const std::string key = make_test_key(source.make_path(random_()));
-        find_owner(key).requests.push_back({key, now_ns_, source.has_distinct_clients});
+        find_owner(key).requests.push_back({key, now_ns_, source.kind});
       }
     }
   }

@@ -13,11 +13,14 @@
 
 namespace canopy {
 
+// Only distinct writers are a burst for SpreadPolicy.
+enum class TrafficKind : uint8_t { kDistinctReaders, kDistinctWriters, kPipelined };
+
 // Poisson arrivals. Each request creates its entry if that is absent.
 struct Traffic {
   double rate = 0;
   std::function<std::string(uint64_t random_value)> make_path;
-  bool has_distinct_clients = false;
+  TrafficKind kind = TrafficKind::kDistinctReaders;
 };
 
 // A server takes kCapacity requests per second, and migration takes up to half of its time. All

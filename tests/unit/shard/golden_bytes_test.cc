@@ -84,7 +84,9 @@ TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("0101", SizeOffer{.record_count = 1});
   expect_bytes("020161", MergeOffer{.boundary = "a"});
   expect_bytes("050100020000", OfferRequest{.round_id = 1, .offer = {}});
-  expect_bytes("03010103", OfferReply{.round_id = 1, .is_admitted = true, .sweep_filter_ns = 3});
+  expect_bytes("06000000000006", LoadReport{.pause_version = 6});
+  expect_bytes("020101", OfferReply{.round_id = 1, .is_admitted = true});
+  expect_bytes("03016102", BurstForecast{.parent = "a", .job_count = 2});
   expect_bytes("06030000000000", BalancerMessage{.load = {}, .body = {}});
 }
 
@@ -178,6 +180,8 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                        .imported_record_count = 10});
   expect_bytes("0400000203", MoveRange{.range = {}, .importer = 2, .move_id = 3});
   expect_bytes("020000", CancelMoves{.range = {}});
+  expect_bytes("03016102", SpreadDirectory{.placement = "a", .depth = 2});
+  expect_bytes("0111", list_numbers<AdminRequest, SpreadDirectory>());
   expect_bytes("0101", SetBalancerPaused{.is_paused = true});
   expect_bytes("0101", EvictClient{.client = 1});
   expect_bytes("050300000001", SetPin{.pin = {}, .is_pinned = true});
@@ -699,9 +703,8 @@ TEST(GoldenBytesTest, Enumerators) {
 
 TEST(GoldenBytesTest, Alternatives) {
   expect_bytes("03000102", list_numbers<Offer, HeatOffer, SizeOffer, MergeOffer>());
-  expect_bytes(
-      "0400010203",
-      list_numbers<BalancerMessage::Body, std::monostate, OfferRequest, OfferReply, LoadQuery>());
+  expect_bytes("050001020304", list_numbers<BalancerMessage::Body, std::monostate, OfferRequest,
+                                            OfferReply, LoadQuery, BurstForecast>());
   expect_bytes("020001", list_numbers<ControlFrame, Hello, CloseNotice>());
   expect_bytes("13000102030405060708090a0b0c0d0e0f14151e",
                list_numbers<AdminRequest, GetShardStatus, MoveRange, SetPin, DumpRecords,

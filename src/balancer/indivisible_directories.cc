@@ -1,4 +1,4 @@
-#include "balancer/directory_atoms.h"
+#include "balancer/indivisible_directories.h"
 
 #include <algorithm>
 #include <vector>
@@ -23,7 +23,7 @@ bool is_listed_often(std::string_view placement, SampleSpan samples) {
 }
 
 bool is_indivisible(std::string_view placement, const KeyRange& range, SampleSpan samples,
-                    const AtomLimits& limits, const StateStore& state) {
+                    const IndivisibleLimits& limits, const StateStore& state) {
   return samples.size() <= limits.max_sample_count ||
          ((samples.size() <= limits.max_small_sample_count ||
            is_listed_often(placement, samples)) &&
@@ -33,7 +33,7 @@ bool is_indivisible(std::string_view placement, const KeyRange& range, SampleSpa
 
 }  // namespace
 
-void collapse_directories(std::span<std::string_view> samples, const AtomLimits& limits,
+void collapse_directories(std::span<std::string_view> samples, const IndivisibleLimits& limits,
                           const StateStore& state) {
   const std::vector<std::string_view> slots(samples.begin(), samples.end());
   for (size_t index = 0; index < slots.size(); ++index) {

@@ -1,0 +1,249 @@
+#include "balancer/spread_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include <cmath>
+
+#include "balancer/cut_point.h"
+#include "balancer/directory_division.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+// A burst's writes, and the accesses to its directory, are at least this share of the shard's
+// accesses. The writes in the backlog after a stall or a failover are not: most traffic is reads.
+constexpr double kMinBurstShare = 1.0 / 3;
+// The share of a burst's directory has risen at least by this factor.
+constexpr double kMinShareIncrease = 4;
+// An inode that this share of a burst's writes link to gets an importer of its own.
+constexpr double kMinInodeShare = 1.0 / 12;
+// The fraction of the peers that import. The rest are the busiest and slowest.
+constexpr double kImporterFraction = 0.75;
+// The directories that one burst causes to be spread in advance, which bounds the cost of an error.
+constexpr uint32_t kForecastJobCount = 8;
+// An active directory is divided into pieces of this many times `small_record_count`.
+constexpr uint64_t kDirectoryPieceFactor = 2;
+
+}  // namespace
+
+void SpreadPolicy::record_write(const WriteAccess& write) {
+  ++window_.write_count;
+  if (!write.new_directory.empty() && !projects_.empty()) {
+    record_new_directory(get_placement(write.slot), write.new_directory);
+  }
+  if (!write.is_from_distinct_client) return;
+  window_.slots.emplace_back(write.slot);
+  if (!write.linked_inode.empty()) {
+    window_.inode_slots.emplace_back(round_down_to_boundary(write.linked_inode));
+  }
+}
+
+void SpreadPolicy::finish_turn(Nanoseconds now_ns) {
+  const BalancerSettings& settings = context_.settings;
+  for (const auto& [placement, forecast] : std::exchange(new_jobs_, {})) {
+    if (context_.is_paused()) break;
+    mark_trace_point("balancer.spread_by_forecast");
+    spread_directory(placement, /*depth=*/0, now_ns);
+    send_forecast(forecast, now_ns);
+  }
+  if (window_.slots.size() >=
+      std::max<size_t>(settings.burst_write_count, 2 * window_.evaluated_count)) {
+    window_.evaluated_count = window_.slots.size();
+    if (!context_.is_paused()) spread_burst(now_ns);
+  }
+  if (now_ns < window_.end_ns) return;
+  if (now_ns >= next_size_check_ns_ && !window_.slots.empty() && !context_.is_paused()) {
+    next_size_check_ns_ = now_ns + settings.evaluation_interval_ns;
+    split_large_directory(window_.slots.back(), now_ns);
+  }
+  if (unsent_forecast_ && now_ns >= forecast_ns_) {
+    send_forecast(*std::exchange(unsent_forecast_, std::nullopt), now_ns);
+  }
+  window_ = {now_ns + settings.short_window_ns / 2, context_.sampler.get_access_count()};
+}
+
+void SpreadPolicy::spread_burst(Nanoseconds now_ns) {
+  const uint64_t access_count = context_.sampler.get_access_count() - window_.first_access;
+  if (window_.write_count < kMinBurstShare * access_count) return;
+  std::vector<std::string_view> slots(window_.slots.begin(), window_.slots.end());
+  absl::c_sort(slots);
+  const auto placement = find_burst_directory(slots);
+  if (!placement) return;
+  const KeyRange range = get_prefix_range(*placement);
+  // An importer runs the requests that waited for its handoff all at once.
+  if (context_.holds.has_recent_import(range, now_ns)) return;
+  std::vector<size_t> depths;  // Of the directories that are written to.
+  const auto placements = list_enclosing_placements(*placement);
+  for (const std::string_view slot : find_samples(slots, range.begin, range.end)) {
+    depths.push_back(list_enclosing_placements(slot).size() - placements.size());
+  }
+  absl::c_sort(depths);
+  if (spread_pieces(*placement, depths[depths.size() / 2], list_hot_inodes(), MoveReason::kBurst,
+                    now_ns) &&
+      placements.size() > 1) {
+    // The forecast costs a packet per shard, so it waits until the burst has left.
+    unsent_forecast_ = {std::string(placements[placements.size() - 2]), kForecastJobCount};
+    forecast_ns_ = now_ns + context_.settings.long_window_ns;
+  }
+}
+
+std::optional<std::string_view> SpreadPolicy::find_burst_directory(SampleSpan slots) const {
+  // The deepest directory with two thirds of the writes.
+  const size_t majority_count = (2 * slots.size() + 2) / 3;
+  std::string_view placement;
+  for (size_t index = 0; index + majority_count <= slots.size(); ++index) {
+    const std::string_view common =
+        find_common_placement(slots[index], slots[index + majority_count - 1]);
+    if (common.size() > placement.size()) placement = common;
+  }
+  const KeyRange range = get_prefix_range(placement);
+  const AccessSampler& sampler = context_.sampler;
+  const double share = sampler.compute_share(range, window_.first_access);
+  if (share < kMinBurstShare) return std::nullopt;
+
+  // An idle shard counts as one with BalancerSettings::min_hot_rate in other directories.
+  const BalancerSettings& settings = context_.settings;
+  const uint64_t earlier_access =
+      std::min(window_.first_access, context_.find_long_window().begin.access_count);
+  const double earlier_count = window_.first_access - earlier_access;
+  const double earlier_share =
+      earlier_count * sampler.compute_share(range, earlier_access, window_.first_access) /
+      std::max(earlier_count, settings.min_hot_rate * settings.long_window_ns / kSecond);
+  if (share < kMinShareIncrease * earlier_share) return std::nullopt;
+  return placement;
+}
+
+std::vector<KeyRange> SpreadPolicy::list_hot_inodes() const {
+  std::map<std::string_view, size_t> counts;
+  for (const std::string& slot : window_.inode_slots) ++counts[slot];
+  std::vector<KeyRange> ranges;
+  for (const auto& [slot, count] : counts) {
+    if (count >= kMinInodeShare * window_.slots.size()) ranges.push_back(get_prefix_range(slot));
+  }
+  return ranges;
+}
+
+// A burst has to move the entries among which its new names fall, so they move beforehand.
+void SpreadPolicy::split_large_directory(std::string_view slot, Nanoseconds now_ns) {
+  const std::string_view placement = get_placement(slot);
+  const RangeRowView row = context_.host.get_range_map().find_row(slot);
+  if (row.ownership.shard != context_.shard) return;
+  KeyRange range = get_prefix_range(placement);
+  if (range.begin < row.begin) range.begin = row.begin;
+  if (row.end < range.end) range.end = row.end;
+  const uint64_t piece_count = context_.count_records(range) /
+                               (kDirectoryPieceFactor * context_.settings.small_record_count);
+  if (piece_count < 2) return;
+  // The pieces of a directory with less traffic would be cold, and be merged again.
+  const LoadWindow window = context_.find_long_window();
+  if (window.get_access_rate() * context_.sampler.compute_share(range, window.begin.access_count) <
+      context_.settings.min_hot_rate) {
+    return;
+  }
+  const std::vector<ShardId> importers = choose_importers(now_ns);
+  const std::vector<KeyRange> pieces =
+      divide_entries(context_.state, placement, range, piece_count, importers.size());
+  if (pieces.size() < 2) return;
+  mark_trace_point("balancer.split_large_directory");
+  // Each owner of a part of the directory would otherwise choose the same few importers.
+  std::vector<ShardId> rotated = importers;
+  std::rotate(rotated.begin(),
+              rotated.begin() + find_first_slot(placement, range.begin) * rotated.size() /
+                                    kSlotCount % rotated.size(),
+              rotated.end());
+  export_pieces(std::span(pieces).subspan(1), rotated, MoveReason::kHeat, Urgency::kImbalance,
+                now_ns);
+}
+
+void SpreadPolicy::handle_forecast(const BurstForecast& forecast, Nanoseconds now_ns) {
+  projects_.erase(forecast.parent);
+  if (forecast.job_count == 0) return;
+  if (projects_.size() >= context_.settings.small_record_count) {
+    projects_.erase(absl::c_min_element(projects_, [](const auto& left, const auto& right) {
+      return left.second.last_event_ns < right.second.last_event_ns;
+    }));
+  }
+  projects_[forecast.parent] = {forecast.job_count, now_ns};
+}
+
+void SpreadPolicy::record_new_directory(std::string_view parent, std::string_view placement) {
+  const auto project = projects_.find(parent);
+  if (project == projects_.end()) return;
+  const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
+  // Directories that are created in quick succession belong to tasks, not to jobs.
+  if (now_ns - std::exchange(project->second.last_event_ns, now_ns) >=
+      context_.settings.long_window_ns) {
+    new_jobs_.emplace_back(placement, BurstForecast{project->first, project->second.job_count - 1});
+  }
+}
+
+void SpreadPolicy::send_forecast(const BurstForecast& forecast, Nanoseconds now_ns) {
+  handle_forecast(forecast, now_ns);
+  const LoadReport report = gossip_.make_report(context_.find_report_window());
+  for (ShardId shard = 0; shard < context_.loads.get_shard_count(); ++shard) {
+    if (shard != context_.shard) gossip_.send_message(shard, {report, forecast});
+  }
+}
+
+std::vector<ShardId> SpreadPolicy::choose_importers(Nanoseconds now_ns) const {
+  const LoadTable& loads = context_.loads;
+  std::vector<ShardId> importers = loads.list_available_peers(now_ns);
+  std::erase_if(importers, [&](ShardId peer) { return !loads.may_import(peer); });
+  const double mean_rate = loads.compute_mean_rate();
+  const auto get_cost = [&](ShardId peer) {
+    const LoadReport& report = loads.get_report(peer);
+    return (report.process_rate + mean_rate + 1) * (report.commit_latency_us + 1);
+  };
+  absl::c_stable_sort(
+      importers, [&](ShardId left, ShardId right) { return get_cost(left) < get_cost(right); });
+  importers.resize(std::ceil(importers.size() * kImporterFraction));
+  return importers;
+}
+
+bool SpreadPolicy::spread_pieces(std::string_view placement, size_t depth,
+                                 std::vector<KeyRange> pieces, MoveReason reason,
+                                 Nanoseconds now_ns) {
+  const std::vector<ShardId> importers = choose_importers(now_ns);
+  if (importers.empty()) return false;
+  pieces.resize(std::min(pieces.size(), importers.size() * 2 / 3));
+  const std::vector<KeyRange> division =
+      divide_directory(context_.state, placement, depth, importers.size() - pieces.size());
+  const auto owned_count = static_cast<size_t>(
+      absl::c_count_if(division, [&](const KeyRange& piece) { return owns_part_of(piece); }));
+  // A part of the size of one piece overlaps at most two.
+  if (owned_count <= 2 && owned_count < division.size()) return false;
+  absl::c_copy(division, std::back_inserter(pieces));
+  // A push costs every server a packet per subscriber, so not each of many owners may cause one.
+  const bool is_main_owner = 2 * owned_count > division.size();
+  const size_t export_count = context_.host.get_exports().size();
+  export_pieces(pieces, importers,
+                is_main_owner || reason == MoveReason::kSpread ? reason : MoveReason::kHeat,
+                Urgency::kOverload, now_ns);
+  if (context_.host.get_exports().size() == export_count) return false;
+  if (reason == MoveReason::kBurst) mark_trace_point("balancer.split_by_burst");
+  return is_main_owner;
+}
+
+// A piece that overlaps an earlier one loses the common keys.
+void SpreadPolicy::export_pieces(std::span<const KeyRange> pieces,
+                                 std::span<const ShardId> importers, MoveReason reason,
+                                 Urgency urgency, Nanoseconds now_ns) {
+  RangeSet blocked = context_.holds.collect_blocked_ranges(urgency, now_ns);
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    for (const KeyRange& part : blocked.subtract_from(pieces[index])) {
+      if (owns_part_of(part)) context_.host.start_export(part, importers[index], reason);
+    }
+    blocked.add_range(pieces[index]);
+  }
+}
+
+bool SpreadPolicy::owns_part_of(const KeyRange& range) const {
+  bool is_owned = false;
+  context_.host.get_range_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
+    return !(is_owned = row.ownership.shard == context_.shard);
+  });
+  return is_owned;
+}
+
+}  // namespace canopy

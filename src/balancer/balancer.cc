@@ -46,8 +46,8 @@ struct Balancer::State {
 
   LoadReport make_current_report(Nanoseconds now_ns) {
     // A shorter window shows load that began too recently for the report window.
-    const LoadWindow burst = context.meter.find_window(context.settings.short_window_ns,
-                                                       context.settings.burst_access_count / 4);
+    const LoadWindow burst = context.meter.find_window(
+        context.settings.short_window_ns, context.settings.short_window_access_count / 4);
     const LoadWindow recent = context.find_report_window();
     const LoadWindow& window = burst.get_access_rate() > recent.get_access_rate() ? burst : recent;
     return reservations.add_reserved_load(gossip.make_report(window), now_ns);

@@ -24,7 +24,7 @@ struct BalancerContext {
     return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused();
   }
   LoadWindow find_short_window() const {
-    return meter.find_window(settings.short_window_ns, settings.burst_access_count);
+    return meter.find_window(settings.short_window_ns, settings.short_window_access_count);
   }
   LoadWindow find_long_window() const { return meter.find_window(settings.long_window_ns); }
   LoadWindow find_report_window() const { return meter.find_window(settings.report_window_ns); }

@@ -20,7 +20,7 @@ struct BalancerSettings {
   uint32_t sample_stride = 2;  // Mean number of accesses per key sample.
   // The short window is the shortest one with at least this duration and this many accesses.
   Nanoseconds short_window_ns = 8 * kMillisecond;
-  uint32_t burst_access_count = 512;
+  uint32_t short_window_access_count = 512;
   // For the rates in load reports. Offers and reservations last as long.
   Nanoseconds report_window_ns = 100 * kMillisecond;
   // For sustained rates. A hot import stays until it has been measured for this long.
@@ -45,7 +45,6 @@ struct BalancerSettings {
   uint32_t merge_row_count = 32;             // A shard with at most this many rows merges none.
 
   // How long a range stays after the event that brought it here.
-  Nanoseconds import_hold_ns = 500 * kMillisecond;
   Nanoseconds merge_hold_ns = 60 * kSecond;
   Nanoseconds operator_hold_ns = 300 * kSecond;
 };

@@ -73,8 +73,8 @@ bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_n
   }
   const bool is_hot = is_hot_move(hold.reason);
   if (urgency == Urgency::kMerge)
-    return age_ns < (is_hot ? settings_.merge_hold_ns : settings_.import_hold_ns);
-  return urgency == Urgency::kImbalance && is_hot && age_ns < settings_.import_hold_ns;
+    return age_ns < (is_hot ? settings_.merge_hold_ns : settings_.long_window_ns);
+  return urgency == Urgency::kImbalance && is_hot && age_ns < settings_.long_window_ns;
 }
 
 bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) const {

@@ -40,7 +40,7 @@ class RangeHolds {
       : settings_(settings), state_(state), host_(host) {}
 
   void add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns);
-  // Whether a part of `range` has arrived by heat within BalancerSettings::import_hold_ns.
+  // Whether a part of `range` has arrived by heat within BalancerSettings::long_window_ns.
   bool has_recent_import(const KeyRange& range, Nanoseconds now_ns) const;
   // The keys that are pinned, being exported, or held against `urgency`.
   RangeSet collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const;

@@ -55,6 +55,22 @@ TEST_F(AdminCommandsTest, MoveChangesOwnerAndNoAttribute) {
   EXPECT_EQ(check_canopy(stat_command), attributes);
 }
 
+using SpreadCommandTest = ClusterTest;
+
+TEST_F(SpreadCommandTest, DividesADirectoryAndRefusesWhilePaused) {
+  start_cluster(3);
+  check_canopy({"fs", "mkdir", "/job"});
+  // A shard exports only to peers that it knows to be up, and the command is idempotent.
+  ASSERT_TRUE(wait_until([&] {
+    const json report = json::parse(check_canopy({"subtree", "spread", "/job", "--json"}));
+    return report.at("shards").size() > 1;
+  }));
+  EXPECT_THAT(check_canopy({"subtree", "history"}), HasSubstr("spread"));
+  EXPECT_THAT(run_canopy({"subtree", "spread", "/absent"}), fails_with(1, "/absent: No such file"));
+  check_canopy({"balancer", "pause"});
+  EXPECT_THAT(run_canopy({"subtree", "spread", "/job"}).errors, HasSubstr("paused"));
+}
+
 TEST_F(AdminCommandsTest, MoveFollowsRenamedDirectories) {
   check_canopy(
       {"fs", "mkdir", "-p", "/tree/out/back/1", "/tree/out/2", "/in/3", "/nested/4", "/foreign/5"});

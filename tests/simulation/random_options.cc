@@ -42,10 +42,12 @@ void vary_shard_settings(SettingRandomizer& randomizer, ShardSettings& shard) {
 void vary_balancer_settings(SettingRandomizer& randomizer, BalancerSettings& balancer) {
   VARY_SETTING(balancer.is_enabled, false, true);
   balancer.sample_stride = 1;
-  balancer.burst_access_count = 16;
+  balancer.short_window_access_count = 16;
   VARY_SETTING(balancer.min_hot_rate, 20, 100);
+  VARY_SETTING(balancer.burst_write_count, 2, 4);
+  VARY_SETTING(balancer.small_record_count, 1, 4);
   VARY_SETTING(balancer.hot_ratio, 1.2);
-  VARY_SETTING(balancer.import_hold_ns, 10 * kMillisecond);
+  VARY_SETTING(balancer.long_window_ns, 10 * kMillisecond);
   VARY_SETTING(balancer.operator_hold_ns, kMillisecond, 100 * kMillisecond);
   VARY_SETTING(balancer.max_range_record_count, 8, 32);
   VARY_SETTING(balancer.merge_row_count, 1);

@@ -30,6 +30,9 @@ class Fault:
     seconds: float = 0  # Until the restart or the resumption; 0 for never.
     server: int = 0
     owner_of: str = ""  # Instead of `server`: this directory's owner, a second before the fault.
+    # With a period, a pause takes only this share of each period, until `seconds` have passed.
+    period_seconds: float = 0
+    paused_share: float = 0.8
 
 
 @dataclass(frozen=True)

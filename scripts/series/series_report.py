@@ -27,6 +27,7 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
     quiet = report["between_bursts"] or run
     first_part = machines[server_machine_count]["replay"]
     costs = first_part.get("servers", {})
+    events = machines[-1]["failovers"]
     packet_count = sum(machine.get("packet_count", 0) for machine in machines)
     return {
         "onset": worst.get("onset_p999_ms"),
@@ -43,7 +44,9 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
         "packets": packet_count / run["operations"] or None,
         "cpu_us": costs.get("cpu_us_per_op"),
         "before_cpu_us": first_part.get("before_bursts", {}).get("cpu_us_per_op"),
-        "failovers": len(machines[-1]["failovers"]),
+        "failovers": sum(": failover from server " in line for line in events),
+        "false_failovers": sum(": false failover" in line for line in events),
+        "slow_servers": sum(": slow, because" in line for line in events),
         "errors": run["wrong_results"] + run["unknown_results"],
         "tree_differences": report.get("final_tree", {}).get("differences"),
     }

@@ -25,6 +25,7 @@ HEALTH_TIMEOUT_SECONDS = 60
 SAMPLE_LEAD_SECONDS = 0.25  # Before the end of a run, while the client processes still exist.
 # `bench replay` has written its history before it exits with one of these.
 REPLAY_EXIT_CODES = (0, 4, 5)
+FAILOVER_EVENTS = ("failover", "planned handover", ": slow, ", "no longer slow")
 
 
 @dataclass(frozen=True)
@@ -203,6 +204,8 @@ class SeriesRun:
         self.sleep_until(fault.at_seconds)
         seconds = (get_wall_us() - self.start_us) / 1e6
         self.figures["fault"] = f"{fault.action} of server {server} at {seconds:.3f} s"
+        if fault.action == "pause" and fault.period_seconds > 0:
+            return self.pause_repeatedly(self.processes[name], fault)
         if fault.action == "kill":
             self.stop_process(name)
         else:
@@ -214,16 +217,23 @@ class SeriesRun:
             else:
                 self.processes[name].send_signal(signal.SIGCONT)
 
+    def pause_repeatedly(self, process: subprocess.Popen[bytes], fault: Fault) -> None:
+        for index in range(round(fault.seconds / fault.period_seconds)):
+            process.send_signal(signal.SIGSTOP)
+            self.sleep_until(fault.at_seconds + (index + fault.paused_share) * fault.period_seconds)
+            process.send_signal(signal.SIGCONT)
+            self.sleep_until(fault.at_seconds + (index + 1) * fault.period_seconds)
+
     def record_connections(self) -> None:
         if self.is_client and self.run.is_traced:
             for process_id, flows in list_child_connections(self.processes["replay"].pid).items():
                 self.connections.setdefault(process_id, set()).update(flows)
 
     def read_failovers(self) -> set[str]:
-        """Those that the controllers on this machine have logged."""
+        """The changes of primaries, and their causes, that this machine's controllers logged."""
         logs = self.directories.scratch.glob("controller-*.log")
         lines = (line for log in logs for line in log.read_text(errors="replace").splitlines())
-        return {line for line in lines if ": failover from server " in line}
+        return {line for line in lines if any(event in line for event in FAILOVER_EVENTS)}
 
     def measure_replay(self, duration_seconds: float) -> None:
         offset_us = self.group.measure_clock_offset_us()

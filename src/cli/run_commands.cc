@@ -80,6 +80,7 @@ ControllerSettings make_controller_settings(const ControllerConfiguration& confi
   settings.cluster_id = cluster_id;
   settings.replacement_delay_ns =
       configuration.replacement_delay_ns.value_or(settings.replacement_delay_ns);
+  settings.is_failover_adaptive = configuration.is_failover_adaptive;
   settings.log_event = log_event;
   return settings;
 }

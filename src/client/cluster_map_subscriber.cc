@@ -10,6 +10,7 @@ namespace {
 constexpr Nanoseconds kAnswerTimeoutNs = 100 * kMillisecond;
 // After this long, the sources are suspected to be partitioned from the controllers.
 constexpr Nanoseconds kRotationIntervalNs = kSecond;
+constexpr Nanoseconds kSecondSourceDelayNs = 500 * kMillisecond;
 constexpr size_t kServersBeforeControllers = 3;
 
 void validate_map(const ClusterMap& map) {
@@ -88,7 +89,9 @@ void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
 }
 
 void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now_ns) {
-  if (duration_ns < kStallThresholdNs || map_.version == 0) return;
+  if (map_.version == 0) return;
+  if (duration_ns < kStallThresholdNs && now_ns - last_subscription_ns_ < kSecondSourceDelayNs)
+    return;
   required_source_count_ = std::min<size_t>(2, candidates_.size());
   if (std::min(duration_ns, now_ns - last_subscription_ns_) >= kRotationIntervalNs) {
     subscribe_to_next_candidate(now_ns);

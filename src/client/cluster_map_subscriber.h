@@ -11,8 +11,8 @@
 namespace canopy {
 
 // Subscribes to one source, normally a server, so that a short-lived process needs one connection
-// and no controller. Adds a second source once a request stalls, because a silent source cannot
-// report its own failover.
+// and no controller. Adds a second source once a request stalls or the process stays in use,
+// because a silent source cannot report its own failover.
 class ClusterMapSubscriber {
  public:
   // A request without a reply for this long is stalled.

@@ -248,8 +248,18 @@ class Controller::Components {
           clock_.get_monotonic_ns() + std::ssize(map_.servers) * kResendIntervalPerServerNs;
       send_to_server(server, make_map_update(map_, report.map_version));
     }
+    if (const std::optional<Nanoseconds> delay_ns = monitor_.record_load(server, report))
+      count_false_failover(server, *delay_ns);
     needs_plan_ |= report.map_version > map_.version;
     needs_plan_ |= monitor_.record_report(server, std::move(report));
+  }
+
+  void count_false_failover(ServerId server, Nanoseconds delay_ns) {
+    ++status_.false_failover_count;
+    if (!is_active()) return;
+    mark_trace_point("controller.detect_false_failover");
+    settings_.log_event(fmt::format("server {}: false failover; it answered {} ms later", server,
+                                    delay_ns / kMillisecond));
   }
 
   void refuse_claim(ServerId server, const ServerReport& report, IdClaim claim) {
@@ -438,6 +448,7 @@ class Controller::Components {
     const uint64_t previous_version = map_.version;
     ClusterMap next = current.revision == 0 ? ClusterMap{} : decode_stored_map(current.value);
     record_primary_changes(next);
+    monitor_.record_map(map_, next);
     if (previous_version == 0) {
       monitor_.forget_committed_positions();  // They may be those of a cluster that was erased.
       commit_record_deadline_ns_ = clock_.get_monotonic_ns() + settings_.commit_record_interval_ns;

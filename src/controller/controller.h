@@ -33,6 +33,10 @@ struct ControllerSettings {
   // each epoch is recorded at once.
   Nanoseconds commit_record_interval_ns = 60 * kSecond;
   Nanoseconds retry_interval_ns = 100 * kMillisecond;  // After an etcd error.
+  // Allows failovers before the servers' `failure_timeout_ns`, and marks servers as slow.
+  bool is_failover_adaptive = true;
+  // A slow server gets its shards back after this long without a fault. Doubles with each relapse.
+  Nanoseconds slow_backoff_ns = 30 * kSecond;
 
   EventLogger log_event = [](std::string_view) {};
 };
@@ -49,6 +53,7 @@ struct PrimaryChange {
 struct ControllerStatus {
   std::string problem;  // Why this controller could not perform a failover, or empty.
   uint64_t failover_count = 0;
+  uint64_t false_failover_count = 0;  // Servers that answered just after a failover from them.
   uint64_t handover_count = 0;
   std::deque<PrimaryChange> primary_changes;  // The most recent ones, newest first.
 };

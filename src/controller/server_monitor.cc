@@ -48,6 +48,7 @@ bool ServerMonitor::record_report(ServerId server, ServerReport report) {
     has_new_epoch |= commit.committed.epoch > position.epoch;
     position = std::max(position, commit.committed);
   }
+  report.load.reset();
   ServerReport& stored = reports_[server];
   // Every server reports each new version; planning for each would be quadratic.
   stored.map_version = report.map_version;
@@ -63,6 +64,7 @@ void ServerMonitor::expire_reports() {
   std::erase_if(reports_, [&](const auto& report) {
     return get_silence_ns(report.first) >= settings_.report_timeout_ns;
   });
+  primary_policy_.assess_servers(reports_, checked_ns_);
   std::erase_if(claim_start_ns_, [&](const auto& claim) {
     return checked_ns_ - claim.second >= 10 * settings_.report_timeout_ns;
   });

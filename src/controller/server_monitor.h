@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "controller/controller.h"
+#include "controller/primary_policy.h"
 #include "replication/control_messages.h"
 #include "replication/detector_clock.h"
 
@@ -27,6 +28,13 @@ class ServerMonitor {
   // Decides whether the sender of `report` may have the id `server`. Call it for each report, and
   // record only those that it grants.
   IdClaim check_claim(ServerId server, const ServerReport& report, const ClusterMap& map);
+  // As in PrimaryPolicy::record_report. Call it before record_report.
+  std::optional<Nanoseconds> record_load(ServerId server, const ServerReport& report) {
+    return primary_policy_.record_report(server, report, detector_clock_.read_ns());
+  }
+  void record_map(const ClusterMap& previous, const ClusterMap& next) {
+    primary_policy_.record_map(previous, next, detector_clock_.read_ns());
+  }
   // Each returns whether the change can affect a plan.
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
@@ -37,6 +45,7 @@ class ServerMonitor {
   void discard_superseded_reports(const ClusterMap& map);
 
   const std::map<ServerId, ServerReport>& get_reports() const { return reports_; }
+  const PrimaryPolicy& get_primary_policy() const { return primary_policy_; }
   // Both return null if the server is not known to be up.
   const ServerReport* find_report(ServerId server) const;
   const ReplicaReport* find_replica(ServerId server, ShardId shard) const;
@@ -62,6 +71,7 @@ class ServerMonitor {
 
   const ControllerSettings& settings_;
   DetectorClock detector_clock_;
+  PrimaryPolicy primary_policy_{settings_};
   Nanoseconds checked_ns_ = 0;  // On the DetectorClock, as is `last_heard_ns_`.
   std::map<ServerId, ServerReport> reports_;
   std::map<ServerId, Nanoseconds> last_heard_ns_;

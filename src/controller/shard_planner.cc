@@ -10,6 +10,9 @@
 namespace canopy {
 namespace {
 
+// A candidate for primary is avoided if its cost is this many times the lowest one.
+constexpr double kMaxCostRatio = 1.2;
+
 template <typename Predicate>
 std::vector<ServerId> filter_servers(std::vector<ServerId> servers, Predicate is_kept) {
   std::erase_if(servers, std::not_fn(is_kept));
@@ -114,14 +117,23 @@ void ShardPlanner::raise_epoch(ShardEntry& entry, ServerId primary) {
 ServerId ShardPlanner::choose_primary(ShardId shard,
                                       const std::vector<ServerId>& candidates) const {
   const ShardEntry& entry = map_.shards[shard];
+  const auto estimate_cost =
+      std::bind_front(&PrimaryPolicy::estimate_cost, &monitor_.get_primary_policy());
+  const double max_cost = kMaxCostRatio * estimate_cost(choose_cheapest(candidates, estimate_cost));
   return choose_cheapest(candidates, [&](ServerId server) {
     const ReplicaReport* found = monitor_.find_replica(server, shard);
     const ReplicaReport replica = found == nullptr ? ReplicaReport{} : *found;
     return std::tuple(!replica.is_eligible, !replica.is_intact,
                       !monitor_.has_capacity(server, CapacityLevel::kFull), !is_active(server),
-                      server != entry.preferred_members.front(), primary_counts_[server],
+                      map_.servers[server].is_slow, server != entry.preferred_members.front(),
+                      primary_counts_[server], estimate_cost(server) > max_cost,
                       ~replica.last.epoch, ~replica.last.index);
   });
+}
+
+bool ShardPlanner::allows_early_failover(ServerId server) const {
+  return failed_server_.value_or(server) == server &&
+         monitor_.get_primary_policy().allows_early_failover(server);
 }
 
 ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
@@ -133,10 +145,13 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   // Replacing the primary helps only if its accusers can seal and commit without it.
   const std::vector<ServerId> accusers = filter_servers(members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    return replica != nullptr && replica->epoch == entry.epoch && replica->suspects_primary &&
-           (replica->is_eligible || entry.members.empty());
+    return replica != nullptr && replica->epoch == entry.epoch &&
+           (replica->is_eligible || entry.members.empty()) &&
+           (replica->suspects_primary ||
+            (replica->is_primary_overdue && allows_early_failover(old_primary)));
   });
   if (accusers.size() >= get_majority(members.size())) {
+    failed_server_ = old_primary;
     raise_epoch(entry, choose_primary(shard, accusers));
     ++entry.failover_count;
     return fmt::format("failover from server {}", old_primary);
@@ -280,7 +295,7 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   ShardEntry& entry = map_.shards[shard];
   const ServerId old_primary = entry.primary;
   const ServerId preferred = entry.preferred_members.front();
-  if (old_primary == preferred && is_active(old_primary)) return std::nullopt;
+  if (old_primary == preferred && accepts_primaries(old_primary)) return std::nullopt;
   // A new epoch would restart that member's snapshot.
   const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
@@ -288,8 +303,10 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   });
   const std::vector<ServerId> candidates =
       filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
-        return find_current_replica(member, shard) != nullptr && is_active(member) &&
-               (member == preferred || !is_active(old_primary) ||
+        return find_current_replica(member, shard) != nullptr &&
+               (is_active(old_primary) ? accepts_primaries(member) : is_active(member)) &&
+               !monitor_.get_primary_policy().is_unresponsive(member) &&
+               (member == preferred || !accepts_primaries(old_primary) ||
                 primary_counts_[member] + 1 < primary_counts_[old_primary]);
       });
   if (is_any_catching_up || candidates.empty()) return std::nullopt;

@@ -26,6 +26,7 @@ class ShardPlanner {
   Decision plan_shard(ShardId shard);
 
  private:
+  bool allows_early_failover(ServerId server) const;
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
   Decision continue_change(ShardId shard, const ReplicaReport& primary);
@@ -36,6 +37,9 @@ class ShardPlanner {
 
   bool is_drained(ServerId server) const { return map_.servers[server].is_drained(); }
   bool is_active(ServerId server) const { return map_.servers[server].mode == ServerMode::kActive; }
+  bool accepts_primaries(ServerId server) const {
+    return is_active(server) && !map_.servers[server].is_slow;
+  }
   // Whether `server` is up, is not drained and has capacity.
   bool accepts_replicas(ServerId server) const;
   // Null unless the replica has seen the shard's latest entry.
@@ -64,6 +68,7 @@ class ShardPlanner {
   std::vector<bool> is_excluded_from_rebalancing_;
   // Active servers that accept replicas, and have at least two fewer than some other server.
   std::vector<ServerId> underloaded_servers_;
+  std::optional<ServerId> failed_server_;  // Of the last failover in this plan.
 };
 
 }  // namespace canopy

@@ -85,7 +85,7 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
 ControllerConfiguration load_controller_configuration(const std::filesystem::path& file) {
   const TomlReader table(
       file, {"id", "controllers", "listen_address", "server_count", "replacement_delay_ms",
-             "metrics_address", "dashboard", "tls", "etcd"});
+             "adaptive_failover", "metrics_address", "dashboard", "tls", "etcd"});
   ControllerConfiguration result;
   result.controllers = table.read_addresses("controllers");
   result.id = table.read_integer("id", 0, result.controllers.size() - 1);
@@ -93,6 +93,8 @@ ControllerConfiguration load_controller_configuration(const std::filesystem::pat
   result.server_count = table.read_integer("server_count", kMinServerCount, kMaxServerCount);
   result.replacement_delay_ns =
       read_duration(table, "replacement_delay_ms", 1000, 86'400'000, kMillisecond);
+  if (table.has_key("adaptive_failover"))
+    result.is_failover_adaptive = table.read_boolean("adaptive_failover");
   result.tls = read_tls_files(table);
   const TomlReader etcd = table.read_table("etcd", {"endpoints", "tls"});
   result.etcd = {etcd.read_addresses("endpoints"), read_tls_files(etcd)};

@@ -73,6 +73,7 @@ struct ControllerConfiguration {
   std::string listen_address;  // Defaults to controllers[id].
   uint32_t server_count = 0;   // Of a new cluster.
   std::optional<Nanoseconds> replacement_delay_ns;
+  bool is_failover_adaptive = true;
   TlsFiles tls;
   EtcdConfiguration etcd;
   std::string metrics_address;  // As in ServerConfiguration.

@@ -28,12 +28,13 @@ struct ServerEntry {
   uint64_t incarnation = 0;      // Random; chosen by the process when it starts.
   uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
   ServerMode mode = ServerMode::kActive;
+  bool is_slow = false;  // Set by a controller. The server hands its shards over to their backups.
 
   bool is_drained() const { return mode == ServerMode::kDrained; }
   bool operator==(const ServerEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version,
-                         mode)
+                         mode, is_slow)
 
 // The addition or replacement of one member of a shard.
 struct MemberChange {

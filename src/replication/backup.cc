@@ -49,6 +49,7 @@ void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) 
   if (server != primary_ || transfer_ns == 0) return;
   last_heard_ns_ =
       std::min(last_heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+  silence_detector_.record_progress();
   needs_reply_ = true;
 }
 
@@ -78,6 +79,7 @@ void Backup::handle_seal_request(const SealRequest& request) {
 
 void Backup::handle_append(const Append& append) {
   record_heartbeat(append.is_stalled);
+  silence_detector_.record_message(append.is_busy);
   if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
   if (append.session != session_) {
     needs_session_start_ = true;
@@ -155,6 +157,19 @@ Nanoseconds Backup::update_suspicion() {
              : process.clock.get_monotonic_ns() + remaining_ns;
 }
 
+Nanoseconds Backup::check_busy_primary() {
+  ProcessContext& process = context_.process;
+  const std::optional<Nanoseconds> remaining_ns = silence_detector_.compute_remaining_ns();
+  const bool is_overdue = remaining_ns && *remaining_ns <= 0;
+  if (std::exchange(is_primary_overdue_, is_overdue) != is_overdue) {
+    if (is_overdue) mark_trace_point("replication.suspect_busy_primary");
+    process.is_report_stale = true;
+  }
+  if (!remaining_ns || is_overdue) return kNoDeadline;
+  return process.clock.get_monotonic_ns() +
+         std::min(*remaining_ns, process.settings.get_busy_heartbeat_interval_ns());
+}
+
 void Backup::send_replies() {
   const ReplicaStore& store = context_.store;
   // Paces the snapshots that would be abandoned at once.
@@ -185,11 +200,12 @@ Nanoseconds Backup::finish_turn() {
   }
   send_replies();
   context_.store.trim_log(trim_index_, context_.get_retained_log_bytes());
-  return std::min(snapshot_deadline_ns, update_suspicion());
+  return std::min({snapshot_deadline_ns, update_suspicion(), check_busy_primary()});
 }
 
 void Backup::fill_report(ReplicaReport& report) const {
   report.suspects_primary = suspects_primary_;
+  report.is_primary_overdue = is_primary_overdue_;
 }
 
 void Backup::fill_status(ReplicaStatus& status) const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/replica_role.h"
+#include "replication/silence_detector.h"
 #include "replication/snapshot_receiver.h"
 
 namespace canopy {
@@ -33,6 +34,7 @@ class Backup : public ReplicaRole {
   // Each returns a deadline, as finish_turn does.
   Nanoseconds advance_snapshot();
   Nanoseconds update_suspicion();
+  Nanoseconds check_busy_primary();
   void send_replies();
 
   ReplicaContext& context_;
@@ -42,6 +44,8 @@ class Backup : public ReplicaRole {
   Nanoseconds last_heard_ns_;  // On the DetectorClock.
   bool is_disconnected_ = false;
   bool suspects_primary_ = false;
+  SilenceDetector silence_detector_{context_.process.settings, context_.process.clock};
+  bool is_primary_overdue_ = false;
 
   ReplicationSessionId session_ = 0;
   uint64_t matched_index_ = 0;  // The log equals the primary's through this entry.

@@ -66,6 +66,8 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
   sent_index_ = std::max(sent_index_, durable_index_);
   is_eligible_ = reply.is_eligible;
   if (is_eligible_) confirmed_round_ = std::max(confirmed_round_, reply.round);
+  if (latency_.is_acknowledged(reply.round, durable_index_))
+    latency_.record_acknowledgement(last_heard_ns_);
 }
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
@@ -79,6 +81,11 @@ void BackupLink::handle_disconnect() { needs_reply_ |= std::exchange(is_connecte
 void BackupLink::run_heartbeat() {
   needs_reply_ = true;
   if (snapshot_ && !is_silent()) snapshot_->retransmit_if_stalled();
+  if (can_confirm() && !is_silent()) {
+    latency_.finish_interval(context_.process.detector_clock.read_ns());
+  } else {
+    latency_ = {};  // A backup that is down or catching up is not slow.
+  }
   if (!can_confirm() || is_silent() || durable_index_ < expected_index_) {
     current_since_ns_.reset();
   } else if (!current_since_ns_) {
@@ -108,15 +115,21 @@ bool BackupLink::is_paced() const {
 }
 
 void BackupLink::send_append(Append append) {
+  ProcessContext& process = context_.process;
+  const Nanoseconds now_ns = process.clock.get_monotonic_ns();
   const bool is_due = has_append();
   append.needs_reply = std::exchange(needs_reply_, false);
-  if (!is_due) return;
+  if (!is_due && now_ns < get_busy_heartbeat_ns(append)) return;
+  busy_heartbeat_ns_ = now_ns + process.settings.get_busy_heartbeat_interval_ns();
+  if (!is_due && context_.is_congested(backup_)) return;
   if (is_streaming()) {
     const uint64_t budget = get_send_budget();
     append.session = session_;
     append.excerpt = context_.store.get_log().make_excerpt(sent_index_, budget);
     sent_index_ = append.excerpt.get_last_index();
-    if (budget > 0) pacer_.record_send(sent_index_, context_.process.clock.get_monotonic_ns());
+    if (budget > 0) pacer_.record_send(sent_index_, now_ns);
+    if (!latency_.is_waiting() && (budget > 0 || append.needs_reply))
+      latency_.record_append(append.round, sent_index_, process.detector_clock.read_ns());
   }
   context_.send_message(backup_, std::move(append));
 }
@@ -129,11 +142,13 @@ Nanoseconds BackupLink::finish_turn(const Append& header) {
   }
   if (context_.process.is_heartbeat_due) run_heartbeat();
   send_append(header);
-  if (get_send_budget() > 0) return is_paced() ? pacer_.get_next_send_ns() : kImmediateDeadline;
-  if (!snapshot_ || !is_connected_) return kNoDeadline;
+  const Nanoseconds deadline_ns = get_busy_heartbeat_ns(header);
+  if (get_send_budget() > 0)
+    return is_paced() ? std::min(deadline_ns, pacer_.get_next_send_ns()) : kImmediateDeadline;
+  if (!snapshot_ || !is_connected_) return deadline_ns;
   const bool has_more_chunks = snapshot_->send_chunks();
   snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
-  return has_more_chunks ? kImmediateDeadline : kNoDeadline;
+  return has_more_chunks ? kImmediateDeadline : deadline_ns;
 }
 
 }  // namespace canopy

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/append_pacer.h"
+#include "replication/latency_meter.h"
 #include "replication/replica_context.h"
 #include "replication/snapshot_sender.h"
 
@@ -29,6 +30,7 @@ class BackupLink {
   // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
   // a snapshot of this size.
   uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
+  std::optional<Nanoseconds> compute_latency_ns() const { return latency_.compute_latency_ns(); }
 
   void handle_session_start(const SessionStart& start);
   void handle_append_reply(const AppendReply& reply);
@@ -51,6 +53,9 @@ class BackupLink {
   uint64_t get_send_budget() const;
   // Whether the unsent entries wait for `pacer_`.
   bool is_paced() const;
+  Nanoseconds get_busy_heartbeat_ns(const Append& header) const {
+    return header.is_busy && is_connected_ ? busy_heartbeat_ns_ : kNoDeadline;
+  }
   void record_reply();
   void end_session();
   void run_heartbeat();
@@ -61,6 +66,8 @@ class BackupLink {
   Nanoseconds last_heard_ns_;  // On the DetectorClock.
   bool is_connected_ = false;
   bool needs_reply_ = true;
+  Nanoseconds busy_heartbeat_ns_ = 0;  // Monotonic. When a busy primary must send again.
+  LatencyMeter latency_;
 
   ReplicationSessionId session_ = 0;
   uint64_t sent_index_ = 0;

@@ -31,12 +31,14 @@ struct ReplicaReport {
   bool is_serving = false;
   std::vector<ServerId> ready_backups;  // Eligible, and have kept up for `handover_delay_ns`.
   std::vector<ServerId> silent_backups;
+  // From a backup: a busy primary has been silent for longer than its link's gaps explain.
+  bool is_primary_overdue = false;
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
-                         silent_backups)
+                         silent_backups, is_primary_overdue)
 
 struct CommitReport {
   ShardId shard = 0;
@@ -45,6 +47,26 @@ struct CommitReport {
   bool operator==(const CommitReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(CommitReport, shard, committed)
+
+// The time from a primary's Append to its acknowledgement, over about a second. For the primary
+// itself, the time until its own disk has synced an entry.
+struct ReplicaLatency {
+  ServerId server = 0;
+  Nanoseconds latency_ns = 0;
+  Nanoseconds min_backup_latency_ns = 0;  // In the same shard.
+
+  bool operator==(const ReplicaLatency&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(ReplicaLatency, server, latency_ns, min_backup_latency_ns)
+
+struct ServerLoad {
+  uint64_t input_rate = 0;    // Client requests and messages of other shards, per second.
+  uint64_t busy_percent = 0;  // Of the event loop.
+  std::vector<ReplicaLatency> replica_latencies;
+
+  bool operator==(const ServerLoad&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(ServerLoad, input_rate, busy_percent, replica_latencies)
 
 // A server's whole state, so any report replaces all earlier ones. Sent to every controller.
 struct ServerReport {
@@ -58,12 +80,13 @@ struct ServerReport {
   CapacityLevel capacity_level = CapacityLevel::kNormal;
   std::vector<CommitReport> commits;      // Of its serving primaries. A change causes no report.
   std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
+  std::optional<ServerLoad> load;         // A change causes no report.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids)
+                         revoked_key_ids, load)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {

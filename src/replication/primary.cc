@@ -10,6 +10,12 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+// Per heartbeat interval. With fewer, an early failover would help hardly any request.
+constexpr uint64_t kMinBusyRoundCount = 4;
+
+}  // namespace
 
 Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
     : context_(context),
@@ -79,6 +85,22 @@ CapacityLevel Primary::get_capacity_level() const {
   };
   return find_quorum_value(own_level == level ? 0 : 1, can_write) == 1 ? CapacityLevel::kFull
                                                                        : level;
+}
+
+void Primary::append_replica_latencies(std::vector<ReplicaLatency>& latencies) const {
+  const size_t first_index = latencies.size();
+  Nanoseconds min_latency_ns = kNoDeadline;
+  for (const auto& [backup, link] : links_) {
+    const std::optional<Nanoseconds> latency_ns = link.compute_latency_ns();
+    if (!latency_ns) continue;
+    latencies.push_back({backup, *latency_ns});
+    min_latency_ns = std::min(min_latency_ns, *latency_ns);
+  }
+  if (const auto latency_ns = disk_latency_.compute_latency_ns();
+      latency_ns && min_latency_ns != kNoDeadline)
+    latencies.push_back({context_.process.server, *latency_ns});
+  for (size_t index = first_index; index < latencies.size(); ++index)
+    latencies[index].min_backup_latency_ns = min_latency_ns;
 }
 
 OutputBarrier Primary::append_turn(Changes changes, bool has_output, ReadReplies read_replies) {
@@ -171,6 +193,17 @@ void Primary::check_health() {
   is_disk_stalled_ = now_ns - disk_progress_ns_ >= context_.process.settings.disk_timeout_ns;
 }
 
+void Primary::measure_disk_latency() {
+  DetectorClock& clock = context_.process.detector_clock;
+  const uint64_t durable_index = context_.store.get_durable_index();
+  const uint64_t last_index = context_.store.get_log().get_last_index();
+  if (disk_latency_.is_acknowledged(0, durable_index))
+    disk_latency_.record_acknowledgement(clock.read_ns());
+  if (!disk_latency_.is_waiting() && last_index > durable_index)
+    disk_latency_.record_append(0, last_index, clock.read_ns());
+  if (context_.process.is_heartbeat_due) disk_latency_.finish_interval(clock.read_ns());
+}
+
 void Primary::request_all_replies() {
   for (auto& [backup, link] : links_) link.request_reply();
 }
@@ -232,6 +265,9 @@ Nanoseconds Primary::finish_turn() {
     begin_serving();
   if (is_serving_) context_.process.is_report_stale |= store.try_become_eligible(marker_index_);
   if (context_.process.is_heartbeat_due || !has_majority_) check_health();
+  if (context_.process.is_heartbeat_due)
+    is_busy_ = round_ - std::exchange(heartbeat_round_, round_) >= kMinBusyRoundCount;
+  measure_disk_latency();
 
   Nanoseconds deadline_ns = held_reads_.release_replies(confirmed_round_);
   deadline_ns = std::min(deadline_ns, request_confirmation());
@@ -240,7 +276,8 @@ Nanoseconds Primary::finish_turn() {
                 .trim_index = trim_log(),
                 .catch_up_index = is_serving_ ? store.get_log().get_last_index() : 0,
                 .round = round_,
-                .is_stalled = !has_majority_ || is_disk_stalled_};
+                .is_stalled = !has_majority_ || is_disk_stalled_,
+                .is_busy = is_busy_};
   for (auto& [backup, link] : links_) {
     header.read_replies =
         &link != relay_link

@@ -41,6 +41,7 @@ class Primary : public ReplicaRole {
   // The highest level of the voters that are not silent, but kExhausted only if no majority of them
   // can write to its log.
   CapacityLevel get_capacity_level() const;
+  void append_replica_latencies(std::vector<ReplicaLatency>& latencies) const;
 
   // Logs the changes that one turn made to the state, if any. Sends `read_replies` once the epoch
   // is confirmed. Requires is_serving().
@@ -68,6 +69,7 @@ class Primary : public ReplicaRole {
   void advance_commit();
   void begin_serving();
   void check_health();
+  void measure_disk_latency();
   void request_all_replies();
   void confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns);
   // Answers at once if the lease allows that.
@@ -107,8 +109,12 @@ class Primary : public ReplicaRole {
   Nanoseconds lease_expiry_ns_ = 0;
   Nanoseconds earlier_lease_expiry_ns_;  // Of the leases of earlier epochs.
 
+  bool is_busy_ = false;
+  uint64_t heartbeat_round_ = 0;  // `round_` at the last heartbeat.
+
   bool has_majority_ = true;
   bool is_disk_stalled_ = false;
+  LatencyMeter disk_latency_;
   uint64_t checked_durable_index_ = 0;
   Nanoseconds disk_progress_ns_;  // On the DetectorClock.
 };

@@ -124,7 +124,8 @@ ReplicaReport Replica::make_report() const {
                        .is_eligible = context_.store.is_eligible(),
                        .is_intact = context_.store.is_intact()};
   if (role_) role_->fill_report(report);
-  if (!role_ || report.suspects_primary) report.last = context_.store.get_log().get_last_position();
+  if (!role_ || report.suspects_primary || report.is_primary_overdue)
+    report.last = context_.store.get_log().get_last_position();
   return report;
 }
 

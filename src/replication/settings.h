@@ -53,6 +53,10 @@ struct ReplicationSettings {
   // them. Fewer take less time than waking a thread does.
   TaskStarter start_apply_task;
   uint64_t min_apply_task_bytes = 8 << 10;
+
+  // See SilenceDetector.
+  Nanoseconds get_min_busy_timeout_ns() const { return failure_timeout_ns / 5; }
+  Nanoseconds get_busy_heartbeat_interval_ns() const { return failure_timeout_ns / 40; }
 };
 
 }  // namespace canopy

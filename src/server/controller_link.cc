@@ -9,7 +9,7 @@ namespace canopy {
 namespace {
 
 bool is_waiting_for_controller(const ReplicaReport& report) {
-  return report.suspects_primary || report.successor ||
+  return report.suspects_primary || report.is_primary_overdue || report.successor ||
          (report.is_marker_durable && !report.is_serving);
 }
 
@@ -106,7 +106,7 @@ void ControllerLink::send_map_update(NodeId peer, uint64_t base_version) {
 
 void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                                  std::vector<CommitReport> commits, CapacityLevel capacity_level,
-                                 bool is_heartbeat_due) {
+                                 ServerLoad load, bool is_heartbeat_due) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const bool is_waiting =
       !has_own_incarnation() || absl::c_any_of(replicas, is_waiting_for_controller);
@@ -128,7 +128,8 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                           .capacity_level = capacity_level,
                           .commits = std::move(commits),
                           .revoked_key_ids = map_.version == 0 ? revocations_.get_key_ids()
-                                                               : std::vector<uint64_t>()});
+                                                               : std::vector<uint64_t>(),
+                          .load = std::move(load)});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

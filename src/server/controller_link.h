@@ -43,7 +43,7 @@ class ControllerLink {
   // Sends a report if it differs from the last one, or if one is due. Call at least once per
   // heartbeat.
   void send_report(std::vector<ReplicaReport> replicas, std::vector<CommitReport> commits,
-                   CapacityLevel capacity_level, bool is_heartbeat_due);
+                   CapacityLevel capacity_level, ServerLoad load, bool is_heartbeat_due);
 
  private:
   bool has_own_incarnation() const;

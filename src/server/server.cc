@@ -9,6 +9,7 @@
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
 #include "server/controller_link.h"
+#include "server/process_load_meter.h"
 #include "server/shard_host.h"
 
 namespace canopy {
@@ -116,6 +117,7 @@ class Server::Components {
     const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
     process_.is_heartbeat_due = now_ns >= heartbeat_deadline_ns_;
     if (process_.is_heartbeat_due) {
+      load_meter_.finish_interval();
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
       connect_to_next_peers();
       if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
@@ -294,6 +296,7 @@ class Server::Components {
   void handle_shard_input(const Peer& sender, MessageType type, Decoder& decoder) {
     const ShardInput input{type, sender, decoder.read<ShardId>(), decoder.get_remainder()};
     if (ShardHost* host = find_host(input.shard)) {
+      if (type != MessageType::kAdminRequest) load_meter_.record_input();
       host->handle_input(input);
     } else {
       refuse_input(input, router_);
@@ -385,15 +388,18 @@ class Server::Components {
     std::vector<ReplicaReport> reports;
     reports.reserve(hosts_.size());
     std::vector<CommitReport> commits;
+    ServerLoad load = load_meter_.get_load();
     for (const auto& [shard, host] : hosts_) {
       reports.push_back(host->get_replica().make_report());
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {
         commits.push_back({shard, primary->get_committed_position()});
+        primary->append_replica_latencies(load.replica_latencies);
       }
     }
     controller_link_.send_report(std::move(reports), std::move(commits),
-                                 process_.capacity.get_level(), process_.is_heartbeat_due);
+                                 process_.capacity.get_level(), std::move(load),
+                                 process_.is_heartbeat_due);
   }
 
   void update_backpressure() {
@@ -419,6 +425,7 @@ class Server::Components {
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
   size_t next_peer_offset_ = 0;
+  ProcessLoadMeter load_meter_{process_.clock};
   bool are_clients_paused_ = false;
 };
 

@@ -73,7 +73,8 @@ std::string ClusterTest::check_canopy(const Arguments& arguments) const {
 
 void ClusterTest::start_cluster(uint32_t server_count, const Arguments& options) const {
   check_canopy(concatenate(
-      {"cluster", "up", get_cluster_directory(), "--servers", std::to_string(server_count)},
+      {"cluster", "up", get_cluster_directory(), "--servers", std::to_string(server_count),
+       "--adaptive-failover", is_failover_adaptive_ ? "on" : "off"},
       options));
 }
 

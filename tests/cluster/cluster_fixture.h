@@ -48,6 +48,8 @@ class ClusterTest : public testing::Test {
   // Returns stdout. Throws, which fails the test, unless the exit code is 0.
   std::string check_canopy(const Arguments& arguments) const;
 
+  // Call before start_cluster. A loaded machine then causes failovers and handovers at any time.
+  void enable_adaptive_failover() { is_failover_adaptive_ = true; }
   void start_cluster(uint32_t server_count, const Arguments& options = {}) const;
   void stop_cluster() const;
   CommandResult run_cluster_start(ServerId server) const;
@@ -65,6 +67,7 @@ class ClusterTest : public testing::Test {
 
  private:
   TemporaryDirectory scratch_;
+  bool is_failover_adaptive_ = false;
 };
 
 }  // namespace canopy

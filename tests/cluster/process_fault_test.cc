@@ -1,4 +1,6 @@
 // Crashes, pauses, replaced disks and control plane outages under load.
+#include <thread>
+
 #include "cluster/fault_fixture.h"
 
 namespace canopy {
@@ -78,6 +80,25 @@ TEST_F(ProcessFaultTest, ServerIsKilledDuringAnEtcdOutage) {
     start_server(server);
     send_signal("etcd", SIGCONT);
   });
+}
+
+using SlowServerTest = ClusterTest;
+
+TEST_F(SlowServerTest, StatusNamesAServerThatPausesRepeatedly) {
+  enable_adaptive_failover();
+  start_cluster(3);
+  const auto is_named = [&] {
+    return run_canopy({"status"}).output.find("server 0 is slow") != std::string::npos;
+  };
+  // Each iteration waits for a failover of shard 0, which owns the root.
+  size_t file_index = 0;
+  EXPECT_TRUE(wait_until([&] {
+    send_signal("server-0", SIGSTOP);
+    check_canopy({"fs", "create", "/" + std::to_string(file_index++)});
+    send_signal("server-0", SIGCONT);
+    std::this_thread::sleep_for(std::chrono::seconds(1));  // A handover needs 500 ms.
+    return is_named();
+  }));
 }
 
 }  // namespace

@@ -47,7 +47,8 @@ def run_cluster() -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(directory)
         try:
-            cluster.run_command("cluster", "up", directory, "--servers", "5", "--balancer", "off")
+            options = ["--servers", "5", "--balancer", "off", "--adaptive-failover", "off"]
+            cluster.run_command("cluster", "up", directory, *options)
             yield cluster
         finally:
             cluster.run_command("cluster", "down", directory)

@@ -33,6 +33,7 @@ void BacklogTimeline::print_interval() {
   };
   std::vector<std::pair<Nanoseconds, ServerId>> backlogs;
   for (ServerId server = 0; server < trace_point_counts_.size(); ++server) {
+    if (cluster_.get_host(make_server_node(server)).is_paused()) continue;
     const size_t input_count =
         absl::c_accumulate(get_network(server).list_input_counts(), size_t{0});
     const Nanoseconds queue_ns =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/server_faults.h"
+
 namespace canopy::simulation {
 namespace {
 
@@ -30,6 +32,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
   const std::initializer_list<FaultKind> kinds = {
       {"fault.crash", &FaultInjector::crash_node, 12},
       {"fault.pause", &FaultInjector::pause_node, 4},
+      {"fault.slow_server", &FaultInjector::slow_down_server, 3},
       {"fault.suspension", &FaultInjector::suspend_node, 2},
       {"fault.clock_rate", &FaultInjector::skew_clock, 2},
       {"fault.isolation", &FaultInjector::isolate_node, 3},
@@ -168,6 +171,13 @@ bool FaultInjector::crash_node(NodeId node) {
 bool FaultInjector::pause_node(NodeId node) {
   cluster_.get_host(node).set_paused(true);
   schedule_repair([this, node] { cluster_.get_host(node).set_paused(false); });
+  return true;
+}
+
+bool FaultInjector::slow_down_server(NodeId node) {
+  if (node.kind != NodeKind::kServer) return false;
+  schedule_repair(
+      inject_server_fault(cluster_, get_server_id(node), random_.draw_element(kSlowServerFaults)));
   return true;
 }
 

@@ -41,6 +41,7 @@ class FaultInjector {
 
   bool crash_node(NodeId node);
   bool pause_node(NodeId node);
+  bool slow_down_server(NodeId node);
   bool suspend_node(NodeId node);
   bool skew_clock(NodeId node);
   bool isolate_node(NodeId node);

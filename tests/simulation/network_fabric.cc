@@ -42,7 +42,8 @@ SocketPointer NetworkFabric::start_connection(SimulatedNetwork& initiator, NodeI
 
 void NetworkFabric::transmit_packet(const SocketPointer& sender, PacketKind kind, std::string bytes,
                                     Nanoseconds extra_delay_ns) {
-  const Nanoseconds delay_ns = draw_delay_ns() + extra_delay_ns;
+  const Nanoseconds delay_ns =
+      draw_delay_ns() + sender->owner->get_extra_delay_ns() + extra_delay_ns;
   if (sender->in_flight.empty()) schedule_delivery(sender, delay_ns);
   sender->in_flight.push_back({kind, std::move(bytes), scheduler_.get_now_ns() + delay_ns});
 }

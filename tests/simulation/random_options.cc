@@ -112,6 +112,7 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
   vary_environment(randomizer, options);
   VARY_SETTING(options.controller.takeover_delay_ns, 100 * kMicrosecond);
   VARY_SETTING(options.controller.replacement_delay_ns, 10 * kMillisecond, 300 * kMillisecond);
+  VARY_SETTING(options.controller.slow_backoff_ns, 100 * kMillisecond, 2 * kSecond);
   options.server.replication.relays_reads = options.seed % 4 != 0;
   description += fmt::format("relays_reads={} ", options.server.replication.relays_reads);
   if (options.seed % 3 == 0) {

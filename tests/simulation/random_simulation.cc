@@ -4,6 +4,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
 #include "simulation/random_workload.h"
+#include "simulation/server_faults.h"
 
 namespace canopy::simulation {
 namespace {
@@ -41,22 +42,31 @@ void break_random_link(SimulatedCluster& cluster, Random& random,
   }
 }
 
-// Every request and move of one more round must finish before the link is repaired.
-void run_round_with_broken_link(SimulatedCluster& cluster, Random& random,
-                                RandomWorkload& workload) {
+// Every request and move of one more round must finish while a link is broken or a server is slow.
+void run_round_with_lasting_fault(SimulatedCluster& cluster, Random& random,
+                                  RandomWorkload& workload) {
   std::vector<ServerId> servers;
   for (ServerId server = 0; server < cluster.get_server_count(); ++server) {
     if (cluster.find_server(server) != nullptr) servers.push_back(server);
   }
   for (const ShardEntry& shard : cluster.get_cluster_map().shards) {
-    if (shard.members.size() < 3) return;  // The link could be that of a majority.
+    if (shard.members.size() < 3) return;  // The fault could affect every majority.
   }
-  const Nanoseconds duration_ns = 200 * kMillisecond;
+  const bool is_server_slow = random.draw_percent(33);
+  // The controllers need over a second to recognize a slow server.
+  const Nanoseconds duration_ns = is_server_slow ? 3 * kSecond : 200 * kMillisecond;
   workload.start_round(duration_ns);
-  cluster.run_for(random.draw_log_uniform(kMillisecond, duration_ns));
-  break_random_link(cluster, random, servers);
-  wait_for_workload(cluster, workload, "while one link was broken");
-  cluster.get_network().heal_partitions();
+  cluster.run_for(random.draw_log_uniform(kMillisecond, 200 * kMillisecond));
+  if (is_server_slow) {
+    const auto repair_fault = inject_server_fault(cluster, random.draw_element(servers),
+                                                  random.draw_element(kSlowServerFaults));
+    wait_for_workload(cluster, workload, "while one server was slow");
+    repair_fault();
+  } else {
+    break_random_link(cluster, random, servers);
+    wait_for_workload(cluster, workload, "while one link was broken");
+    cluster.get_network().heal_partitions();
+  }
   wait_until_quiescent(cluster);
 }
 
@@ -138,7 +148,7 @@ SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
   faults.stop_faults();
   wait_for_workload(cluster, workload, "after the faults stopped");
   wait_until_quiescent(cluster);
-  if (random.draw_percent(30)) run_round_with_broken_link(cluster, random, workload);
+  if (random.draw_percent(45)) run_round_with_lasting_fault(cluster, random, workload);
   check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);
   verify_cluster(cluster);

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/backlog_timeline.h"
+#include "simulation/server_faults.h"
 #include "simulation/simulated_replay.h"
 
 // Read by jemalloc. Huge pages shorten a run, which is bound by TLB and cache misses.
@@ -17,8 +18,11 @@ struct ReplayArguments {
   std::string workload;
   std::string profile_name = "tunneled";
   SimulatedReplayOptions replay;
-  std::optional<int64_t> kill_ms;
-  std::optional<int64_t> pause_ms;
+  std::string fault_name;
+  std::vector<int64_t> fault_times_ms;  // The fault, and the begins of further report periods.
+  std::optional<int64_t> repair_ms;
+  ServerId fault_server = 0;
+  std::string fault_trace_point;
   std::vector<std::string> counted_prefixes;
   size_t slowest_count = 0;
   bool prints_timeline = false;
@@ -41,29 +45,45 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
   app.add_option("--relay-reads", replay.relays_reads, "As in the configuration of a server");
   app.add_option("--read-lease-ms", replay.read_lease_ms, "As in the configuration of a server");
   app.add_option("--seed", replay.seed);
-  app.add_option("--kill-at-ms", arguments.kill_ms, "Kill server N/2")
-      ->check(CLI::NonNegativeNumber);
-  app.add_option("--pause-at-ms", arguments.pause_ms, "Pause server N/4")
-      ->check(CLI::NonNegativeNumber);
+  CLI::Option* times = app.add_option("--fault-at-ms", arguments.fault_times_ms,
+                                      "Time of the fault, and further times that divide the report")
+                           ->check(CLI::NonNegativeNumber);
+  app.add_option("--fault", arguments.fault_name, "A fault of one server")
+      ->check(CLI::IsMember(list_server_faults()))
+      ->needs(times);
+  app.add_option("--repair-at-ms", arguments.repair_ms)->check(CLI::NonNegativeNumber);
+  app.add_option("--fault-server", arguments.fault_server)->capture_default_str();
+  app.add_option("--fault-trace-point", arguments.fault_trace_point,
+                 "Choose the server that has marked this trace point last");
   app.add_option("--count", arguments.counted_prefixes,
                  "Print each second's count of the trace points with these prefixes");
   app.add_option("--slowest", arguments.slowest_count, "List the slowest operations")
       ->check(CLI::Range(size_t{0}, kMaxSlowestCount));
-  app.add_flag("--timeline", arguments.prints_timeline, "Print the backlogs every 10 ms");
+  app.add_flag("--timeline", arguments.prints_timeline, "Print the backlogs every 10 ms")
+      ->excludes("--fault-trace-point");
   app.add_flag("--json", arguments.prints_json, "Print the report as JSON");
 }
 
-void schedule_faults(SimulatedReplay& replay, const ReplayArguments& arguments) {
-  if (arguments.kill_ms) {
-    replay.schedule_fault("kill", *arguments.kill_ms, [](SimulatedCluster& cluster) {
-      cluster.crash_server(cluster.get_server_count() / 2);
-    });
-  }
-  if (arguments.pause_ms) {
-    replay.schedule_fault("pause", *arguments.pause_ms, [](SimulatedCluster& cluster) {
-      cluster.get_host(make_server_node(cluster.get_server_count() / 4)).set_paused(true);
-    });
-  }
+void schedule_faults(SimulatedReplay& replay, ReplayArguments& arguments) {
+  if (arguments.fault_name.empty()) return;
+  if (arguments.fault_server >= arguments.replay.server_count)
+    throw std::invalid_argument("--fault-server must be less than --servers");
+  replay.get_cluster().set_trace_point_listener([&arguments](NodeId node, std::string_view name) {
+    if (name == arguments.fault_trace_point && node.kind == NodeKind::kServer)
+      arguments.fault_server = node.index;
+  });
+  const auto repair_fault = std::make_shared<std::function<void()>>([] {});
+  const auto inject_fault = [&arguments, repair_fault](SimulatedCluster& cluster) {
+    fmt::print(stderr, "{} of server {}\n", arguments.fault_name, arguments.fault_server);
+    *repair_fault = inject_server_fault(cluster, arguments.fault_server,
+                                        list_server_faults().at(arguments.fault_name));
+  };
+  replay.schedule_fault(arguments.fault_name, arguments.fault_times_ms.front(), inject_fault);
+  for (const int64_t time_ms : std::span(arguments.fault_times_ms).subspan(1))
+    replay.schedule_fault(fmt::format("from {} ms", time_ms), time_ms, [](SimulatedCluster&) {});
+  if (!arguments.repair_ms) return;
+  replay.schedule_fault("repair", *arguments.repair_ms,
+                        [repair_fault](SimulatedCluster&) { (*repair_fault)(); });
 }
 
 // The increase from `previous` to `current` of each trace point that starts with one of `prefixes`.

@@ -16,6 +16,7 @@ class ServerLifecycleTest : public ReplicationFixture {
   ServerLifecycleTest() {
     options.server_count = 4;
     options.controller_count = 2;
+    options.controller.slow_backoff_ns = kSecond;  // A server that pauses again keeps its shards.
     start_cluster();
     client.emplace(cluster->add_client().make_blocking_client());
     create_files(20);

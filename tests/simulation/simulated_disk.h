@@ -95,6 +95,8 @@ class SimulatedDisk final : public Disk {
     maximum_latency_ns_ = maximum_ns;
   }
 
+  void set_extra_latency(Nanoseconds latency_ns) { extra_latency_ns_ = latency_ns; }
+
   std::string get_path() const override { return "simulated-disk"; }
 
   std::map<std::string, uint64_t> list_files() const override {
@@ -242,7 +244,8 @@ class SimulatedDisk final : public Disk {
     if (queue.is_scheduled || queue.is_waiting || queue.operations.empty()) return;
     queue.is_scheduled = true;
     const auto spread_ns = static_cast<uint64_t>(maximum_latency_ns_ - minimum_latency_ns_);
-    const auto sync_ns = minimum_latency_ns_ + static_cast<Nanoseconds>(draw_number(spread_ns + 1));
+    const auto sync_ns = extra_latency_ns_ + minimum_latency_ns_ +
+                         static_cast<Nanoseconds>(draw_number(spread_ns + 1));
     schedule_(queue.operations.front().is_sync ? sync_ns : sync_ns / 10,
               [this, &queue, incarnation = std::weak_ptr<bool>(incarnation_)] {
                 if (!incarnation.expired()) execute_next_operation(queue);
@@ -263,6 +266,7 @@ class SimulatedDisk final : public Disk {
   ScheduleFunction schedule_;
   Nanoseconds minimum_latency_ns_ = 100 * kMicrosecond;
   Nanoseconds maximum_latency_ns_ = kMillisecond;
+  Nanoseconds extra_latency_ns_ = 0;
   bool is_full_ = false;
   FileMap files_;
   FileMap durable_files_;

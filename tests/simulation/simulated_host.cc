@@ -95,7 +95,7 @@ void SimulatedHost::run_turn() {
     scheduler_.schedule_after(busy_until_ns_ - scheduler_.get_now_ns(),
                               [this, crash_count = crash_count_] {
                                 if (crash_count == crash_count_)
-                                  network_.flush_output(cpu_.send_ns);
+                                  network_.flush_output(cpu_.send_ns * cpu_cost_factor_);
                               });
     charge_cpu(cpu_.send_ns * network_.count_unflushed_segments());
   }
@@ -115,6 +115,7 @@ void SimulatedHost::set_timer() {
 }
 
 void SimulatedHost::charge_cpu(Nanoseconds cost_ns) {
+  cost_ns *= cpu_cost_factor_;
   busy_until_ns_ = get_simulated_ns() + cost_ns;
   busy_ns_ += cost_ns;
 }

@@ -36,6 +36,7 @@ class SimulatedHost final : public Clock {
   // As SIGSTOP and SIGCONT: connections stay open, and input accumulates.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
+  void set_cpu_cost_factor(int64_t factor) { cpu_cost_factor_ = factor; }  // For CpuSettings.
   // The speed of the monotonic clock from now on, relative to simulated time. 0 stops it.
   void set_clock_rate(int64_t percent);
   void shift_wall_clock(Nanoseconds offset_ns) {
@@ -66,6 +67,7 @@ class SimulatedHost final : public Clock {
 
   Scheduler& scheduler_;
   CpuSettings cpu_;
+  int64_t cpu_cost_factor_ = 1;
   SimulatedNetwork network_;
   Nanoseconds uptime_ns_;  // At `rate_change_ns_`. The clocks of different hosts are unrelated.
   Nanoseconds rate_change_ns_ = 0;

@@ -38,6 +38,9 @@ class SimulatedNetwork final : public Network {
   void set_clients_paused(bool is_paused) override { are_clients_paused_ = is_paused; }
 
   void set_packet_queue(std::shared_ptr<PacketQueue> queue) { packet_queue_ = std::move(queue); }
+  // Of each packet that this endpoint sends.
+  void set_extra_delay(Nanoseconds delay_ns) { extra_delay_ns_ = delay_ns; }
+  Nanoseconds get_extra_delay_ns() const { return extra_delay_ns_; }
   PacketQueue& get_packet_queue() { return *packet_queue_; }
   // Sets the addresses of the nodes of `kind` with indexes [0, count).
   void set_addresses(NodeKind kind, uint32_t count);
@@ -88,6 +91,7 @@ class SimulatedNetwork final : public Network {
   NetworkFabric& fabric_;
   Peer identity_;
   std::function<void()> request_turn_;
+  Nanoseconds extra_delay_ns_ = 0;
   bool is_listening_ = false;
   bool has_power_ = true;
   bool are_clients_paused_ = false;

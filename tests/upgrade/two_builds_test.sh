@@ -49,7 +49,7 @@ check_cluster() {
   done
 }
 
-"$current" cluster up cluster --servers 3
+"$current" cluster up cluster --servers 3 --adaptive-failover off
 mkdir objects mount-{current,next}
 "$current" mount mount-current --data-directory objects
 "$next" mount mount-next --data-directory objects

@@ -24,6 +24,7 @@ struct ClusterOptions {
   std::string directory;
   std::optional<uint32_t> server_count;
   std::optional<std::string> balancer;
+  std::optional<std::string> adaptive_failover;
   ServerId server = 0;
   bool is_json = false;
 
@@ -56,7 +57,8 @@ bool is_any_port_listening(const ClusterLayout& layout) {
 PortReservation prepare_new_cluster(const ClusterOptions& options, ClusterLayout& layout) {
   layout = {.directory = options.get_directory(),
             .server_count = options.server_count.value_or(kMinServerCount),
-            .is_balancer_enabled = options.balancer != "off"};
+            .is_balancer_enabled = options.balancer != "off",
+            .is_failover_adaptive = options.adaptive_failover != "off"};
   layout.create_directory();
   return assign_ports(layout);
 }
@@ -71,14 +73,18 @@ PortReservation prepare_existing_cluster(const ClusterOptions& options, ClusterL
   const std::vector<Daemon> daemons = layout.get_all_daemons();
   const bool is_stopped =
       std::none_of(daemons.begin(), daemons.end(), std::mem_fn(&Daemon::is_running));
-  if (options.balancer && (options.balancer == "on") != layout.is_balancer_enabled) {
+  const auto apply_switch = [&](const char* name, const std::optional<std::string>& value,
+                                bool& is_on) {
+    if (!value || (value == "on") == is_on) return;
     if (!is_stopped) {
       throw CommandError(ExitCode::kUsage,
-                         "--balancer: run `canopy cluster down` before changing it");
+                         fmt::format("{}: run `canopy cluster down` before changing it", name));
     }
-    layout.is_balancer_enabled = !layout.is_balancer_enabled;
+    is_on = !is_on;
     layout.write_configuration();
-  }
+  };
+  apply_switch("--balancer", options.balancer, layout.is_balancer_enabled);
+  apply_switch("--adaptive-failover", options.adaptive_failover, layout.is_failover_adaptive);
   if (!is_stopped || !is_any_port_listening(layout)) return {};
   fmt::print(stderr, "another process uses a port of this cluster; rewriting its configuration\n");
   return assign_ports(layout);
@@ -166,6 +172,9 @@ void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_optio
   up->add_option("--servers", options->server_count, "Number of servers (new cluster: 3)")
       ->check(CLI::Range(kMinServerCount, kMaxServerCount));
   up->add_option("--balancer", options->balancer, "Automatic migration (new cluster: on)")
+      ->check(CLI::IsMember({"on", "off"}));
+  up->add_option("--adaptive-failover", options->adaptive_failover,
+                 "Early failover, and handover from slow servers (new cluster: on)")
       ->check(CLI::IsMember({"on", "off"}));
   up->add_flag("--json", options->is_json, "Print the result as JSON");
   add_command("start", "Start a stopped server; does not wait for a quorum", run_cluster_start)

@@ -73,7 +73,8 @@ std::string format_server_file(const ClusterLayout& layout, ServerId server) {
 }
 
 std::string format_controller_file(const ClusterLayout& layout, uint32_t index) {
-  return fmt::format("id = {}\nserver_count = {}\n", index, layout.server_count) +
+  return fmt::format("id = {}\nserver_count = {}\nadaptive_failover = {}\n", index,
+                     layout.server_count, layout.is_failover_adaptive) +
          format_metrics_key(format_metrics_address(layout, layout.get_controller_port(index))) +
          format_controller_array(layout) + format_tls_table("tls", "../keys", "server") +
          format_dashboard_table(format_loopback_address(layout.get_dashboard_port(index)),
@@ -99,11 +100,14 @@ ClusterLayout ClusterLayout::load_from(const std::filesystem::path& directory) {
     throw ConfigurationError(
         fmt::format("{} is not a local cluster: it has no {}", directory.string(), kManifestName));
   }
-  const TomlReader manifest(directory / kManifestName, {"server_count", "first_port", "balancer"});
+  const TomlReader manifest(directory / kManifestName,
+                            {"server_count", "first_port", "balancer", "adaptive_failover"});
   ClusterLayout layout{directory};
   layout.server_count = manifest.read_integer("server_count", kMinServerCount, kMaxServerCount);
   layout.first_port = manifest.read_integer("first_port", 1, 65'536 - layout.get_port_count());
   layout.is_balancer_enabled = manifest.read_boolean("balancer");
+  layout.is_failover_adaptive =
+      !manifest.has_key("adaptive_failover") || manifest.read_boolean("adaptive_failover");
   return layout;
 }
 
@@ -136,10 +140,12 @@ void ClusterLayout::write_configuration() const {
     targets[index] = format_metrics_address(*this, get_controller_port(0) + index);
   }
   write_prometheus_targets(directory, targets);
-  write_configuration_file(directory / kManifestName,
-                           fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
-                                       "server_count = {}\nfirst_port = {}\nbalancer = {}\n",
-                                       server_count, first_port, is_balancer_enabled));
+  write_configuration_file(
+      directory / kManifestName,
+      fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
+                  "server_count = {}\nfirst_port = {}\nbalancer = {}\n"
+                  "adaptive_failover = {}\n",
+                  server_count, first_port, is_balancer_enabled, is_failover_adaptive));
 }
 
 Daemon ClusterLayout::get_etcd() const { return make_etcd_daemon(directory / "etcd"); }

@@ -43,6 +43,7 @@ struct ClusterLayout {
   uint32_t server_count = 0;
   uint16_t first_port = 0;
   bool is_balancer_enabled = true;
+  bool is_failover_adaptive = true;
 };
 
 }  // namespace canopy

@@ -164,6 +164,8 @@ void add_process_metrics(MetricSet& metrics, const ControllerReading& controller
                     "1 if this controller wrote the cluster map.");
   metrics.add_counter("canopy_failovers_total", controller.status.failover_count,
                       "Changes of a shard's primary after its failure.");
+  metrics.add_counter("canopy_false_failovers_total", controller.status.false_failover_count,
+                      "Failovers from a server that answered within 300 ms.");
   metrics.add_counter("canopy_handovers_total", controller.status.handover_count,
                       "Planned changes of a shard's primary.");
   for (ServerId server = 0; server < controller.servers.size(); ++server) {
@@ -172,6 +174,8 @@ void add_process_metrics(MetricSet& metrics, const ControllerReading& controller
     metrics.set_labels({{"server", std::to_string(server)}});
     metrics.add_gauge("canopy_server_up", controller.servers[server].is_up,
                       "1 unless the failure detector has marked the server as down.");
+    metrics.add_gauge("canopy_server_slow", controller.servers[server].is_slow,
+                      "1 while the server is too slow to be a primary.");
   }
 }
 

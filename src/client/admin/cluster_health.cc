@@ -197,6 +197,11 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
   if (!entry.is_up) {
     add_finding("answers, but the controllers do not hear it", "check its network to them");
   }
+  if (entry.is_slow) {
+    add_finding("is slow or has failed repeatedly, so other servers run its shards",
+                "check its CPU, disk and network; the active controller's log has the measurement. "
+                "It gets its shards back after a backoff or a restart");
+  }
   if (std::abs(status->clock_offset_ns) > kMaxClockOffsetNs) {
     add_finding(fmt::format("has a clock that is {:.1f} s {} those of its peers",
                             static_cast<double>(std::abs(status->clock_offset_ns)) / kSecond,

@@ -1,0 +1,176 @@
+#include "controller/primary_policy.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/median.h"
+
+namespace canopy {
+namespace {
+
+// Covers the time in which a new primary answers the backlog and sheds load.
+constexpr Nanoseconds kEarlyFailoverIntervalNs = 3 * kSecond;
+// What an early failover saves, by default.
+constexpr Nanoseconds kFalseFailoverWindowNs = 300 * kMillisecond;
+
+constexpr double kSlowLatencyRatio = 2.5;
+constexpr Nanoseconds kMinSlowExcessNs = 10 * kMillisecond;
+// Below this rate, a slow primary delays hardly any request.
+constexpr uint64_t kMinInputRate = 20;
+// Either can be the limit of an event loop or of a machine's packet processing.
+constexpr uint64_t kOverloadBusyPercent = 75;
+constexpr uint64_t kOverloadInputRate = 10'000;
+constexpr int64_t kMaxBackoffFactor = 32;
+
+// Smaller differences between two servers are noise.
+constexpr Nanoseconds kCostLatencySlackNs = 2 * kMillisecond;
+constexpr uint64_t kCostRateSlack = 2000;
+
+bool is_much_slower(Nanoseconds latency_ns, Nanoseconds normal_ns) {
+  return latency_ns > normal_ns + kMinSlowExcessNs && latency_ns > kSlowLatencyRatio * normal_ns;
+}
+
+// Such a load explains a high latency, and would follow the shard. The balancer spreads it.
+bool is_overloaded(const ServerLoad& load, uint64_t median_input_rate) {
+  return load.input_rate > 2 * median_input_rate &&
+         (load.busy_percent >= kOverloadBusyPercent || load.input_rate >= kOverloadInputRate);
+}
+
+}  // namespace
+
+const PrimaryPolicy::ServerRecord& PrimaryPolicy::get_record(ServerId server) const {
+  static const ServerRecord kEmptyRecord;
+  const auto record = records_.find(server);
+  return record == records_.end() ? kEmptyRecord : record->second;
+}
+
+std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const ServerReport& report,
+                                                        Nanoseconds now_ns) {
+  now_ns_ = now_ns;
+  for (const ReplicaReport& replica : report.replicas) {
+    for (const ServerId backup : replica.silent_backups) extend_backoff(backup);
+  }
+  ServerRecord& record = records_[server];
+  record.load = report.load.value_or(ServerLoad{});
+  if (record.failover_version == 0 || report.map_version < record.failover_version)
+    return std::nullopt;
+  record.failover_version = 0;
+  const Nanoseconds delay_ns = now_ns - record.failover_ns;
+  return report.incarnation == record.incarnation && delay_ns < kFalseFailoverWindowNs
+             ? std::optional(delay_ns)
+             : std::nullopt;
+}
+
+void PrimaryPolicy::record_failover(ServerId server, uint64_t version) {
+  ServerRecord& record = records_[server];
+  if (record.failover_version > 0) return;  // Another of its shards.
+  record.failover_version = version;
+  const Nanoseconds interval_ns = now_ns_ - std::exchange(record.failover_ns, now_ns_);
+  if (interval_ns > 2 * std::max(record.backoff_ns, settings_.slow_backoff_ns)) return;
+  record.fault = fmt::format("it has failed twice within {} ms", interval_ns / kMillisecond);
+}
+
+void PrimaryPolicy::start_backoff(ServerRecord& record) const {
+  const Nanoseconds max_backoff_ns = kMaxBackoffFactor * settings_.slow_backoff_ns;
+  const bool is_relapse = now_ns_ - record.backoff_start_ns < record.backoff_ns + max_backoff_ns;
+  record.backoff_ns =
+      is_relapse ? std::min(2 * record.backoff_ns, max_backoff_ns) : settings_.slow_backoff_ns;
+  record.backoff_start_ns = now_ns_;
+}
+
+void PrimaryPolicy::extend_backoff(ServerId server) {
+  const ServerRecord& record = get_record(server);
+  if (now_ns_ < record.backoff_start_ns + record.backoff_ns)
+    records_[server].backoff_start_ns = now_ns_;
+}
+
+void PrimaryPolicy::record_map(const ClusterMap& previous, const ClusterMap& next,
+                               Nanoseconds now_ns) {
+  now_ns_ = now_ns;
+  for (ServerId server = 0; server < next.servers.size(); ++server) {
+    const ServerEntry& entry = next.servers[server];
+    ServerRecord& record = records_[server];
+    if (record.incarnation != entry.incarnation) record = {.incarnation = entry.incarnation};
+    const bool was_slow = server < previous.servers.size() && previous.servers[server].is_slow;
+    if (entry.is_slow && (!was_slow || record.backoff_ns == 0)) start_backoff(record);
+  }
+  for (ShardId shard = 0; shard < std::min(previous.shards.size(), next.shards.size()); ++shard) {
+    const ShardEntry& before = previous.shards[shard];
+    if (next.shards[shard].failover_count > before.failover_count &&
+        before.primary_incarnation == get_record(before.primary).incarnation) {
+      record_failover(before.primary, next.version);
+    }
+  }
+}
+
+// A primary's own delays are part of what it measures, so a server is slow only if it is for every
+// primary, and if one of those has a much faster backup.
+void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& reports,
+                                   Nanoseconds now_ns) {
+  now_ns_ = now_ns;
+  std::map<ServerId, Nanoseconds> min_latencies_ns;
+  std::map<ServerId, ReplicaLatency> slow_disks;
+  std::set<ServerId> outpaced_servers;
+  std::vector<uint64_t> input_rates;
+  for (const auto& [server, report] : reports) {
+    const ServerLoad& load = get_record(server).load;
+    input_rates.push_back(load.input_rate);
+    for (const ReplicaLatency& latency : load.replica_latencies) {
+      const bool is_outpaced = is_much_slower(latency.latency_ns, latency.min_backup_latency_ns);
+      if (latency.server == server) {
+        if (is_outpaced) slow_disks[server] = latency;
+        continue;
+      }
+      if (is_outpaced) outpaced_servers.insert(latency.server);
+      const auto entry = min_latencies_ns.try_emplace(latency.server, latency.latency_ns).first;
+      entry->second = std::min(entry->second, latency.latency_ns);
+    }
+  }
+  std::vector<Nanoseconds> latencies_ns;
+  latencies_ns.reserve(min_latencies_ns.size());
+  for (const auto& [server, latency_ns] : min_latencies_ns) latencies_ns.push_back(latency_ns);
+  median_latency_ns_ = compute_median(std::move(latencies_ns));
+  median_input_rate_ = compute_median(std::move(input_rates));
+
+  for (auto& [server, record] : records_) {
+    record.latency_ns = min_latencies_ns[server];
+    const bool is_outpaced = outpaced_servers.contains(server);
+    if (is_outpaced) extend_backoff(server);
+    record.fault.reset();
+    if (record.load.input_rate < kMinInputRate || is_overloaded(record.load, median_input_rate_))
+      continue;
+    if (is_outpaced && is_much_slower(record.latency_ns, median_latency_ns_)) {
+      record.fault =
+          fmt::format("it acknowledges in {} us, and the median server in {} us",
+                      record.latency_ns / kMicrosecond, median_latency_ns_ / kMicrosecond);
+    } else if (const auto disk = slow_disks.find(server); disk != slow_disks.end()) {
+      record.fault = fmt::format("its disk syncs in {} us, and a backup acknowledges in {} us",
+                                 disk->second.latency_ns / kMicrosecond,
+                                 disk->second.min_backup_latency_ns / kMicrosecond);
+    }
+  }
+}
+
+bool PrimaryPolicy::allows_early_failover(ServerId server) const {
+  return settings_.is_failover_adaptive && absl::c_all_of(records_, [&](const auto& entry) {
+           return entry.first == server ||
+                  now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;
+         });
+}
+
+bool PrimaryPolicy::has_recovered(ServerId server) const {
+  const ServerRecord& record = get_record(server);
+  return !record.fault && now_ns_ >= record.backoff_start_ns + record.backoff_ns;
+}
+
+double PrimaryPolicy::estimate_cost(ServerId server) const {
+  const ServerRecord& record = get_record(server);
+  const Nanoseconds latency_ns = record.latency_ns > 0 ? record.latency_ns : median_latency_ns_;
+  // The median rate stands for the shard that it would get.
+  return static_cast<double>(latency_ns + kCostLatencySlackNs) *
+         static_cast<double>(record.load.input_rate + median_input_rate_ + kCostRateSlack);
+}
+
+}  // namespace canopy

@@ -1,0 +1,70 @@
+// Decides from measurements which servers should be primaries. See journal/slow-servers.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "controller/controller.h"
+#include "replication/control_messages.h"
+
+namespace canopy {
+
+// Volatile, and each controller has its own. Only ServerEntry::is_slow is stored. All times are on
+// the controller's DetectorClock.
+class PrimaryPolicy {
+ public:
+  explicit PrimaryPolicy(const ControllerSettings& settings) : settings_(settings) {}
+
+  // Call for each report. If it shows that the last failover from `server` was a false one, returns
+  // the time since that failover.
+  std::optional<Nanoseconds> record_report(ServerId server, const ServerReport& report,
+                                           Nanoseconds now_ns);
+  void record_map(const ClusterMap& previous, const ClusterMap& next, Nanoseconds now_ns);
+  // Compares the servers in `reports`. The results below change only here and in record_map.
+  void assess_servers(const std::map<ServerId, ServerReport>& reports, Nanoseconds now_ns);
+
+  // Whether ReplicaReport::is_primary_overdue justifies a failover from `server`. It does not soon
+  // after a failover from another server, whose load may be the cause.
+  bool allows_early_failover(ServerId server) const;
+  // Whether `server` has lost a shard in a failover, and has not reported that it knows.
+  bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
+  // Why `server` should be marked as slow now, if it should.
+  const std::optional<std::string>& find_fault(ServerId server) const {
+    return get_record(server).fault;
+  }
+  // Whether a server that is marked as slow has had no fault for its backoff.
+  bool has_recovered(ServerId server) const;
+  // Rises with the load and the latency of `server`.
+  double estimate_cost(ServerId server) const;
+
+ private:
+  static constexpr Nanoseconds kLongAgoNs = std::numeric_limits<Nanoseconds>::min() / 2;
+
+  struct ServerRecord {
+    uint64_t incarnation = 0;
+    ServerLoad load;
+    Nanoseconds latency_ns = 0;  // The lowest that a primary has reported for it; 0 if none has.
+    std::optional<std::string> fault;
+
+    uint64_t failover_version = 0;  // Of the map, until the server reports it.
+    Nanoseconds failover_ns = kLongAgoNs;
+
+    Nanoseconds backoff_ns = 0;  // 0 until the server has been marked as slow.
+    Nanoseconds backoff_start_ns = kLongAgoNs;
+  };
+
+  const ServerRecord& get_record(ServerId server) const;
+  void record_failover(ServerId server, uint64_t version);
+  void start_backoff(ServerRecord& record) const;
+  // Restarts a backoff that is running.
+  void extend_backoff(ServerId server);
+
+  const ControllerSettings& settings_;
+  Nanoseconds now_ns_ = 0;
+  std::map<ServerId, ServerRecord> records_;
+  Nanoseconds median_latency_ns_ = 0;
+  uint64_t median_input_rate_ = 0;
+};
+
+}  // namespace canopy

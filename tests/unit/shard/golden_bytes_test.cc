@@ -285,6 +285,7 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                  .incarnation = 4,
                                                  .changed_version = 5,
                                                  .mode = ServerMode::kRestarting});
+  expect_bytes("0700000000000001", ServerEntry{.is_slow = true});
   expect_bytes("0401010201", MemberChange{.leaving = 1, .joining = 2, .is_voting = true});
   expect_bytes("120102010304010501030000000708090a010c", ShardEntry{.epoch = 1,
                                                                     .primary = 2,
@@ -498,6 +499,14 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                             .capacity_level = CapacityLevel::kDeclining,
                             .commits = {CommitReport{}},
                             .revoked_key_ids = {10}});
+  expect_bytes("0e0000000000000000000000000001", ReplicaReport{.is_primary_overdue = true});
+  expect_bytes("03010203",
+               ReplicaLatency{.server = 1, .latency_ns = 2, .min_backup_latency_ns = 3});
+  expect_bytes(
+      "0701020103000000",
+      ServerLoad{.input_rate = 1, .busy_percent = 2, .replica_latencies = {ReplicaLatency{}}});
+  expect_bytes("0f000000000000000000000103000000", ServerReport{.load = ServerLoad{}});
+  expect_bytes("0c000000000000000000000001", Append{.is_busy = true});
   expect_bytes("0401610102", ChangeRefusal{.cause = "a", .refused_incarnation = 2});
   expect_bytes("010162", EntryView{.epoch = 1, .redo = "b"});
   expect_bytes("0000010000", LogExcerpt{.previous = {}, .entries = {EntryView{}}});

@@ -165,6 +165,12 @@ std::array<KernelNodeId, 2> NodeTable::list_possible_parents(KernelNodeId direct
   return {entry->second.unconfirmed_parent, entry->second.last_parent};
 }
 
+EntryName NodeTable::get_name(KernelNodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? EntryName{} : entry->second.name;
+}
+
 KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = names_.find(name);

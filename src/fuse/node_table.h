@@ -91,6 +91,7 @@ class NodeTable {
 
   // The nodes below one of which the dentry of a directory is; 0 stands for none.
   std::array<KernelNodeId, 2> list_possible_parents(KernelNodeId directory) const;
+  EntryName get_name(KernelNodeId node) const;
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
 

@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/kernel/handlers.h"
+#include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -30,6 +31,7 @@ Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inod
 }
 
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
+  if (const auto status = try_sealed_getattr(request, inode_number)) return *status;
   if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
   ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
                                                : report_description_size(request, info));

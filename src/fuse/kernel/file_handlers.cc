@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -78,11 +79,26 @@ Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool 
   return {};
 }
 
+// A sealed file does not grow, so reads can use the page cache. While that is current, the open
+// does not touch the data directory.
+Status prepare_sealed_reading(KernelRequest& request, OpenFile& file, const SealedCache::Hit& hit) {
+  const bool has_current_pages = hit.validated_node == request.node;
+  if (!has_current_pages) {
+    RETURN_IF_ERROR(
+        prepare_contents(request, file, O_RDONLY, /*is_new=*/false, /*wants_passthrough=*/false));
+    if (file.revalidate_cache(request, request.node).is_ok())
+      request.file_system.sealed.set_validated_node(hit, request.node);
+  }
+  RETURN_IF_ERROR(file.registration.check_locks(request));
+  file.pages.expect_pages();
+  return {};
+}
+
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
 Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
                                    bool is_new, std::optional<Registration> writer = {}) {
   if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
-  const KernelConnection& connection = get_connection(request.native);
+  KernelConnection& connection = get_connection(request.native);
   const bool wants_passthrough =
       (connection.features & kPassthrough) != 0 && connection.backings.is_usable();
   FileDescription description{.is_writable = (flags & O_ACCMODE) != O_RDONLY};
@@ -91,7 +107,15 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
     description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
     description.appends = std::make_shared<AppendDetector>();
   }
+  const std::optional<SealedCache::Hit> sealed = find_sealed_inode(request, inode_number);
   const auto prepare = [&](OpenFile& file) {
+    if (sealed && !wants_passthrough) {
+      RETURN_IF_ERROR(prepare_sealed_reading(request, file, *sealed));
+      description.backing_id =
+          connection.backings.add_open(fuse_session_fd(connection.session), request.node, -1);
+      description.bypasses_cache = description.backing_id != 0;
+      return Status{};
+    }
     if (writer) file.writer.adopt_registration(*writer, description.user);
     RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
     return select_data_path(request, file, flags, is_new, wants_passthrough, description);

@@ -114,6 +114,7 @@ Credentials KernelRequest::make_approved_user() const {
 
 Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) const {
   RETURN_IF_ERROR(check_caller());
+  if ((access & W_OK) != 0 && attributes.sealed_tree != 0) return {EROFS};
   if (!file_system.squashes_root) return {};
   return canopy::check_access(make_approved_user(), Inode{attributes}, access);
 }
@@ -131,7 +132,7 @@ Status KernelRequest::add_credentials(Request& request) {
 
 Result<Response> KernelRequest::execute_as_caller(Request request) {
   RETURN_IF_ERROR(add_credentials(request));
-  return file_system.metadata.execute_request(*this, std::move(request));
+  return file_system.sealed.execute_request(*this, std::move(request));
 }
 
 Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request request) {
@@ -164,6 +165,9 @@ Status KernelRequest::begin_getattr(uint64_t inode_number) {
   return use_prefetch([&](PathPrefetch& prefetch) -> Status {
     const bool is_new_call = prefetch.begin_getattr(*this, reported_number);
     nodes.begin_getattr(get_thread(), node, prefetch.get_call_number(), is_new_call);
+    if (prefetch.may_ascend_unseen() &&
+        S_ISDIR(file_system.inodes.find_attributes(inode_number).mode))
+      return update_parent_dentries(*this, "..");
     for (const InnerPath& path : prefetch.get_paths()) {
       if (path.directory == reported_number)
         RETURN_IF_ERROR(update_parent_dentries(*this, path.path));
@@ -190,9 +194,9 @@ Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
   return convert_attributes(attributes);
 }
 
-Status KernelRequest::send_attributes(const struct stat& attributes) const {
+Status KernelRequest::send_attributes(const struct stat& attributes, double timeout_s) const {
   nodes.report_permissions(get_thread(), node, get_permissions(attributes));
-  return send_reply(*this, fuse_reply_attr, &attributes, 0.0);
+  return send_reply(*this, fuse_reply_attr, &attributes, timeout_s);
 }
 
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {

@@ -46,9 +46,11 @@ class KernelRequest : public Caller, public PageCache {
   Status check_caller() const;
   // The caller's ids. The groups come from /proc and may be incomplete.
   const Credentials& get_user();
+  // Without groups, and with an approval of every inode unless the caller is squashed.
+  Credentials make_approved_user() const;
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
-  // Checks what the kernel does not: root squash. `access` is a set of R_OK, W_OK and X_OK. Fails
-  // with EACCES.
+  // Checks what the kernel does not: seals and root squash. `access` is a set of R_OK, W_OK and
+  // X_OK. Fails with EROFS or EACCES.
   Status check_access(const Attributes& attributes, uint32_t access) const;
   // Declares that the kernel has checked this request against the mode of `checked`, as it has
   // against that of `node`.
@@ -72,7 +74,7 @@ class KernelRequest : public Caller, public PageCache {
   // The attributes in the InodeTable, with a regular file's current size. May make PageCache calls.
   Result<struct stat> make_stat(uint64_t inode_number);
   // Replies with the attributes of `node`.
-  Status send_attributes(const struct stat& attributes) const;
+  Status send_attributes(const struct stat& attributes, double timeout_s = 0) const;
   // Adds a reference to `found.inode`, which has `name`.
   Result<fuse_entry_param> make_entry(const EntryName& name, LookupResult found);
   // The same for an inode that the current request has created or linked.
@@ -90,8 +92,6 @@ class KernelRequest : public Caller, public PageCache {
   NodeTable& nodes;
 
  private:
-  // Without groups, and with an approval of every inode unless the caller is squashed.
-  Credentials make_approved_user() const;
   Status add_credentials(Request& request);
 
   fuse_session* session_;

@@ -1,6 +1,7 @@
 // Lookups, and changes to the names in a directory.
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/rename_ancestry.h"
+#include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -20,6 +21,7 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
   request.nodes.begin_lookup(request.get_thread(), entry_name);
+  if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
   if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);

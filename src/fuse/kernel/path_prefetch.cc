@@ -63,6 +63,14 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
     if (!path) break;
     paths.push_back(std::move(*path));
   }
+  const auto starts_sealed = [&](const InnerPath& path) {
+    Result<KnownInode> start = find_known_inode(request.file_system.inodes, path.directory);
+    return start.get_status().is_ok() && start.get_value().attributes.sealed_tree != 0;
+  };
+  may_ascend_unseen_ = std::ranges::any_of(paths, [&](const InnerPath& path) {
+    return path.path.find("..") != std::string::npos && starts_sealed(path);
+  });
+  if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
   if (!is_same_call) pending_paths_.clear();
@@ -94,10 +102,13 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
     if (status.error == EINTR) return status;
   }
   if (stat_attributes_.inode_number == inode_number) return std::optional(stat_attributes_);
-  if (S_ISDIR(inode.attributes.mode) && needs_times(inode_number))
+  if (S_ISDIR(inode.attributes.mode) && needs_times(request, inode_number))
     return std::optional<Attributes>();
   const auto found = attributes_.find(inode_number);
-  return found == attributes_.end() ? std::nullopt : std::optional(found->second);
+  if (found != attributes_.end()) return std::optional(found->second);
+  Lookup* skipped = find_lookup_of(inode_number);
+  return skipped == nullptr ? std::nullopt
+                            : std::optional(skipped->result.get_value().inode.attributes);
 }
 
 Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const KnownInode& directory,
@@ -227,9 +238,11 @@ PathPrefetch::Lookup* PathPrefetch::find_lookup_of(uint64_t inode_number) {
   return lookup == lookups_.end() ? nullptr : &*lookup;
 }
 
-bool PathPrefetch::needs_times(uint64_t directory) const {
+bool PathPrefetch::needs_times(const KernelRequest& request, uint64_t directory) const {
   if (!may_return_times()) return false;
   if (target_) return directory == *target_;
+  if (request.file_system.sealed.has_holds())
+    return true;  // The next lookup may have been skipped.
   // A path that returns to the entry looks like the start of another call.
   return lookups_.empty() || lookups_.front().directory != directory || paths_.empty() ||
          paths_.front().directory == directory;

@@ -12,6 +12,9 @@
 //    name is exempt if it follows the getattr of its directory, which has just made that check.
 // 2. Every getattr of the entry discards them too, since it may start an identical call.
 //
+// The kernel does cache sealed trees and the names on the way to them. So it may skip a predicted
+// lookup, and a call whose entry is sealed gets no prefetch.
+//
 // See journal/mount-lookups.md.
 #pragma once
 
@@ -44,6 +47,8 @@ class PathPrefetch {
   }
   // The paths of the system call, up to the first that is unknown or outside the mount.
   const std::vector<InnerPath>& get_paths() const { return paths_; }
+  // Whether a path has ".." and starts in a sealed directory, whose getattr may be skipped.
+  bool may_ascend_unseen() const { return may_ascend_unseen_; }
   // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
   // changes to its entries only if the system call does not return them.
   Result<std::optional<Attributes>> find_attributes(KernelRequest& request,
@@ -73,7 +78,7 @@ class PathPrefetch {
   Status fetch_stat_target(KernelRequest& request);
   // Returns the unsent lookup that yields `inode_number`, or null.
   Lookup* find_lookup_of(uint64_t inode_number);
-  bool needs_times(uint64_t directory) const;
+  bool needs_times(const KernelRequest& request, uint64_t directory) const;
 
   FileDescriptor proc_file_;
   uint64_t checked_directory_ = 0;  // Of the last getattr, until the next lookup.
@@ -85,7 +90,8 @@ class PathPrefetch {
   std::deque<Lookup> lookups_;  // That the kernel has not sent yet.
   absl::flat_hash_map<uint64_t, Attributes> attributes_;
   std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
-  Attributes stat_attributes_;      // Of the last name of a stat, with all times.
+  bool may_ascend_unseen_ = false;
+  Attributes stat_attributes_;  // Of the last name of a stat, with all times.
 };
 
 // Carries a PathPrefetch from one request of a thread to its next one. Thread-safe.

@@ -21,6 +21,14 @@ bool is_dentry_current(const KernelRequest& request, uint64_t inode_number) {
   return hit && hit->inode && hit->inode->attributes.inode_number == inode_number;
 }
 
+// Moving the dentry requires knowledge of the system call, which only the PathPrefetch has.
+bool has_dentry_elsewhere(const KernelRequest& request, const EntryName& name,
+                          const Attributes& attributes) {
+  const NodeTable& nodes = request.nodes;
+  return S_ISDIR(attributes.mode) && get_reported_number(request, attributes.inode_number) != 0 &&
+         nodes.get_inode_number(nodes.find_named_node(name)) != attributes.inode_number;
+}
+
 Status send_entry(KernelRequest& request, const EntryName& name, const SealedCache::Hit& hit,
                   uint64_t node_version) {
   fuse_entry_param entry{};  // That of an absent name.
@@ -70,7 +78,8 @@ std::optional<Status> try_sealed_lookup(KernelRequest& request, uint64_t directo
   const uint64_t node_version = request.nodes.get_version();
   const auto hit = sealed.find_name(get_reported_number(request, directory), name.name,
                                     request.make_approved_user());
-  if (!hit) return std::nullopt;
+  if (!hit || (hit->inode && has_dentry_elsewhere(request, name, hit->inode->attributes)))
+    return std::nullopt;
   return send_entry(request, name, *hit, node_version);
 }
 

@@ -14,6 +14,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -48,6 +49,8 @@ PROGRAMS = {
     "rm -rf": "rm -rf root",
 }
 PACED_CALL_INTERVAL_S = 0.005
+CONCURRENT_CALLER_COUNT = 8
+CONCURRENT_CALL_COUNT = 1000
 READ_SIZE = 4096
 READ_COUNT = 16384
 
@@ -108,6 +111,11 @@ def stat_at_intervals() -> None:
         time.sleep(PACED_CALL_INTERVAL_S)
 
 
+def stat_concurrently() -> None:
+    with ThreadPoolExecutor(CONCURRENT_CALLER_COUNT) as executor:
+        list(executor.map(os.stat, [DEEP_DIRECTORY / "file"] * CONCURRENT_CALL_COUNT))
+
+
 def read_large_file() -> None:
     with open("large", "rb", buffering=0) as file:
         for _ in range(READ_COUNT):
@@ -132,6 +140,7 @@ def measure_calls(mount: Mount | None) -> None:
     for name, call in CALLS.items():
         measure_action(mount, name, lambda: list(map(call, range(CALL_COUNT))), CALL_COUNT)
     measure_action(mount, "stat every 5 ms", stat_at_intervals, CALL_COUNT)
+    measure_action(mount, "stat, 8 threads", stat_concurrently, CONCURRENT_CALL_COUNT)
     Path("large").write_bytes(os.urandom(READ_SIZE * READ_COUNT))
     read_large_file()
     measure_action(mount, "read of 4 KiB", read_large_file, READ_COUNT)

@@ -16,7 +16,7 @@ cd "$work_directory"
 
 search=(-DSAFETY)
 options=(-E -n -m20000 -w24)
-if [[ $model != failover.pml ]]; then
+if [[ $model == handoff.pml || $model == commit.pml ]]; then
   search=(-DNOFAIR -DNOSTUTTER)
   options+=(-a)
 fi

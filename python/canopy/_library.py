@@ -58,7 +58,7 @@ class Response(ctypes.Structure):
     ]
 
 
-library = ctypes.CDLL("libcanopy.so.0.1", use_errno=True)
+library = ctypes.CDLL("libcanopy.so.0.2", use_errno=True)
 library.canopy_open_client.argtypes = [c_char_p, c_uint32, c_char_p, c_size_t]
 library.canopy_open_client.restype = c_void_p
 library.canopy_close_client.argtypes = [c_void_p]

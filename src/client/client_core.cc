@@ -59,6 +59,7 @@ struct ClientCore::State {
   RequestTracker requests;
   AdminCallTracker admin_calls;
   ControllerCaller controller_caller;
+  std::function<void(uint64_t)> lock_handler = [](uint64_t) {};
   bool has_seen_epochs = false;
 };
 
@@ -94,6 +95,10 @@ void ClientCore::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
   state_->admin_calls.fetch_process_status(node, timeout_ns, std::move(callback));
 }
 
+void ClientCore::set_lock_handler(std::function<void(uint64_t)> handler) {
+  state_->lock_handler = std::move(handler);
+}
+
 const ClientSettings& ClientCore::get_settings() const { return state_->settings; }
 
 ControllerCaller& ClientCore::get_controller_caller() { return state_->controller_caller; }
@@ -116,6 +121,8 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
       return state_->requests.handle_reply(decoder);
     case MessageType::kPushedHints:
       return state_->hint_subscriber.handle_hints(decoder);
+    case MessageType::kLockAvailable:
+      return state_->lock_handler(decoder.read<uint64_t>());
     case MessageType::kAdminReply:
       return state_->admin_calls.handle_admin_reply(decoder);
     case MessageType::kServerStatus:

@@ -56,6 +56,8 @@ class ClientCore : public Process {
   // The same for a server or a controller.
   void fetch_process_status(NodeId node, Nanoseconds timeout_ns,
                             std::function<void(std::optional<ServerStatus>)> callback);
+  // `handler` receives the wait id of each MessageType::kLockAvailable.
+  void set_lock_handler(std::function<void(uint64_t)> handler);
   ControllerCaller& get_controller_caller();
   const ClientSettings& get_settings() const;
   // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.

@@ -298,7 +298,7 @@ class TreeSealer {
     execute_for_each(
         holders, kMaxOutstandingCallCount,
         [](SessionId session) {
-          return make_mount_request(get_session_table_handle(), CheckSession{session});
+          return make_mount_request(get_session_table_handle(session), CheckSession{session});
         },
         [&](SessionId session, const Response& response) {
           if (response.error == ESRCH) ended.push_back(session);

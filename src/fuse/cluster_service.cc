@@ -16,6 +16,7 @@ bool is_ready(const PendingResponse& pending) {
 ClusterService::ClusterService(const ClientConfiguration& configuration,
                                const TlsContext& tls_context, Nanoseconds connect_timeout_ns)
     : runtime_(configuration, tls_context, kRequestTimeout) {
+  runtime_.get_core().set_lock_handler(std::bind_front(&LockWaitTable::notify_wait, &lock_waits));
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });
 }

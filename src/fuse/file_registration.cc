@@ -34,8 +34,35 @@ Status FileRegistration::join_session(const FileCalls::Lock& call_lock, Caller& 
   return {};
 }
 
+void FileRegistration::assign_flock_id(OwnerState& owner, const FileLock& lock) {
+  // A request for another range could meet a conflict, which would remove the lock of all owners.
+  const bool is_equal = lock.type == LockType::kShared &&
+                        std::pair(lock.first_offset, lock.last_offset) == shared_flock_range_;
+  if (owner.cluster_id == 0 && is_equal && shared_flock_id_ != 0) {
+    owner.cluster_id = shared_flock_id_;
+    ++shared_flock_owner_count_;
+  } else if (owner.cluster_id == 0) {
+    owner.cluster_id = ++last_flock_id_;
+  } else if (owner.cluster_id == shared_flock_id_ && !is_equal) {
+    // The last owner unlocks or converts the lock. Any other leaves it to the rest.
+    if (--shared_flock_owner_count_ == 0) {
+      shared_flock_id_ = 0;
+    } else {
+      owner.cluster_id = ++last_flock_id_;
+    }
+  }
+}
+
+void FileRegistration::record_shared_flock(const FileLock& lock) {
+  if (shared_flock_id_ != 0) return;
+  shared_flock_id_ = lock.owner.id;
+  shared_flock_range_ = {lock.first_offset, lock.last_offset};
+  shared_flock_owner_count_ = 1;
+}
+
 Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileLock lock,
-                                                           Description description) {
+                                                           Description description,
+                                                           LockWait* wait) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
   RETURN_IF_ERROR(join_session(call_lock, caller));
   // An interrupted request may still be granted, and must then be undone by the close.
@@ -43,10 +70,18 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
   OwnerState& owner = lock_owners_[lock.owner];
   owner.description = description;
   owner.has_requested_exclusive |= lock.type == LockType::kExclusive;
+  SetFileLock call{.lock = lock, .wait_id = wait == nullptr ? 0 : wait->get_id()};
+  const bool is_flock = lock.owner.kind == LockKind::kFlock;
+  if (is_flock) {
+    assign_flock_id(owner, lock);
+    call.lock.owner.id = owner.cluster_id;
+  }
   owner_lock.unlock();
   may_be_registered_ = true;
-  ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, lock, /*is_test=*/false));
+  ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, call));
+  if (wait != nullptr) wait->set_retry_delay(std::chrono::milliseconds(result.retry_delay_ms));
   if (result.owner_has_locks) {
+    if (is_flock && lock.type == LockType::kShared) record_shared_flock(call.lock);
     is_registered_ = true;
     locking_session_ = registration_.session;
   } else {
@@ -60,7 +95,7 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
 Result<std::optional<FileLock>> FileRegistration::test_lock(Caller& caller, FileLock lock) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
   RETURN_IF_ERROR(join_session(call_lock, caller));
-  ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, lock, /*is_test=*/true));
+  ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, {.lock = lock, .is_test = true}));
   return result.conflict;
 }
 
@@ -96,12 +131,11 @@ Status FileRegistration::confirm_locks(Caller& caller) {
 }
 
 Result<LockResult> FileRegistration::execute_lock_call(const FileCalls::Lock& call_lock,
-                                                       Caller& caller, FileLock lock,
-                                                       bool is_test) {
-  lock.registration = registration_;
+                                                       Caller& caller, SetFileLock call) {
+  call.lock.registration = registration_;
+  call.must_exist = is_registered_;
   while (true) {
-    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller,
-                                                   SetFileLock{lock, is_registered_, is_test}));
+    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
     auto result = decode<LockResult>(response.value);
     if (!result.conflict || result.conflict->registration.session == registration_.session)
       return result;

@@ -25,8 +25,10 @@ class FileRegistration {
   // After the last close.
   Status release_registration(Caller& caller);
 
-  // Returns the conflicting lock, if any, and does not wait for it. Sets `lock.registration`.
-  Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description);
+  // Returns the conflicting lock, if any, and does not wait for it; `wait` then tells when to
+  // repeat the call. Sets `lock.registration`.
+  Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
+                                           LockWait* wait = nullptr);
   Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
   // The owners that may have a lock. An owner's description is that of its last set_lock.
   std::vector<std::pair<LockOwner, Description>> list_lock_owners();
@@ -41,13 +43,17 @@ class FileRegistration {
   struct OwnerState {
     Description description = nullptr;
     bool has_requested_exclusive = false;
+    uint64_t cluster_id = 0;  // The LockOwner::id of a flock in the cluster.
   };
 
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
                       uint64_t min_linked_sequence = 0);
   Result<LockResult> execute_lock_call(const FileCalls::Lock& call_lock, Caller& caller,
-                                       FileLock lock, bool is_test);
+                                       SetFileLock call);
+  // These require the FileCalls::Lock.
+  void assign_flock_id(OwnerState& owner, const FileLock& lock);
+  void record_shared_flock(const FileLock& lock);
 
   FileCalls& calls_;
   const uint64_t linked_sequence_;
@@ -61,6 +67,11 @@ class FileRegistration {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
+  // The owners of shared flocks have one lock in the cluster, so that each mount counts only once.
+  uint64_t shared_flock_id_ = 0;  // 0 if there is none.
+  std::pair<uint64_t, uint64_t> shared_flock_range_;
+  size_t shared_flock_owner_count_ = 0;
+  uint64_t last_flock_id_ = 0;
 };
 
 }  // namespace canopy::fuse

@@ -20,7 +20,7 @@ Result<Response> MetadataService::execute_request(Caller& caller, Request reques
 
 Result<bool> MetadataService::has_session_ended(Caller& caller, SessionId session) {
   const Status status =
-      execute_call(caller, get_session_table_handle(), CheckSession{session}).get_status();
+      execute_call(caller, get_session_table_handle(session), CheckSession{session}).get_status();
   if (status.is_ok() || status.error == ESRCH) return !status.is_ok();
   return status;
 }

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/result.h"
+#include "fuse/lock_wait.h"
 #include "model/mount_messages.h"
 
 namespace canopy::fuse {
@@ -34,10 +35,12 @@ class MetadataService {
   Result<Response> execute_call(Caller& caller, Handle handle, const MountCall& call) {
     return execute_request(caller, make_mount_request(std::move(handle), call));
   }
-  // Logs nothing, and locks no record.
+  // Locks no record, and logs nothing while the session's partition has renewals.
   Result<bool> has_session_ended(Caller& caller, SessionId session);
   // Removes what `session` holds on `file`, if it has ended. Returns whether it has.
   Result<bool> evict_ended_session(Caller& caller, const Handle& file, SessionId session);
+
+  LockWaitTable lock_waits;
 
  protected:
   // Returns false after kInterruptPollInterval.

@@ -147,10 +147,11 @@ Status OpenFile::sync_contents(Caller& caller) {
 }
 
 Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLock& lock,
-                                                   FileRegistration::Description description) {
+                                                   FileRegistration::Description description,
+                                                   LockWait* wait) {
   if (lock.type != LockType::kExclusive)
     RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kNever));
-  return registration.set_lock(caller, lock, description);
+  return registration.set_lock(caller, lock, description, wait);
 }
 
 Status OpenFile::unlock_owners(

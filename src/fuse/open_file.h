@@ -64,7 +64,8 @@ class OpenFile {
 
   // FileRegistration::set_lock, after which the next holder sees what was written under the lock.
   Result<std::optional<FileLock>> set_lock(Caller& caller, const FileLock& lock,
-                                           FileRegistration::Description description);
+                                           FileRegistration::Description description,
+                                           LockWait* wait = nullptr);
   // Removes all locks of the selected owners. Does not wait for the cluster if none is selected.
   Status unlock_owners(
       Caller& caller,

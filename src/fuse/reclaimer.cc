@@ -10,11 +10,13 @@ constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a
 }  // namespace
 
 Result<bool> Reclaimer::scan_page(Caller& caller) {
-  if (cursor_.empty()) {
-    const SessionStatus session = services_.session.get_status();
-    if (!session.is_oldest || session.min_acknowledged_sequence <= scan_end_sequence_) return false;
-    cursor_ = get_first_orphan_cursor();
+  if (const SessionStatus session = services_.session.get_status();
+      session.is_oldest && session.sequence != inspected_sequence_) {
+    ASSIGN_OR_RETURN(may_start, inspect_partitions(caller, session));
+    inspected_sequence_ = session.sequence;
+    if (may_start && cursor_.empty()) cursor_ = get_first_orphan_cursor();
   }
+  if (cursor_.empty()) return false;
   ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
   auto page = decode<OrphanPage>(response.value);
   RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
@@ -27,16 +29,34 @@ Result<bool> Reclaimer::scan_page(Caller& caller) {
   return !cursor_.empty();
 }
 
-Status Reclaimer::finish_scan(Caller& caller) {
-  const CheckSession call{services_.session.get_status().session};
-  Result<Response> response =
-      services_.metadata.execute_call(caller, get_session_table_handle(), call);
-  if (response.get_status().error == ESRCH) {
-    current_orphans_.clear();  // The session expired during the scan, so another mount takes over.
-    return {};
+Result<PartitionStatus> Reclaimer::inspect_partition(Caller& caller, uint32_t partition) {
+  const InspectPartition call{partition, services_.session.get_status().session};
+  const Handle handle = get_session_table_handle(get_partition_base(partition));
+  ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, handle, call));
+  return decode<PartitionStatus>(response.value);
+}
+
+Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& session) {
+  const uint32_t own_partition = get_session_partition(session.session);
+  bool is_acknowledged = session.min_acknowledged_sequence > scan_end_sequences_[own_partition];
+  if (!session.has_other_partitions) return is_acknowledged;
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    if (partition == own_partition) continue;
+    ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
+    if (!status.min_acknowledged_sequence) continue;
+    if (partition < own_partition) return false;
+    is_acknowledged &= *status.min_acknowledged_sequence > scan_end_sequences_[partition];
   }
-  RETURN_IF_ERROR(response.get_status());
-  scan_end_sequence_ = decode<uint64_t>(response.get_value().value);
+  return is_acknowledged;
+}
+
+// A failure repeats the last page.
+Status Reclaimer::finish_scan(Caller& caller) {
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
+    scan_end_sequences_[partition] = status.sequence;
+    if (!status.has_other_partitions) break;
+  }
   previous_orphans_ = std::exchange(current_orphans_, {});
   return {};
 }

@@ -4,13 +4,16 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
+
 #include "fuse/mount_services.h"
 
 namespace canopy::fuse {
 
-// Only the mount with the oldest session scans, but concurrent scans are safe too. A scan reclaims
-// the unregistered orphans that the previous scan found as well. Between the two, every session
-// has acknowledged a new sequence number (see open_file_table.h). Not thread-safe.
+// Only the mount with the oldest session of the first partition that has any scans, but concurrent
+// scans are safe too. A scan reclaims the unregistered orphans that the previous scan found as
+// well. Between the two, every session has acknowledged a new sequence number of its partition (see
+// open_file_table.h). Not thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}
@@ -19,6 +22,10 @@ class Reclaimer {
   Result<bool> scan_page(Caller& caller);
 
  private:
+  Result<PartitionStatus> inspect_partition(Caller& caller, uint32_t partition);
+  // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
+  // in which no mount renews.
+  Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session);
   Status finish_scan(Caller& caller);
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
 
@@ -26,7 +33,9 @@ class Reclaimer {
   Handle cursor_;  // Empty between scans.
   absl::flat_hash_set<uint64_t> previous_orphans_;
   absl::flat_hash_set<uint64_t> current_orphans_;
-  uint64_t scan_end_sequence_ = 0;  // The last one issued when the previous scan ended.
+  // The last one that each partition had issued when the previous scan ended.
+  std::array<uint64_t, kSessionPartitionCount> scan_end_sequences_{};
+  uint64_t inspected_sequence_ = 0;  // Of the renewal before the last inspect_partitions.
 };
 
 }  // namespace canopy::fuse

@@ -15,13 +15,20 @@ SessionStatus Session::get_status() const {
 
 Status Session::renew_session(Caller& caller) {
   std::unique_lock lock(mutex_);
-  const RenewSession call{status_.session, std::max(acknowledged_sequence_, status_.session),
-                          static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_};
+  RenewSession call{status_.session, std::max(acknowledged_sequence_, status_.session),
+                    static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_};
   lock.unlock();
-  const Nanoseconds sent_ns = clock_.get_monotonic_ns();
-  ASSIGN_OR_RETURN(response, metadata_.execute_call(caller, get_session_table_handle(), call));
+  Nanoseconds sent_ns = 0;
+  SessionStatus status{.session = call.session};
+  do {
+    call.session = status.session;
+    sent_ns = clock_.get_monotonic_ns();
+    ASSIGN_OR_RETURN(response,
+                     metadata_.execute_call(caller, get_session_table_handle(call.session), call));
+    status = decode<SessionStatus>(response.value);
+  } while (status.is_redirect());
   lock.lock();
-  status_ = decode<SessionStatus>(response.value);
+  status_ = status;
   if (status_.session == 0) return {EXDEV};
   // The cluster read its clock during the request. The offset changes as little as that permits.
   const Nanoseconds min_offset_ns = status_.time_ns - clock_.get_wall_ns();
@@ -36,7 +43,7 @@ Status Session::renew_session(Caller& caller) {
 
 Status Session::close_session(Caller& caller) {
   const CloseSession call{get_status().session};
-  return metadata_.execute_call(caller, get_session_table_handle(), call).get_status();
+  return metadata_.execute_call(caller, get_session_table_handle(call.session), call).get_status();
 }
 
 void Session::acknowledge_sequence(uint64_t sequence) {

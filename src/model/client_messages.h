@@ -38,6 +38,7 @@ enum class MessageType : uint8_t {
   kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
   kPushedHints = 65,     // Subscription id, PushedHints.
   kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
+  kLockAvailable = 75,   // SetFileLock::wait_id.
 };
 
 CANOPY_FIELDS(Location, base, path)

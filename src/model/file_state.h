@@ -73,8 +73,9 @@ constexpr uint64_t count_blocks(uint64_t size) { return (size + 511) / 512; }
 // an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
 struct FileState {
   uint64_t content_version = 0;  // The number of settlements.
+  // Further ones may lie in other records (FileHolders), but only if `registrations` is not empty.
   std::vector<Registration> registrations;
-  std::vector<FileLock> locks;  // Each belongs to one of `registrations`.
+  std::vector<FileLock> locks;  // Each belongs to a registration.
   std::vector<Writer> writers;
   // The object at the last settlement. Each number is 0 if it is unknown.
   bool has_object = false;

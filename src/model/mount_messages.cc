@@ -41,11 +41,17 @@ Request make_mount_request(Handle handle, const MountCall& call) {
           .value = encode(call)};
 }
 
-std::string make_session_table_key(uint64_t record_index) {
-  return make_inode_key(make_record_key({.hash = kSessionTableHash}), record_index);
+std::string make_session_table_key(uint32_t partition, uint64_t record_index) {
+  const std::string first_key = make_record_key({.hash = kSessionTableHash});
+  if (partition == 0) return make_inode_key(first_key, record_index);
+  std::string placement = make_unique_placement(first_key, /*inode_number=*/0);
+  append_predicted_step(placement, std::to_string(partition));
+  return make_inode_key(make_record_key({placement}), record_index);
 }
 
-Handle get_session_table_handle() { return encode_handle({0, make_session_table_key(0)}); }
+Handle get_session_table_handle(SessionId session) {
+  return encode_handle({0, make_session_table_key(get_session_partition(session), 0)});
+}
 
 Handle make_orphan_cursor(std::string key) {
   if (is_record_key(key)) return encode_handle({0, std::move(key)});

@@ -12,13 +12,31 @@
 namespace canopy {
 
 inline constexpr uint64_t kMaxSessionTimeoutMs = 3'600'000;
-inline constexpr size_t kMaxFileLockCount = 4096;        // Per inode.
-inline constexpr size_t kMaxRegistrationCount = 49'152;  // Per inode; also of its writers.
+// Per inode.
+inline constexpr size_t kMaxFileLockCount = 65'536;
+inline constexpr size_t kMaxExclusiveLockCount = 4096;
+inline constexpr size_t kMaxBucketLockCount = 8192;      // Shared ones, of 1/64 of all sessions.
+inline constexpr size_t kMaxRegistrationCount = 49'152;  // Also of its writers.
 
-// Calls on get_session_table_handle().
+// The session table has partitions, each with its own owner, clock and sequence numbers. The high
+// bits of those name the partition. A mount keeps its partition for all of its sessions. The other
+// partitions are used only once partition 0 has held kMaxFirstPartitionSize sessions.
+inline constexpr uint32_t kSessionPartitionCount = 128;
+inline constexpr size_t kMaxFirstPartitionSize = 256;
+inline constexpr int kSessionPartitionShift = 52;
+constexpr uint32_t get_session_partition(SessionId session) {
+  return session >> kSessionPartitionShift;
+}
+// Below the partition's sequence numbers, so it is the id of no session.
+constexpr SessionId get_partition_base(uint32_t partition) {
+  return SessionId{partition} << kSessionPartitionShift;
+}
 
-// Renews `session`, or opens a new one if it is 0 or has ended. Expires overdue sessions. Returns
-// SessionStatus.
+// Calls on get_session_table_handle(). Those that advance a partition's clock end its overdue
+// sessions.
+
+// Renews `session`, or opens a new one in its partition if it is not open. A mount starts with 0.
+// Advances the clock. Returns SessionStatus.
 struct RenewSession {
   SessionId session = 0;
   // The mount has registered each open file that it last saw linked before it received this value.
@@ -34,22 +52,41 @@ struct SessionStatus {
   uint64_t data_directory_id = 0;
   uint64_t sequence = 0;  // Every renewal raises it.
   uint64_t min_acknowledged_sequence = 0;
-  bool is_oldest = false;
+  bool is_oldest = false;   // In its partition.
   Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
+  bool has_other_partitions = false;
+
+  // Whether the call must be repeated with `session`, which is the base of another partition.
+  bool is_redirect() const { return session != 0 && sequence == 0; }
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
-                         min_acknowledged_sequence, is_oldest, time_ns)
+                         min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions)
 
 struct CloseSession {
   SessionId session = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(CloseSession, session)
 
-// Fails with ESRCH if `session` has ended, which is permanent. Returns the last sequence number.
+// Fails with ESRCH if `session` has ended, which is permanent. Advances the clock if no renewal has
+// done so lately, so that repeating this call ends a session that is not renewed.
 struct CheckSession {
   SessionId session = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(CheckSession, session)
+
+// Advances the clock like CheckSession. Returns PartitionStatus.
+struct InspectPartition {
+  uint32_t partition = 0;
+  SessionId caller = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(InspectPartition, partition, caller)
+
+struct PartitionStatus {
+  uint64_t sequence = 0;
+  std::optional<uint64_t> min_acknowledged_sequence;  // std::nullopt without sessions.
+  bool has_other_partitions = false;
+};
+CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, has_other_partitions)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
@@ -116,19 +153,23 @@ struct EvictSession {
 CANOPY_EXTENSIBLE_FIELDS(EvictSession, session)
 
 // F_SETLK or, with `is_test`, F_GETLK. A granted lock implies RegisterFile. Returns LockResult.
-// Fails with ENOLCK beyond kMaxFileLockCount.
+// Fails with ENOLCK beyond a limit on locks.
 struct SetFileLock {
   FileLock lock;
   bool must_exist = false;  // As in RegisterFile.
   bool is_test = false;
+  // Unless this is 0, a conflict is followed by MessageType::kLockAvailable when the call should be
+  // repeated. That message may be lost. Unique within a client process.
+  uint64_t wait_id = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(SetFileLock, lock, must_exist, is_test)
+CANOPY_EXTENSIBLE_FIELDS(SetFileLock, lock, must_exist, is_test, wait_id)
 
 struct LockResult {
   std::optional<FileLock> conflict;  // Set if the lock was not granted.
   bool owner_has_locks = false;      // After the call.
+  uint64_t retry_delay_ms = 0;  // After which a waiter repeats the call without a notification.
 };
-CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks)
+CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
 
 // Fails with EBUSY if the inode has a link or a registration.
 struct EraseOrphan {};
@@ -161,7 +202,8 @@ using MountCall = NumberedVariant<
     Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
     Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
     Alternative<8, SetFileLock>, Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>,
-    Alternative<11, RegisterWriter>, Alternative<12, SettleContents>, Alternative<30, GetTreeSeal>,
+    Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
+    Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>>;
 
@@ -175,9 +217,12 @@ CANOPY_EXTENSIBLE_FIELDS(LookupEnd, error, symlink_target, base_attributes)
 
 Request make_mount_request(Handle handle, const MountCall& call);
 
-// The session table is a few records in one slot of the root directory, so it has one owner.
-std::string make_session_table_key(uint64_t record_index);
-Handle get_session_table_handle();
+// A partition is a few records in one slot. Partition 0 lies in the root directory. To the
+// balancer, the others look like the subdirectories of one directory, so spreading them divides no
+// listing.
+std::string make_session_table_key(uint32_t partition, uint64_t record_index);
+// For calls on the partition of `session`.
+Handle get_session_table_handle(SessionId session = 0);
 
 // The cursor of the first possible record at or after `key`; empty if there is none.
 Handle make_orphan_cursor(std::string key);

@@ -88,12 +88,17 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
     if (!root) return {EBADF};
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
-  OperationContext context{request, request.credentials, execution,
-                           PathResolver(request, execution, path_cache_, confinement.get()),
-                           response};
+  OperationContext context{
+      request,   request.credentials,
+      execution, PathResolver(request, execution, path_cache_, confinement.get()),
+      response,  lock_waiters_};
   RETURN_IF_ERROR(execute_operation(context));
   if (confinement) confinement->extend_target_handle(response);
   return {};
+}
+
+Nanoseconds Namespace::expire_state(Nanoseconds now_ns) {
+  return std::min(expire_forwarding_records(now_ns), lock_waiters_.finish_turn(now_ns));
 }
 
 Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {

@@ -1,6 +1,7 @@
 // The file system semantics of a shard.
 #pragma once
 
+#include "namespace/lock_waiters.h"
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
 #include "transaction/execution.h"
@@ -19,17 +20,21 @@ class Namespace {
   void create_missing_root();
   // The OperationFunction for every request.
   Status execute_request(const Request& request, Execution& execution, Response& response);
-  // Drops a bounded number of expired forwarding records. Returns the time of the next call.
-  Nanoseconds expire_forwarding_records(Nanoseconds now_ns);
+  // Drops expired lock waiters, and a bounded number of expired forwarding records. Returns the
+  // time of the next call.
+  Nanoseconds expire_state(Nanoseconds now_ns);
   const PathCache& get_path_cache() const { return path_cache_; }
 
  private:
+  Nanoseconds expire_forwarding_records(Nanoseconds now_ns);
+
   ShardTransport& transport_;
   const NamespaceSettings& settings_;
   OwnedRecords& records_;
   const GrantIssuer& grant_issuer_;
   PathCache path_cache_;
   TableSweeper inode_sweeper_;
+  LockWaiters lock_waiters_{transport_.context};
 };
 
 }  // namespace canopy

@@ -195,7 +195,7 @@ class Shard::Components : public BalancerHost {
     limiter_.finish_turn(now_ns);
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
-    return std::min({retries_.expire_records(now_ns), namespace_.expire_forwarding_records(now_ns),
+    return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
                      snapshots_.finish_turn(now_ns)});
   }
 

@@ -7,7 +7,10 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
-  target_link_libraries(${name} canopy_shard canopy_client canopy_allocator
-                        benchmark::benchmark_main)
+  target_link_libraries(${name} canopy_shard canopy_io canopy_allocator benchmark::benchmark_main)
+  # After LTO, mold can extract an unused archive member whose dependencies LTO has removed.
+  if(NOT name STREQUAL shard_benchmark)
+    target_link_libraries(${name} canopy_client)
+  endif()
 endforeach()
 set_property(TARGET shard_benchmark PROPERTY CANOPY_LTO ON)

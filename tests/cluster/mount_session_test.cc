@@ -92,6 +92,20 @@ TEST_F(MountTest, ServesOtherCallsWhileManyAreBlocked) {
   for (auto& waiter : waiters) EXPECT_EQ(waiter.get(), 0);
 }
 
+TEST_F(MountTest, SharedFlockExcludesUntilTheLastHolderOnItsMountUnlocks) {
+  const FileDescriptor contender = open_file(second / "lock", O_RDWR | O_CREAT);
+  std::vector<FileDescriptor> holders(3);
+  for (FileDescriptor& holder : holders) {
+    holder = open_file(first / "lock", O_RDONLY);
+    ASSERT_EQ(flock(holder.get(), LOCK_SH), 0);
+  }
+  for (const FileDescriptor& holder : holders) {
+    EXPECT_EQ(try_flock(contender), EAGAIN);
+    ASSERT_EQ(flock(holder.get(), LOCK_UN), 0);
+  }
+  EXPECT_EQ(try_flock(contender), 0);
+}
+
 TEST_F(MountTest, TerminationSignalPublishesWritesAndUnmounts) {
   const FileDescriptor file = open_file(first / "file", O_RDWR | O_CREAT);
   write_text(file, "data");

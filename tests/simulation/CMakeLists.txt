@@ -28,6 +28,9 @@ target_link_libraries(canopy_stored_cluster canopy_simulation)
 add_executable(canopy_simulated_replay replay_main.cc)
 target_link_libraries(canopy_simulated_replay canopy_simulation canopy_allocator)
 
+add_executable(canopy_simulated_sessions sessions_main.cc)
+target_link_libraries(canopy_simulated_sessions canopy_simulation canopy_allocator)
+
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
 # Separate tests, so that CTest runs them in parallel.

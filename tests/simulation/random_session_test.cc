@@ -58,10 +58,11 @@ ClusterOptions draw_options(Random& random) {
 
 class SessionWorkload {
  public:
-  explicit SessionWorkload(uint64_t seed) : random_(seed) {
+  explicit SessionWorkload(uint64_t seed, bool has_partitions = false) : random_(seed) {
     for (Host& host : hosts_) {
       host.client = &cluster_.add_client();
       restart_mount(host);
+      if (has_partitions && &host == hosts_.data()) fill_first_partition(cluster_);
     }
   }
 
@@ -97,7 +98,7 @@ class SessionWorkload {
   bool has_ended(SessionId session) {
     return cluster_
                .execute_request(
-                   make_mount_request(get_session_table_handle(), CheckSession{session}))
+                   make_mount_request(get_session_table_handle(session), CheckSession{session}))
                .error == ESRCH;
   }
 
@@ -143,7 +144,7 @@ class SessionWorkload {
     const std::string source = draw_path();
     const std::string destination = draw_path();
     if (random_.draw_percent(40)) {
-      const std::string key = random_.draw_percent(20) ? make_session_table_key(0)
+      const std::string key = random_.draw_percent(20) ? make_session_table_key(0, 0)
                                                        : make_entry_key({}, source.substr(1));
       const size_t shard_count = cluster_.get_cluster_map().shards.size();
       cluster_.start_move(get_prefix_range(round_down_to_boundary(key)),
@@ -261,6 +262,18 @@ TEST_P(RandomSessionTest, LocksExcludeAndContentsLastExactlyAsLongAsNeeded) {
                            "session.erased_orphan", "migration.exported"}) {
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
   }
+}
+
+TEST(RandomPartitionTest, LocksExcludeAndContentsLastAcrossPartitions) {
+  TracePointCounts totals;
+  for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    TracePointCounts counts;
+    ASSERT_NO_THROW(counts = SessionWorkload(seed, /*has_partitions=*/true).run_and_verify());
+    for (const auto& [name, count] : counts) totals[name] += count;
+  }
+  for (const char* name : {"session.redirected", "lock.conflicted", "session.erased_orphan"})
+    EXPECT_GE(totals[name], 20) << name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSessionTest, testing::Values(1, 51, 101, 151));

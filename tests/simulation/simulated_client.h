@@ -34,6 +34,9 @@ class SimulatedClient {
   const ClientCounters& get_counters() const { return get_core().get_counters(); }
   // Saves memory; the clients share no knowledge. Call before the first request.
   void share_range_catalog(const SimulatedClient& other) { catalog_ = other.catalog_; }
+  void set_lock_handler(std::function<void(uint64_t)> handler) {
+    get_core().set_lock_handler(std::move(handler));
+  }
 
   // `logical_client` selects one of the process's location caches, each of which starts empty.
   void submit_request(Request request, Callback callback, uint32_t logical_client = 0);

@@ -9,6 +9,20 @@ void require_ok(Status status) {
 
 }  // namespace
 
+std::vector<SessionId> fill_first_partition(SimulatedCluster& cluster) {
+  const RenewSession call{.timeout_ms = kSessionTimeout / kMillisecond, .data_directory_id = 1};
+  std::vector<Future<Response>> futures(kMaxFirstPartitionSize);
+  for (Future<Response>& future : futures)
+    future =
+        cluster.get_client().start_request(make_mount_request(get_session_table_handle(), call));
+  std::vector<SessionId> sessions;
+  for (const Future<Response>& future : futures) {
+    const auto status = decode<SessionStatus>(cluster.wait_for_response(future).value);
+    if (!status.is_redirect()) sessions.push_back(status.session);
+  }
+  return sessions;
+}
+
 SimulatedMount::SimulatedMount(SimulatedCluster& cluster, SimulatedClient& client,
                                const fuse::DataDirectory& data)
     : session(*this, client.get_host(), kSessionTimeout, /*data_directory_id=*/1),

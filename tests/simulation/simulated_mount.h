@@ -11,6 +11,9 @@ inline constexpr Nanoseconds kSessionTimeout = 2 * kSecond;
 
 using OpenFilePointer = std::shared_ptr<fuse::OpenFile>;
 
+// Opens sessions until a new mount would get another partition, and returns them.
+std::vector<SessionId> fill_first_partition(SimulatedCluster& cluster);
+
 // A test calls the steps that a real mount runs periodically. Every request runs the simulation
 // until it is answered, and a wait for the lease fails with EINTR. Destruction is a crash.
 class SimulatedMount : public fuse::MetadataService, public fuse::Caller, public fuse::PageCache {

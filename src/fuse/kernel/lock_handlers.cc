@@ -24,27 +24,40 @@ FileLock convert_lock(const struct flock& lock, const fuse_file_info* info) {
           .pid = static_cast<uint32_t>(lock.l_pid)};
 }
 
-// A waiter polls, because no server keeps state for it. Any signal ends a blocking call.
+// Any signal ends the wait.
+Status wait_for_lock(KernelRequest& request, const FileDescription& description,
+                     const FileLock& lock) {
+  LockWait wait(request.file_system.metadata.lock_waits);
+  while (true) {
+    ASSIGN_OR_RETURN(conflict, description.file->set_lock(request, lock, &description, &wait));
+    if (!conflict) return {};
+    for (bool is_due = false; !is_due;) {
+      is_due = wait.wait_until_due(kInterruptPollInterval);
+      if (request.has_signal()) return {EINTR};
+    }
+  }
+}
+
+Status try_lock(KernelRequest& request, const FileDescription& description, const FileLock& lock) {
+  int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
+  for (auto interval = kMinPollInterval;; interval *= 2) {
+    ASSIGN_OR_RETURN(conflict, description.file->set_lock(request, lock, &description));
+    if (!conflict) return {};
+    if (--attempt_count == 0) return {EAGAIN};
+    std::this_thread::sleep_for(interval);
+  }
+}
+
 Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   if (lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner))
     request.invalidate_all_pages(file.get_inode_number());
-  int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
-  for (auto interval = kMinPollInterval;;
-       interval = std::min(2 * interval, kInterruptPollInterval)) {
-    ASSIGN_OR_RETURN(conflict, file.set_lock(request, lock, &description));
-    if (!conflict) {
-      // The lock is held even if this fails.
-      if (lock.type != LockType::kUnlocked)
-        std::ignore = file.revalidate_cache(request, request.node);
-      return send_status(request, {});
-    }
-    if (!is_blocking && --attempt_count == 0) return {EAGAIN};
-    std::this_thread::sleep_for(interval);
-    if (is_blocking && request.has_signal()) return {EINTR};
-  }
+  RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
+  // The lock is held even if this fails.
+  if (lock.type != LockType::kUnlocked) std::ignore = file.revalidate_cache(request, request.node);
+  return send_status(request, {});
 }
 
 Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,

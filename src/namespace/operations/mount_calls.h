@@ -9,6 +9,7 @@ namespace canopy {
 Status execute_call(OperationContext& context, const RenewSession& call);
 Status execute_call(OperationContext& context, const CloseSession& call);
 Status execute_call(OperationContext& context, const CheckSession& call);
+Status execute_call(OperationContext& context, const InspectPartition& call);
 Status execute_call(OperationContext& context, const RegisterWriter& call);
 Status execute_call(OperationContext& context, const SettleContents& call);
 Status execute_call(OperationContext& context, const RegisterFile& call);
@@ -31,6 +32,21 @@ Result<T> decode_argument(const OperationContext& context) try {
   return Status{kUnsupportedRequest};
 } catch (const DecodeError&) {
   return Status{EINVAL};
+}
+
+// The payload of the SessionRecord `value`, or T{} if that is empty.
+template <typename T>
+T decode_mount_record(std::string_view value) {
+  return value.empty() ? T{} : decode<T>(std::get<SessionRecord>(decode_record(value)).payload);
+}
+template <typename T>
+Result<T> read_mount_record(Execution& execution, std::string_view key) {
+  ASSIGN_OR_RETURN(value, execution.read_record(key));
+  return decode_mount_record<T>(value);
+}
+template <typename T>
+void write_mount_record(Execution& execution, std::string_view key, const T& payload) {
+  execution.write_record(key, encode_record(SessionRecord{encode(payload)}));
 }
 
 // How many registrations or writers of one inode a response lists.

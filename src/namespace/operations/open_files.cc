@@ -1,6 +1,7 @@
 // The mount calls that change the registrations and locks of one inode.
 #include "namespace/file_locks.h"
-#include "namespace/operations/mount_calls.h"
+#include "namespace/lock_waiters.h"
+#include "namespace/operations/file_holders.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -10,23 +11,29 @@ bool is_registered(const FileState& state, const Registration& registration) {
   return std::count(state.registrations.begin(), state.registrations.end(), registration) > 0;
 }
 
-Status write_registered_file(OperationContext& context, Node& node,
-                             const Registration& registration) {
-  FileState& state = get_file_state(node);
-  if (!is_registered(state, registration)) {
-    if (state.registrations.size() >= kMaxRegistrationCount) return {ENFILE};
-    state.registrations.push_back(registration);
-  }
-  RETURN_IF_ERROR(separate_node(context.execution, node));
-  return write_file(context, node);
+Status store_registered_file(FileHolders& holders, const Registration& registration) {
+  FileState& state = holders.get_state();
+  if (!is_registered(state, registration)) state.registrations.push_back(registration);
+  return holders.store_file();
 }
 
-Status remove_registrations(OperationContext& context, Node& node,
+Status remove_registrations(OperationContext& context, SessionId session,
                             absl::FunctionRef<bool(const Registration&)> is_removed) {
-  FileState& state = get_file_state(node);
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, session));
+  FileState& state = holders.get_state();
   std::erase_if(state.registrations, is_removed);
-  std::erase_if(state.locks, [&](const FileLock& lock) { return is_removed(lock.registration); });
-  return write_file(context, node);
+  if (std::erase_if(state.locks,
+                    [&](const FileLock& lock) { return is_removed(lock.registration); }) > 0) {
+    context.lock_waiters.handle_lock_change(holders.get_inode_number(), state.locks);
+  }
+  return holders.store_file();
+}
+
+std::vector<FileLock> list_owned_locks(const FileState& state, const FileLock& lock) {
+  std::vector<FileLock> locks;
+  std::ranges::copy_if(state.locks, std::back_inserter(locks),
+                       [&](const FileLock& held) { return held.has_same_owner(lock); });
+  return locks;
 }
 
 bool is_valid_lock(const FileLock& lock) {
@@ -54,52 +61,60 @@ Status write_file(OperationContext& context, const Node& node) {
 }
 
 Status execute_call(OperationContext& context, const RegisterFile& call) {
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  describe_node(node, context.response);
-  if (is_registered(get_file_state(node), call.registration)) return {};
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, call.registration.session));
+  describe_node(holders.get_node(), context.response);
+  if (is_registered(holders.get_state(), call.registration)) return {};
   if (call.must_exist) return {ESTALE};
-  return write_registered_file(context, node, call.registration);
+  return store_registered_file(holders, call.registration);
 }
 
 Status execute_call(OperationContext& context, const ReleaseFile& call) {
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  return remove_registrations(context, node, [&](const Registration& registration) {
-    return registration == call.registration;
-  });
+  return remove_registrations(
+      context, call.registration.session,
+      [&](const Registration& registration) { return registration == call.registration; });
 }
 
 Status execute_call(OperationContext& context, const EvictSession& call) {
+  RETURN_IF_ERROR(remove_registrations(
+      context, call.session,
+      [&](const Registration& registration) { return registration.session == call.session; }));
   // The session table is read last, so that the transaction decides there without locking it.
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
   ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, call.session));
   if (is_open) return {EBUSY};
   mark_trace_point("session.evicted");
-  return remove_registrations(context, node, [&](const Registration& registration) {
-    return registration.session == call.session;
-  });
+  return {};
 }
 
 Status execute_call(OperationContext& context, const SetFileLock& call) {
   const FileLock& lock = call.lock;
   if (!is_valid_lock(lock)) return {EINVAL};
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  FileState& state = get_file_state(node);
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, lock.registration.session));
+  FileState& state = holders.get_state();
   if (call.must_exist && !is_registered(state, lock.registration)) return {ESTALE};
 
-  const auto is_owned = [&](const FileLock& held) { return held.has_same_owner(lock); };
-  const std::vector<FileLock> previous_locks = state.locks;
-  const std::optional<FileLock> conflict = find_conflicting_lock(state.locks, lock);
+  const std::vector<FileLock> previous_locks = list_owned_locks(state, lock);
+  ASSIGN_OR_RETURN(conflict, holders.find_conflict(lock));
   if (!call.is_test && !conflict) {
     apply_lock(state.locks, lock);
   } else if (!call.is_test && lock.owner.kind == LockKind::kFlock) {
-    std::erase_if(state.locks, is_owned);  // flock(2): a conversion first removes the old lock.
+    // flock(2): a conversion first removes the old lock.
+    std::erase_if(state.locks, [&](const FileLock& held) { return held.has_same_owner(lock); });
   }
-  if (state.locks.size() > kMaxFileLockCount) return {ENOLCK};
-  context.response.value =
-      encode(LockResult{conflict, std::any_of(state.locks.begin(), state.locks.end(), is_owned)});
-  describe_node(node, context.response);
-  if (state.locks == previous_locks) return {};
-  return write_registered_file(context, node, lock.registration);
+  const std::vector<FileLock> owned_locks = list_owned_locks(state, lock);
+  LockResult result{conflict, !owned_locks.empty()};
+  const ClientRoute& route = context.execution.get_route();
+  const uint64_t inode_number = holders.get_inode_number();
+  if (conflict && call.wait_id != 0) {
+    result.retry_delay_ms =
+        context.lock_waiters.add_waiter(inode_number, route, call) / kMillisecond;
+  } else {
+    context.lock_waiters.remove_waiter(inode_number, route.client, call.wait_id);
+  }
+  context.response.value = encode(result);
+  describe_node(holders.get_node(), context.response);
+  if (owned_locks == previous_locks) return {};
+  context.lock_waiters.handle_lock_change(inode_number, state.locks);
+  return store_registered_file(holders, lock.registration);
 }
 
 }  // namespace canopy

@@ -7,12 +7,15 @@
 
 namespace canopy {
 
+class LockWaiters;
+
 struct OperationContext {
   const Request& request;
   const Credentials& user;
   Execution& execution;
   PathResolver resolver;
   Response& response;
+  LockWaiters& lock_waiters;
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
   // Call before writing `inode` with a new name, so that a confined key's handles follow it.

@@ -1,4 +1,5 @@
-// The session table: a header record, and buckets so that a renewal logs only a small part of it.
+// A partition of the session table: a header record, and buckets so that a renewal logs only a
+// small part of it. See journal/many-mounts.md.
 #include "namespace/operations/sessions.h"
 
 #include "namespace/operations/mount_calls.h"
@@ -9,14 +10,26 @@ namespace {
 
 constexpr uint64_t kHeaderIndex = 0;
 constexpr uint64_t kBucketCount = 32;
+// A quarter of the least timeout of a mount, and twice its longest renewal interval.
+constexpr uint64_t kDefaultTimeStepMs = 250;
+constexpr uint64_t kMaxTimeStepMs = 8000;
+constexpr uint64_t kMaxRenewalsPerMs = 256;
 
 struct Header {
-  uint64_t data_directory_id = 0;
+  uint64_t data_directory_id = 0;  // Only in partition 0.
   uint64_t sequence = 0;
   uint64_t time_ms = 0;          // The time base of deadlines.
-  uint64_t logical_time_ms = 0;  // Of the last renewal.
+  uint64_t logical_time_ms = 0;  // When `time_ms` last advanced.
+  uint64_t timeout_ms = 0;       // Of the last renewal; 0 in format 1.
+  bool has_other_partitions = false;
+
+  // An outage of the partition, during which no session could be renewed, counts only this much.
+  uint64_t get_max_time_step_ms() const {
+    return timeout_ms == 0 ? kDefaultTimeStepMs : std::min(timeout_ms / 4, kMaxTimeStepMs);
+  }
 };
-CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms)
+CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
+                     has_other_partitions)
 
 struct Session {
   SessionId id = 0;
@@ -29,105 +42,193 @@ using Bucket = std::vector<Session>;
 
 uint64_t get_bucket_index(SessionId session) { return 1 + session % kBucketCount; }
 
-template <typename T>
-Result<T> read_table_record(Execution& execution, uint64_t record_index) {
-  ASSIGN_OR_RETURN(value, execution.read_record(make_session_table_key(record_index)));
-  return value.empty() ? T{} : decode<T>(std::get<SessionRecord>(decode_record(value)).payload);
-}
-
-void write_table_record(Execution& execution, uint64_t record_index, std::string payload) {
-  execution.write_record(make_session_table_key(record_index),
-                         encode_record(SessionRecord{std::move(payload)}));
-}
-
 Bucket::iterator find_session(Bucket& bucket, SessionId id) {
-  return std::find_if(bucket.begin(), bucket.end(),
-                      [&](const Session& session) { return session.id == id; });
+  return std::ranges::find(bucket, id, &Session::id);
 }
 
-// An outage of the table, during which no session could be renewed, counts only in part.
-void advance_time(Header& header, uint64_t logical_time_ms, uint64_t timeout_ms) {
-  const uint64_t previous_ms = std::exchange(header.logical_time_ms, logical_time_ms);
-  if (logical_time_ms > previous_ms)
-    header.time_ms += std::min(logical_time_ms - previous_ms, timeout_ms / 4);
+// The records of one partition during one run of an operation.
+class Partition {
+ public:
+  Partition(Execution& execution, uint32_t index) : execution_(execution), index_(index) {}
+
+  template <typename T>
+  Result<T> read_record(uint64_t record_index) {
+    if (index_ >= kSessionPartitionCount) return T{};
+    return read_mount_record<T>(execution_, make_session_table_key(index_, record_index));
+  }
+  template <typename T>
+  void write_record(uint64_t record_index, const T& value) {
+    write_mount_record(execution_, make_session_table_key(index_, record_index), value);
+  }
+
+  bool is_clock_stale(const Header& header) const {
+    return execution_.get_logical_time_ms() >
+           header.logical_time_ms + header.get_max_time_step_ms() / 2;
+  }
+
+  void advance_clock(Header& header) const {
+    const uint64_t now_ms = execution_.get_logical_time_ms();
+    const uint64_t previous_ms = std::exchange(header.logical_time_ms, now_ms);
+    if (now_ms > previous_ms)
+      header.time_ms += std::min(now_ms - previous_ms, header.get_max_time_step_ms());
+  }
+
+  // Stores `renewed`, if any, and removes the overdue sessions. Returns those that remain.
+  Result<std::vector<Session>> update_sessions(const Header& header,
+                                               const std::optional<Session>& renewed = {}) {
+    std::vector<Session> sessions;
+    for (uint64_t index = 1; index <= kBucketCount; ++index) {
+      ASSIGN_OR_RETURN(bucket, read_record<Bucket>(index));
+      const bool holds_renewed = renewed && index == get_bucket_index(renewed->id);
+      if (holds_renewed) {
+        std::erase_if(bucket, [&](const Session& session) { return session.id == renewed->id; });
+        bucket.push_back(*renewed);
+      }
+      const size_t expired_count = std::erase_if(
+          bucket, [&](const Session& session) { return session.deadline_ms < header.time_ms; });
+      if (expired_count > 0) mark_trace_point("session.expired");
+      if (holds_renewed || expired_count > 0) write_record(index, bucket);
+      sessions.insert(sessions.end(), bucket.begin(), bucket.end());
+    }
+    return sessions;
+  }
+
+ private:
+  Execution& execution_;
+  const uint32_t index_;
+};
+
+uint64_t find_min_acknowledged_sequence(const std::vector<Session>& sessions) {
+  return std::ranges::min(sessions, {}, &Session::acknowledged_sequence).acknowledged_sequence;
 }
 
-Result<Session> make_renewed_session(Execution& execution, const Header& header,
-                                     const RenewSession& call) {
-  const uint64_t deadline_ms = header.time_ms + call.timeout_ms;
-  ASSIGN_OR_RETURN(is_open, is_session_open(execution, call.session));
-  if (is_open) return Session{call.session, call.acknowledged_sequence, deadline_ms};
-  return Session{header.sequence, header.sequence, deadline_ms};
+// Sends a new mount to another partition if partition 0 is full. Returns whether it has.
+Result<bool> redirect_mount(OperationContext& context, Partition& partition, Header& header) {
+  ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
+  if (sessions.size() < kMaxFirstPartitionSize) return false;
+  mark_trace_point("session.redirected");
+  if (!std::exchange(header.has_other_partitions, true))
+    partition.write_record(kHeaderIndex, header);
+  const uint64_t random_value = context.execution.get_client_request().id.request.client;
+  context.response.value = encode(
+      SessionStatus{.session = get_partition_base(1 + random_value % (kSessionPartitionCount - 1)),
+                    .data_directory_id = header.data_directory_id});
+  return true;
 }
 
 }  // namespace
 
 void end_all_sessions(LoggedStore& store) {
   constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
-  for (uint64_t index = 1; index <= kBucketCount; ++index)
-    store.erase_record(Table::kInode, make_session_table_key(index));
-  const std::string key = make_session_table_key(kHeaderIndex);
-  const auto value = store.get_state().find_value(Table::kInode, key);
-  if (!value) return;
-  auto header = decode<Header>(std::get<SessionRecord>(decode_record(*value)).payload);
-  header.sequence += kSkippedSequenceCount;
-  store.put_record(Table::kInode, key, encode_record(SessionRecord{encode(header)}));
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    for (uint64_t index = 1; index <= kBucketCount; ++index) {
+      const std::string key = make_session_table_key(partition, index);
+      if (store.get_state().find_value(Table::kInode, key)) store.erase_record(Table::kInode, key);
+    }
+    const std::string key = make_session_table_key(partition, kHeaderIndex);
+    const auto value = store.get_state().find_value(Table::kInode, key);
+    if (!value) continue;
+    auto header = decode_mount_record<Header>(*value);
+    header.sequence += kSkippedSequenceCount;
+    store.put_record(Table::kInode, key, encode_record(SessionRecord{encode(header)}));
+  }
 }
 
 Result<bool> is_session_open(Execution& execution, SessionId session) {
-  ASSIGN_OR_RETURN(bucket, read_table_record<Bucket>(execution, get_bucket_index(session)));
+  Partition partition(execution, get_session_partition(session));
+  ASSIGN_OR_RETURN(bucket, partition.read_record<Bucket>(get_bucket_index(session)));
   return find_session(bucket, session) != bucket.end();
 }
 
 Status execute_call(OperationContext& context, const RenewSession& call) {
-  if (call.timeout_ms == 0 || call.timeout_ms > kMaxSessionTimeoutMs) return {EINVAL};
+  const uint32_t index = get_session_partition(call.session);
+  if (call.timeout_ms == 0 || call.timeout_ms > kMaxSessionTimeoutMs ||
+      index >= kSessionPartitionCount) {
+    return {EINVAL};
+  }
   Execution& execution = context.execution;
-  ASSIGN_OR_RETURN(header, read_table_record<Header>(execution, kHeaderIndex));
-  if (header.sequence++ == 0) header.data_directory_id = call.data_directory_id;
-  if (header.data_directory_id != call.data_directory_id) {
-    context.response.value = encode(SessionStatus{.data_directory_id = header.data_directory_id});
-    return {};
-  }
-  advance_time(header, execution.get_logical_time_ms(), call.timeout_ms);
-  write_table_record(execution, kHeaderIndex, encode(header));
-
-  ASSIGN_OR_RETURN(renewed, make_renewed_session(execution, header, call));
-  SessionStatus result{renewed.id, header.data_directory_id, header.sequence, header.sequence,
-                       true,       execution.get_time_ns()};
-  for (uint64_t index = 1; index <= kBucketCount; ++index) {
-    ASSIGN_OR_RETURN(bucket, read_table_record<Bucket>(execution, index));
-    std::erase_if(bucket, [&](const Session& session) { return session.id == renewed.id; });
-    const size_t expired_count = std::erase_if(
-        bucket, [&](const Session& session) { return session.deadline_ms < header.time_ms; });
-    if (expired_count > 0) mark_trace_point("session.expired");
-    const bool holds_renewed = index == get_bucket_index(renewed.id);
-    if (holds_renewed) bucket.push_back(renewed);
-    if (holds_renewed || expired_count > 0) write_table_record(execution, index, encode(bucket));
-    for (const Session& session : bucket) {
-      result.min_acknowledged_sequence =
-          std::min(result.min_acknowledged_sequence, session.acknowledged_sequence);
-      result.is_oldest &= renewed.id <= session.id;
+  Partition partition(execution, index);
+  ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
+  if (index == 0) {
+    if (header.sequence == 0) header.data_directory_id = call.data_directory_id;
+    if (header.data_directory_id != call.data_directory_id) {
+      context.response.value = encode(SessionStatus{.data_directory_id = header.data_directory_id});
+      return {};
     }
+  } else if (header.sequence == 0) {
+    // Above the ids of an earlier header that was lost with its shard.
+    header.sequence =
+        get_partition_base(index) + execution.get_logical_time_ms() * kMaxRenewalsPerMs;
+    header.has_other_partitions = true;
   }
-  context.response.value = encode(result);
+  if (call.session == 0) {
+    ASSIGN_OR_RETURN(is_redirected, redirect_mount(context, partition, header));
+    if (is_redirected) return {};
+  }
+  ++header.sequence;
+  header.timeout_ms = call.timeout_ms;
+  partition.advance_clock(header);
+  partition.write_record(kHeaderIndex, header);
+
+  ASSIGN_OR_RETURN(is_open, is_session_open(execution, call.session));
+  const Session renewed{is_open ? call.session : header.sequence,
+                        is_open ? call.acknowledged_sequence : header.sequence,
+                        header.time_ms + call.timeout_ms};
+  ASSIGN_OR_RETURN(sessions, partition.update_sessions(header, renewed));
+  context.response.value = encode(
+      SessionStatus{.session = renewed.id,
+                    .data_directory_id = call.data_directory_id,
+                    .sequence = header.sequence,
+                    .min_acknowledged_sequence =
+                        std::min(header.sequence, find_min_acknowledged_sequence(sessions)),
+                    .is_oldest = std::ranges::min(sessions, {}, &Session::id).id == renewed.id,
+                    .time_ns = execution.get_time_ns(),
+                    .has_other_partitions = header.has_other_partitions});
   return {};
 }
 
 Status execute_call(OperationContext& context, const CloseSession& call) {
+  Partition partition(context.execution, get_session_partition(call.session));
   const uint64_t index = get_bucket_index(call.session);
-  ASSIGN_OR_RETURN(bucket, read_table_record<Bucket>(context.execution, index));
+  ASSIGN_OR_RETURN(bucket, partition.read_record<Bucket>(index));
   if (const auto session = find_session(bucket, call.session); session != bucket.end()) {
     bucket.erase(session);
-    write_table_record(context.execution, index, encode(bucket));
+    partition.write_record(index, bucket);
   }
   return {};
 }
 
+// An error would discard the writes, so the call that ends the session still succeeds.
 Status execute_call(OperationContext& context, const CheckSession& call) {
   ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, call.session));
   if (!is_open) return {ESRCH};
-  ASSIGN_OR_RETURN(header, read_table_record<Header>(context.execution, kHeaderIndex));
-  context.response.value = encode(header.sequence);
+  Partition partition(context.execution, get_session_partition(call.session));
+  ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
+  if (!partition.is_clock_stale(header)) return {};
+  partition.advance_clock(header);
+  partition.write_record(kHeaderIndex, header);
+  return partition.update_sessions(header).get_status();
+}
+
+Status execute_call(OperationContext& context, const InspectPartition& call) {
+  if (call.partition >= kSessionPartitionCount) return {EINVAL};
+  Partition partition(context.execution, call.partition);
+  ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
+  const bool is_clock_stale = partition.is_clock_stale(header);
+  if (is_clock_stale) partition.advance_clock(header);
+  ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
+  // A repair may have restored an earlier header of partition 0.
+  const bool is_flag_lost = call.partition == 0 && get_session_partition(call.caller) != 0 &&
+                            !header.has_other_partitions;
+  header.has_other_partitions |= is_flag_lost;
+  if (is_flag_lost || (is_clock_stale && !sessions.empty()))
+    partition.write_record(kHeaderIndex, header);
+  PartitionStatus status{
+      .sequence = header.sequence,
+      .has_other_partitions = call.partition != 0 || header.has_other_partitions};
+  if (!sessions.empty())
+    status.min_acknowledged_sequence = find_min_acknowledged_sequence(sessions);
+  context.response.value = encode(status);
   return {};
 }
 

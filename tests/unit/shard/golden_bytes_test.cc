@@ -39,6 +39,7 @@
 #include "model/server_status.h"
 #include "model/shard_activity.h"
 #include "model/snapshot_messages.h"
+#include "namespace/operations/file_holders.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
 #include "replication/server_links.h"
@@ -351,12 +352,18 @@ TEST(GoldenBytesTest, ModelLayer) {
       "0401020304",
       RenewSession{
           .session = 1, .acknowledged_sequence = 2, .timeout_ms = 3, .data_directory_id = 4});
-  expect_bytes("06010203040106", SessionStatus{.session = 1,
-                                               .data_directory_id = 2,
-                                               .sequence = 3,
-                                               .min_acknowledged_sequence = 4,
-                                               .is_oldest = true,
-                                               .time_ns = 6});
+  expect_bytes("0701020304010601", SessionStatus{.session = 1,
+                                                 .data_directory_id = 2,
+                                                 .sequence = 3,
+                                                 .min_acknowledged_sequence = 4,
+                                                 .is_oldest = true,
+                                                 .time_ns = 6,
+                                                 .has_other_partitions = true});
+  expect_bytes("0102", BucketSize{.registration_count = 1, .lock_count = 2});
+  expect_bytes("020102", InspectPartition{.partition = 1, .caller = 2});
+  expect_bytes(
+      "0401010201",
+      PartitionStatus{.sequence = 1, .min_acknowledged_sequence = 2, .has_other_partitions = true});
   expect_bytes("0101", CloseSession{.session = 1});
   expect_bytes("0101", CheckSession{.session = 1});
   expect_bytes("09020000010400000000", RegisterWriter{.registration = {}, .user = Credentials{}});
@@ -378,10 +385,10 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("0402000001", RegisterFile{.registration = {}, .must_exist = true});
   expect_bytes("03020000", ReleaseFile{.registration = {}});
   expect_bytes("0101", EvictSession{.session = 1});
-  expect_bytes("141102000000000000ffffffffffffffff7f000101",
-               SetFileLock{.lock = {}, .must_exist = true, .is_test = true});
-  expect_bytes("14011102000000000000ffffffffffffffff7f0001",
-               LockResult{.conflict = FileLock{}, .owner_has_locks = true});
+  expect_bytes("151102000000000000ffffffffffffffff7f00010104",
+               SetFileLock{.lock = {}, .must_exist = true, .is_test = true, .wait_id = 4});
+  expect_bytes("15011102000000000000ffffffffffffffff7f000103",
+               LockResult{.conflict = FileLock{}, .owner_has_locks = true, .retry_delay_ms = 3});
   expect_bytes("06000001020000", Orphan{.address = {}, .registrations = {Registration{}}});
   expect_bytes("06000001020000", WrittenFile{.address = {}, .writers = {Registration{}}});
   expect_bytes(
@@ -632,7 +639,7 @@ TEST(GoldenBytesTest, Enumerators) {
   expect_bytes("020001", std::vector{LockKind::kFcntl, LockKind::kFlock});
   expect_bytes("03000102",
                std::vector{LockType::kUnlocked, LockType::kShared, LockType::kExclusive});
-  expect_bytes("16000102030405060708090a0b0c0d0e1118191a404146",
+  expect_bytes("17000102030405060708090a0b0c0d0e1118191a4041464b",
                std::vector{MessageType::kClientRequest,
                            MessageType::kClientReply,
                            MessageType::kRelayedReply,
@@ -654,7 +661,8 @@ TEST(GoldenBytesTest, Enumerators) {
                            MessageType::kRelayed,
                            MessageType::kSubscribeHints,
                            MessageType::kPushedHints,
-                           MessageType::kRepliesLost});
+                           MessageType::kRepliesLost,
+                           MessageType::kLockAvailable});
   expect_bytes("050001020304",
                std::vector{MoveReason::kOperator, MoveReason::kHeat, MoveReason::kSize,
                            MoveReason::kMerge, MoveReason::kCapacity});
@@ -728,10 +736,10 @@ TEST(GoldenBytesTest, Alternatives) {
                    std::vector<BlockedRequest>, OwnedRecordPage, RestoreProgress, RepairStatus>());
   expect_bytes("050001020304", list_numbers<ControllerRequest, SetServerMode, RebuildMap, RevokeKey,
                                             SalvageShards, SetFrozen>());
-  expect_bytes("0b00010205060708090a0b0c",
+  expect_bytes("0c00010205060708090a0b0c14",
                list_numbers<MountCall, RenewSession, CloseSession, CheckSession, RegisterFile,
                             ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans,
-                            RegisterWriter, SettleContents>());
+                            RegisterWriter, SettleContents, InspectPartition>());
   expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
   expect_bytes("0700010203040506",
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,

@@ -29,9 +29,9 @@ BalancerContext::BalancerContext(const ShardContext& shard_context,
 
 uint64_t BalancerContext::get_size_limit() const {
   const size_t peer_count = loads.get_peers().size();
+  const uint64_t own_count = state.get_record_count(Table::kEntry);
   const double mean_record_count =
-      (loads.compute_mean_record_count() * peer_count + state.get_record_count(Table::kEntry)) /
-      (peer_count + 1);
+      (loads.compute_mean_record_count(own_count) * peer_count + own_count) / (peer_count + 1);
   return std::max<uint64_t>(settings.max_range_record_count,
                             mean_record_count * kMaxRowFractionOfShard);
 }

@@ -38,6 +38,7 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
 void LoadTable::record_report(ShardId shard, const LoadReport& report) {
   raise_shard_count(size_t{shard} + 1);
   entries_[shard].report = report;
+  entries_[shard].has_report = true;
   entries_[shard].unavailable_until_ns = 0;
 }
 
@@ -62,6 +63,13 @@ uint64_t LoadTable::sum_colocated_rates() const {
   uint64_t rate = 0;
   for (const ShardId shard : colocated_shards_) rate += entries_[shard].report.shard_rate;
   return rate;
+}
+
+double LoadTable::compute_mean_record_count(uint64_t default_count) const {
+  const double missing_count =
+      absl::c_count_if(peers_, [&](ShardId peer) { return !entries_[peer].has_report; });
+  return compute_mean(&LoadReport::record_count) +
+         default_count * missing_count / std::max<size_t>(peers_.size(), 1);
 }
 
 double LoadTable::compute_mean(uint64_t LoadReport::*field) const {

@@ -40,11 +40,13 @@ class LoadTable {
   // Means over the peers; 0 if there is none.
   double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
   double compute_mean_latency_us() const { return compute_mean(&LoadReport::commit_latency_us); }
-  double compute_mean_record_count() const { return compute_mean(&LoadReport::record_count); }
+  // A peer that has not reported since this primary started counts with `default_count`.
+  double compute_mean_record_count(uint64_t default_count) const;
 
  private:
   struct Entry {
     LoadReport report;
+    bool has_report = false;
     Nanoseconds unavailable_until_ns = 0;
     bool is_on_backup_server = false;
     bool is_down = false;  // By the cluster map.

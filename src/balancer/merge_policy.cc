@@ -16,10 +16,11 @@ constexpr size_t kFragmentsPerRound = 8;
 
 std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
   std::vector<KeyRange> rows;
-  context_.host.get_range_map().visit_rows("", kKeySpaceEnd, [&](const RangeRowView& row) {
-    if (row.ownership.shard == context_.shard) rows.push_back(row.copy_row().range);
-    return true;
-  });
+  context_.host.get_range_map().visit_shard_rows(context_.shard, "", kKeySpaceEnd,
+                                                 [&](const RangeRowView& row) {
+                                                   rows.push_back(row.copy_row().range);
+                                                   return true;
+                                                 });
   if (rows.size() <= context_.settings.merge_row_count) return {};
 
   const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);

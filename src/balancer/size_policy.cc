@@ -27,10 +27,9 @@ uint64_t get_piece_record_count(const BalancerContext& context) {
 // Whether `range` holds only entries of one directory, and at most twice a shard's even share of
 // its hashes. Names hash uniformly, so no part of it can become hotter or larger than the others.
 bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& range) {
-  if (context.state.get_record_count(Table::kEntry) >
-      kMaxSliceOwnerSizeRatio * context.loads.compute_mean_record_count()) {
+  const uint64_t own_count = context.state.get_record_count(Table::kEntry);
+  if (own_count > kMaxSliceOwnerSizeRatio * context.loads.compute_mean_record_count(own_count))
     return false;
-  }
   const auto find_key = [&](uint64_t rank) {
     return context.state.skip_entries(range.begin, range.end, rank).next_key;
   };

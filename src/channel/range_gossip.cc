@@ -75,24 +75,31 @@ Nanoseconds RangeGossip::finish_turn(Nanoseconds now_ns) {
 void RangeGossip::reset_neighbors() {
   known_shard_count_ = context_.shard_count;
   neighbors_.clear();
+  const std::vector<KeyRange> pages = list_pages();
   for (uint32_t offset = 1; offset < context_.shard_count; offset *= 2) {
     Neighbor& neighbor = neighbors_[get_neighbor(offset)];
     neighbor.offset = offset;
-    queue_whole_map(neighbor);
+    queue_pages(neighbor, pages);
   }
 }
 
-void RangeGossip::queue_whole_map(Neighbor& neighbor) {
-  neighbor.pending.clear();
+std::vector<KeyRange> RangeGossip::list_pages() const {
+  std::vector<KeyRange> pages;
   std::string_view page_begin;
   size_t row_count = 0;
   ownership_.get_map().visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& row) {
     if (++row_count % kRepairRowCount == 0 || row.end == kKeySpaceEnd) {
-      neighbor.pending[++last_sequence_].page = {std::string(page_begin), std::string(row.end)};
+      pages.push_back({std::string(page_begin), std::string(row.end)});
       page_begin = row.end;
     }
     return true;
   });
+  return pages;
+}
+
+void RangeGossip::queue_pages(Neighbor& neighbor, const std::vector<KeyRange>& pages) {
+  neighbor.pending.clear();
+  for (const KeyRange& page : pages) neighbor.pending[++last_sequence_].page = page;
   neighbor.max_pending_count = neighbor.pending.size() + kMaxPendingBroadcastCount;
 }
 
@@ -136,7 +143,7 @@ void RangeGossip::broadcast_changes() {
     } else {
       messenger_.send_message(shard, hints);
     }
-    if (neighbor.pending.size() > neighbor.max_pending_count) queue_whole_map(neighbor);
+    if (neighbor.pending.size() > neighbor.max_pending_count) queue_pages(neighbor, list_pages());
   }
 }
 

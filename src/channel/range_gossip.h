@@ -68,7 +68,9 @@ class RangeGossip {
   };
 
   void reset_neighbors();
-  void queue_whole_map(Neighbor& neighbor);
+  // Divides the whole map.
+  std::vector<KeyRange> list_pages() const;
+  void queue_pages(Neighbor& neighbor, const std::vector<KeyRange>& pages);
   RangeHints make_hints(const PendingHints& pending, uint64_t sequence,
                         uint32_t subtree_size) const;
   void broadcast_changes();

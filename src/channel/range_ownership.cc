@@ -4,15 +4,16 @@
 
 namespace canopy {
 
-RangeOwnership::RangeOwnership(ShardContext& context) : context_(context), map_(Ownership{0, 1}) {
-  context.get_state().scan_table(
-      Table::kRange, {}, [&](std::string_view begin, std::string_view value) {
-        map_.assign_row(RangeRowView{begin, kKeySpaceEnd, decode<Ownership>(value)}.copy_row());
-        return true;
-      });
+RangeOwnership::RangeOwnership(ShardContext& context)
+    : context_(context), map_(Ownership{0, 1}, context.shard) {
+  context.get_state().scan_table(Table::kRange, {},
+                                 [&](std::string_view begin, std::string_view value) {
+                                   map_.append_row(begin, decode<Ownership>(value));
+                                   return true;
+                                 });
   std::vector<RangeRow> owned_rows;
-  map_.visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& row) {
-    if (row.ownership.shard == context.shard) owned_rows.push_back(row.copy_row());
+  map_.visit_shard_rows(context.shard, {}, kKeySpaceEnd, [&](const RangeRowView& row) {
+    owned_rows.push_back(row.copy_row());
     return true;
   });
   for (RangeRow& row : owned_rows) {
@@ -38,8 +39,7 @@ std::optional<RangeRow> RangeOwnership::find_owned_part(std::string_view begin,
                                                         std::string_view end) const {
   std::optional<RangeRow> part;
   if (begin >= end) return part;
-  map_.visit_rows(begin, end, [&](const RangeRowView& row) {
-    if (row.ownership.shard != context_.shard) return true;
+  map_.visit_shard_rows(context_.shard, begin, end, [&](const RangeRowView& row) {
     part =
         RangeRowView{std::max(row.begin, begin), std::min(row.end, end), row.ownership}.copy_row();
     return false;

@@ -7,6 +7,8 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kMaxVersionsPerRow = 16;  // On average.
+
 uint64_t hash_row(const RangeRowView& row) {
   const uint64_t ownership = std::rotl(row.ownership.generation, 24) ^ row.ownership.shard;
   return hash_name(row.begin) + std::rotl(hash_name(row.end), 23) + ownership * 0x9e3779b97f4a7c15;
@@ -15,7 +17,7 @@ uint64_t hash_row(const RangeRowView& row) {
 }  // namespace
 
 void RangeCatalog::reset_if_full() {
-  if (row_ids_.size() <= kMaxRowCount && version_count_ <= kMaxVersionCount) return;
+  if (row_ids_.size() <= row_limit_ && version_count_ <= kMaxVersionsPerRow * row_limit_) return;
   intervals_ = {{"", {}}};
   row_ids_.clear();
   version_count_ = 0;
@@ -30,6 +32,7 @@ uint32_t RangeCatalog::intern_row(const RangeRowView& row) {
   const Version added{row.ownership.generation, row.ownership.shard,
                       static_cast<uint32_t>(row_ids_.size())};
   row_ids_.emplace(hash, added.row_id);
+  row_limit_ = std::max(row_limit_, kRowLimitPerShard * (size_t{added.shard} + 1));
   add_boundary(row.begin);
   add_boundary(row.end);
   const auto is_older = [&](const Version& version) {

@@ -17,8 +17,9 @@ namespace canopy {
 // See journal/client-range-cache.md.
 class RangeCatalog {
  public:
-  static constexpr size_t kMaxRowCount = 1 << 16;
-  static constexpr size_t kMaxVersionCount = 1 << 20;
+  // Superseded rows stay until the catalog is full. The balancer keeps about 128 rows per shard.
+  static constexpr size_t kMinRowLimit = 1 << 16;
+  static constexpr size_t kRowLimitPerShard = 512;
 
   // One row that covers an interval.
   struct Version {
@@ -49,6 +50,7 @@ class RangeCatalog {
   // Keyed by a hash. A collision makes a client learn another row, which is a valid hint too.
   absl::flat_hash_map<uint64_t, uint32_t> row_ids_;
   size_t version_count_ = 0;
+  size_t row_limit_ = kMinRowLimit;
   uint64_t reset_count_ = 0;
 };
 

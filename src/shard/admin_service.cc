@@ -202,10 +202,11 @@ ShardStatus AdminService::describe_counters() const {
 
 ShardStatus AdminService::describe_range(const KeyRange& range) const {
   ShardStatus status = describe_counters();
-  transport_.ownership.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
-    if (row.ownership.shard == context_.shard) status.owned_rows.push_back(row.copy_row());
-    return true;
-  });
+  transport_.ownership.get_map().visit_shard_rows(context_.shard, range.begin, range.end,
+                                                  [&](const RangeRowView& row) {
+                                                    status.owned_rows.push_back(row.copy_row());
+                                                    return true;
+                                                  });
   for (const Export& migration : exporter_.get_exports()) {
     if (migration.range.overlaps_range(range)) status.exports.push_back(migration);
   }

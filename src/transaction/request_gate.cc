@@ -8,8 +8,13 @@ namespace {
 
 // Rows on each side of the anchor: enough for a whole split, and for a cold cache to learn a large
 // map in few forwards.
-constexpr size_t kStaleHintRadius = 12;
 constexpr size_t kColdHintRadius = 512;
+
+// Rows change in proportion to the shards. A client then needs as few forwards to learn the changes
+// of a large cluster as those of a small one.
+size_t get_stale_hint_radius(uint32_t shard_count) {
+  return std::clamp(shard_count / 5, 12U, 128U);
+}
 
 }  // namespace
 
@@ -181,7 +186,9 @@ std::string_view RequestGate::encode_reply(const Transaction& transaction, Reply
   std::vector<RangeRowView> rows;
   if (transaction.needs_range_hints) {
     rows = transport_.ownership.get_map().list_rows_around(
-        request.anchor, request.is_region_unknown ? kColdHintRadius : kStaleHintRadius);
+        request.anchor, request.is_region_unknown
+                            ? kColdHintRadius
+                            : get_stale_hint_radius(transport_.context.shard_count));
   }
   if (request.follows_idle_period) {
     transport_.urgent_hints.get_recent_rows().append_rows_since(request.hint_time_ms, rows);

@@ -51,6 +51,20 @@ TEST(SizeLimitTest, StopsSplittingAFlatDirectoryThatIsSpreadEvenly) {
   for (ShardId shard = 0; shard < 16; ++shard) EXPECT_LE(cluster.get_record_count(shard), 30'000);
 }
 
+// The limit follows from the peers' mean size, which a new primary does not know yet.
+TEST(SizeLimitTest, NewPrimarySplitsNoRowThatItsPeersWouldKeep) {
+  constexpr uint32_t kShardCount = 33;
+  ModelCluster cluster(kShardCount, 1, {.max_range_record_count = 4});
+  for (uint32_t index = 0; index < 50 * (kShardCount - 1); ++index) {
+    const std::string directory = fmt::format("/d{}", index);
+    cluster.assign_subtree(directory, 1 + index % (kShardCount - 1));
+    for (int file = 0; file < 20; ++file)
+      cluster.create_entry(fmt::format("{}/f{}", directory, file));
+  }
+  const auto exports = cluster.run_traffic(20 * kMillisecond, {}).started_exports;
+  EXPECT_EQ(std::ranges::count(exports, MoveReason::kSize, &Export::reason), 0);
+}
+
 TEST(SizeLimitTest, LeavesPinnedAndOperatorRanges) {
   ModelCluster cluster(4, 1,
                        {.max_range_record_count = kSizeLimit, .operator_hold_ns = 20 * kSecond});

@@ -41,16 +41,60 @@ TEST(RangeCacheTest, FullCatalogEmptiesEveryCache) {
   RangeCache idle(catalog);
   RangeCache active(catalog);
   idle.apply_hints(pack_rows({{"a", "b", {7, 1}}}));
-  for (size_t index = 0; index <= RangeCatalog::kMaxRowCount; ++index) {
+  for (size_t index = 0; index <= RangeCatalog::kMinRowLimit; ++index) {
     const std::string begin = std::to_string(1'000'000 + index);
     active.apply_hints(pack_rows({{begin, begin + "0", {1, 1}}}));
   }
   // The last row has the id that `idle` knew before the reset.
-  const std::string last_key = std::to_string(1'000'000 + RangeCatalog::kMaxRowCount);
+  const std::string last_key = std::to_string(1'000'000 + RangeCatalog::kMinRowLimit);
   EXPECT_EQ(active.find_owner(last_key), (Ownership{1, 1}));
   EXPECT_EQ(active.find_owner("1000000"), Ownership());
   EXPECT_EQ(idle.find_owner(last_key), Ownership());
   EXPECT_EQ(idle.find_owner("a"), Ownership());
+}
+
+TEST(RangeCacheTest, KeepsTheWholeMapOfThousandShards) {
+  constexpr uint32_t kShardCount = 1000;
+  RangeCache cache(std::make_shared<RangeCatalog>());
+  for (uint32_t index = 0; index < 128 * kShardCount; ++index) {
+    const std::string begin = std::to_string(1'000'000 + index);
+    cache.apply_hints(pack_rows({{begin, begin + "0", {index % kShardCount, 1}}}));
+  }
+  EXPECT_EQ(cache.find_owner("1000007"), (Ownership{7, 1}));
+}
+
+TEST(RangeMapTest, IndexedShardHasTheRowsThatAScanFinds) {
+  constexpr ShardId kShard = 1;
+  std::mt19937 random(1);
+  const auto draw_range = [&] {
+    const std::string begin(random() % 10 == 0 ? 0 : 1, static_cast<char>('a' + random() % 20));
+    const std::string end(1,
+                          static_cast<char>((begin.empty() ? 'a' : begin[0]) + 1 + random() % 4));
+    return KeyRange{begin, random() % 10 == 0 ? std::string(kKeySpaceEnd) : end};
+  };
+  const auto list_rows = [](const RangeMap& map, const KeyRange& range) {
+    std::vector<RangeRow> rows;
+    map.visit_shard_rows(kShard, range.begin, range.end, [&](const RangeRowView& row) {
+      rows.push_back(row.copy_row());
+      return true;
+    });
+    return rows;
+  };
+  RangeMap scanned;
+  RangeMap indexed({}, kShard);
+  for (int round = 0; round < 5000; ++round) {
+    const RangeRow row{draw_range(), {static_cast<ShardId>(random() % 3), 1 + random() % 2}};
+    scanned.assign_row(row);
+    indexed.assign_row(row);
+    RangeMap appended({kShard, 9}, kShard);
+    scanned.visit_rows({}, kKeySpaceEnd, [&](const RangeRowView& view) {
+      appended.append_row(view.begin, view.ownership);
+      return true;
+    });
+    const KeyRange range = draw_range();
+    ASSERT_EQ(list_rows(indexed, range), list_rows(scanned, range));
+    ASSERT_EQ(list_rows(appended, range), list_rows(scanned, range));
+  }
 }
 
 TEST(PackedRowsTest, RoundTripsAdjacentUnorderedAndLongestRows) {

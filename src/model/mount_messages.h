@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "model/client_messages.h"
+#include "model/import_messages.h"
 #include "model/record.h"
 #include "model/tree_seal_messages.h"
 
@@ -205,7 +206,8 @@ using MountCall = NumberedVariant<
     Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
     Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
-    Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>>;
+    Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
+    Alternative<35, ImportEntries>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

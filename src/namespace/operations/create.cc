@@ -46,9 +46,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
     node.inode.symlink_target = context.request.value;
     node.inode.attributes.size = context.request.value.size();
   } else if (S_ISDIR(mode)) {
-    node.inode.placement = choose_placement(execution, node);
-    node.inode.parent = directory.get_address();
-    node.inode.mtime_set_ns = now_ns;
+    initialize_directory(execution, directory, node);
   } else if (S_ISREG(mode) && context.has_flag(kWithContents)) {
     RETURN_IF_ERROR(attach_contents(context, node.inode));
   }
@@ -63,6 +61,12 @@ Status add_named_inode(OperationContext& context, uint32_t mode) {
 }
 
 }  // namespace
+
+void initialize_directory(Execution& execution, const Node& directory, Node& node) {
+  node.inode.placement = choose_placement(execution, node);
+  node.inode.parent = directory.get_address();
+  node.inode.mtime_set_ns = execution.get_time_ns();
+}
 
 Result<NewName> resolve_new_name(OperationContext& context, const Location& location,
                                  bool is_directory) {

@@ -18,6 +18,7 @@ Status execute_call(OperationContext& context, const EvictSession& call);
 Status execute_call(OperationContext& context, const SetFileLock& call);
 Status execute_call(OperationContext& context, const EraseOrphan& call);
 Status execute_call(OperationContext& context, const ListOrphans& call);
+Status execute_call(OperationContext& context, const ImportEntries& call);
 Status execute_call(OperationContext& context, const GetTreeSeal& call);
 Status execute_call(OperationContext& context, const SetTreeSealState& call);
 Status execute_call(OperationContext& context, const UpdateSealMark& call);

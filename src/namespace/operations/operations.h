@@ -63,6 +63,8 @@ struct NewName {
 // Fails with EEXIST. Does not check write permission.
 Result<NewName> resolve_new_name(OperationContext& context, const Location& location,
                                  bool is_directory);
+// Sets the directory fields of `node`, which is a new subdirectory of `directory`.
+void initialize_directory(Execution& execution, const Node& directory, Node& node);
 // Includes the changes to a directory's entries in its mtime and ctime. Ignores other inodes.
 Status add_entry_times(Execution& execution, Node& node);
 // Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.

@@ -775,6 +775,14 @@ TEST(GoldenBytesTest, Records) {
   expect_record_bytes("420161", SessionRecord{"a"});
 }
 
+TEST(GoldenBytesTest, Import) {
+  const auto entry = ImportedEntry{"n", 1, 2, 3, 4, 5, 6, 7, 8, "t"};
+  expect_bytes("0c016e01020304050607080174", entry);
+  expect_bytes("0e010c016e01020304050607080174", ImportEntries{{entry}});
+  expect_bytes("03010168", ImportResult{.inode_number = 1, .directory_handle = "h"});
+  expect_bytes("0123", list_numbers<MountCall, ImportEntries>());
+}
+
 TEST(GoldenBytesTest, SealedTrees) {
   expect_bytes("03020203",
                TreeSeal{.state = TreeSealState::kSealed, .version = 2, .sealed_child_count = 3});

@@ -105,7 +105,7 @@ TEST_F(BurstSplitTest, ReplyToAnotherRequestCarriesTheRowsOfTheSplit) {
   require_success(make_mkdir("/other"));
   move_subtree("/other", 1);
   get_client().submit_request(
-      make_stat("/other/f"), [](const Response&) {}, /*cache=*/1000);
+      make_stat("/other/f"), [](const Response&) {}, /*logical_client=*/1000);
   start_requests(100, make_flat_create);
   wait_for_requests();
   const auto execute_stat = [&](const std::string& path) {

@@ -46,6 +46,7 @@ struct InodePermissions {
   uint32_t mode = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
+  uint64_t acl_digest = 0;  // Of the access ACL; 0 for none.
 
   bool operator==(const InodePermissions&) const = default;
 };
@@ -77,9 +78,9 @@ enum class Operation : uint8_t {
   kReaddir = 3,       // cookie, limit, kWithAttributes. Follows a final symlink.
   kGetXattr = 4,      // name, kFollowSymlink. Returns `value`.
   kListXattr = 5,     // kFollowSymlink. Returns the sorted, NUL-terminated names in `value`.
-  kMkdir = 6,         // mode.
-  kCreate = 7,        // mode, kExclusive. open(O_CREAT | O_WRONLY) and close.
-  kMknod = 8,         // mode (with the file type), device.
+  kMkdir = 6,         // mode, limit.
+  kCreate = 7,        // mode, limit, kExclusive. open(O_CREAT | O_WRONLY) and close.
+  kMknod = 8,         // mode (with the file type), limit, device.
   kSymlink = 9,       // value (the target).
   kLink = 10,         // destination (the new name), kFollowSymlink.
   kUnlink = 11,       //
@@ -143,7 +144,9 @@ struct Request {
   std::string name;
   std::string value;
   uint64_t cookie = 0;  // 0, or the `next_cookie` of the previous page.
-  uint32_t limit = 0;   // Entries per page; 0 means kMaxPageEntryCount.
+  // kReaddir: entries per page; 0 means kMaxPageEntryCount. kMkdir, kCreate and kMknod: the bits
+  // that the caller's umask has removed from `mode`, which the parent's default ACL may restore.
+  uint32_t limit = 0;
   Credentials credentials;
 };
 
@@ -165,6 +168,8 @@ struct Attributes {
   uint32_t writer_count = 0;
   // In a sealed tree, the inode number of its top directory. Then changes fail with EROFS.
   uint64_t sealed_tree = 0;
+  // 0 without POSIX ACLs. Bit 0 is set for a default ACL; the others are the access ACL's digest.
+  uint64_t acl_summary = 0;
 
   bool operator==(const Attributes&) const = default;
 };

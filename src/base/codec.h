@@ -83,6 +83,11 @@ inline constexpr StructLayout kLayoutOf = [] {
   }
 }();
 
+// Specialize it for an extensible struct of integers whose last fields are usually 0. They then
+// take no space. The default value of every field must be 0.
+template <typename T>
+inline constexpr bool kOmitsTrailingZeros = false;
+
 template <typename T>
 using FieldIndexes =
     std::make_index_sequence<std::tuple_size_v<decltype(tie_fields(std::declval<T&>()))>>;
@@ -195,6 +200,7 @@ template <typename Sink, typename T>
     const Sink prefix = sink;
     sink.add_varint(0);
     sink = emit_fields(sink, value, FieldIndexes<T>());
+    if constexpr (kOmitsTrailingZeros<T>) sink.remove_trailing_zeros(prefix);
     sink.set_size(prefix);
   }
   return sink;
@@ -205,6 +211,7 @@ struct SizeBoundSink {
 
   void add_varint(uint64_t /*value*/) { size += kMaxVarintSize; }
   void add_bytes(std::string_view bytes) { size += bytes.size(); }
+  void remove_trailing_zeros(SizeBoundSink /*prefix*/) {}
   void set_size(SizeBoundSink /*prefix*/) {}
 };
 
@@ -213,6 +220,10 @@ struct MemorySink {
 
   void add_varint(uint64_t value) { end = write_varint(end, value); }
   void add_bytes(std::string_view bytes) { end = write_bytes(end, bytes); }
+  // Keeps the one-byte varint that was added to `prefix`. Only the varint 0 ends with a zero byte.
+  void remove_trailing_zeros(MemorySink prefix) {
+    while (end > prefix.end + 1 && end[-1] == 0) --end;
+  }
   // Replaces the one-byte varint that was added to `prefix` with the size of what follows it.
   void set_size(MemorySink prefix) {
     if (const ptrdiff_t size = end - prefix.end - 1; size < 0x80) {

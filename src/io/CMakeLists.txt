@@ -1,5 +1,4 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)

@@ -1,1 +1,3 @@
-add_layer(model canopy_runtime)
+find_package(OpenSSL 3 REQUIRED GLOBAL)
+
+add_layer(model canopy_runtime OpenSSL::Crypto)

@@ -42,14 +42,18 @@ enum class MessageType : uint8_t {
 };
 
 CANOPY_FIELDS(Location, base, path)
-CANOPY_EXTENSIBLE_FIELDS(InodePermissions, inode_number, mode, uid, gid)
+CANOPY_EXTENSIBLE_FIELDS(InodePermissions, inode_number, mode, uid, gid, acl_digest)
 CANOPY_EXTENSIBLE_FIELDS(KernelApproval, inodes, includes_root_ids)
 CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups, approval)
 CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
 CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
                          atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count,
-                         sealed_tree)
+                         sealed_tree, acl_summary)
+template <>
+inline constexpr bool kOmitsTrailingZeros<InodePermissions> = true;
+template <>
+inline constexpr bool kOmitsTrailingZeros<Attributes> = true;
 CANOPY_EXTENSIBLE_FIELDS(DirectoryEntry, name, inode_number, file_type, handle, attributes)
 CANOPY_EXTENSIBLE_FIELDS(Response, error, attributes, handle, created, value, entries, next_cookie)
 

@@ -21,7 +21,8 @@ enum InodeField : uint16_t {
   kHasEntryHint = 16,
   kHasFileState = 32,
   kHasSeal = 128,
-  kAllInodeFields = 63 | kHasSeal
+  kHasAcls = 256,
+  kAllInodeFields = 63 | kHasSeal | kHasAcls
 };
 
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
@@ -42,6 +43,7 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if (inode.file_state) inode.describe_contents();
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
+  if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   decoder.require_known_fields();  // The next write of the inode would drop them.
@@ -94,10 +96,11 @@ std::string encode_record(const Inode& inode) {
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const bool has_seal = inode.has_seal_fields();
-  const uint32_t fields =
-      (has_seal ? kHasSeal : 0) | (has_times ? kHasTimes : 0) |
-      (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
-      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint);
+  const uint32_t fields = (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
+                          (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
+                          (inode.xattrs.empty() ? 0 : kHasXattrs) |
+                          (inode.file_state ? kHasFileState : 0) |
+                          (inode.entry_hint.empty() ? 0 : kHasEntryHint);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -107,6 +110,7 @@ std::string encode_record(const Inode& inode) {
   if (inode.file_state) append_encoded(value, *inode.file_state);
   if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
+  if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);

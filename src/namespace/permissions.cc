@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/acl.h"
+
 namespace canopy {
 namespace {
 
@@ -13,12 +15,29 @@ bool remove_privileges(Inode& inode, uint32_t new_mode) {
   return std::exchange(inode.attributes.mode, new_mode) != new_mode || had_capabilities;
 }
 
-bool is_approved(const Credentials& user, const Attributes& attributes) {
+// Whether the kernel has checked the current mode and owner, and with `includes_acl` the current
+// access ACL too.
+bool is_approved(const Credentials& user, const Attributes& attributes, bool includes_acl = false) {
   if (!user.approval) return false;
   const auto& inodes = user.approval->inodes;
-  const InodePermissions current{attributes.inode_number, attributes.mode, attributes.uid,
-                                 attributes.gid};
-  return !inodes || std::ranges::find(*inodes, current) != inodes->end();
+  const InodePermissions current = get_inode_permissions(attributes);
+  return !inodes || std::ranges::any_of(*inodes, [&](InodePermissions checked) {
+    if (!includes_acl) checked.acl_digest = current.acl_digest;
+    return checked == current;
+  });
+}
+
+// For a user who is subject to the access ACL of `inode`, and not privileged.
+Status check_acl(const Credentials& user, const Inode& inode, uint32_t access) {
+  const Attributes& attributes = inode.attributes;
+  if (user.approval && !user.approval->inodes) {
+    // Such a request has no groups. Its mount has checked it, so only root squash remains.
+    const uint32_t allowed = attributes.mode | (attributes.gid != 0 ? attributes.mode >> 3 : 0) |
+                             compute_named_permissions(inode);
+    return {(access & ~allowed) == 0 ? 0 : EACCES};
+  }
+  const std::string_view acl = find_stored_acl(inode, kAccessAclXattr);
+  return {is_granted_by_acl(acl, attributes, user, access) ? 0 : EACCES};
 }
 
 }  // namespace
@@ -72,13 +91,17 @@ Status check_access(const Credentials& user, const Inode& inode, uint32_t access
     return {EROFS};
   }
   uint32_t allowed = attributes.mode;
-  if (is_privileged(user, attributes)) {
+  const bool uses_acl = is_subject_to_acl(user.uid, attributes);
+  const bool has_approval = is_approved(user, attributes, uses_acl);
+  if (is_root(user) || (has_approval && is_privileged(user, attributes))) {
     const bool is_executable =
         inode.is_directory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     allowed = R_OK | W_OK | (is_executable ? X_OK : 0);
   } else if (user.uid == attributes.uid) {
     allowed >>= 6;
-  } else if (attributes.gid != 0 && is_approved(user, attributes)) {
+  } else if (uses_acl && get_acl_digest(attributes) != 0) {
+    return check_acl(user, inode, access);
+  } else if (attributes.gid != 0 && has_approval) {
     allowed |= allowed >> 3;  // Only the kernel is certain of the caller's groups.
   } else if (is_in_group(user, attributes.gid)) {
     allowed >>= 3;

@@ -12,6 +12,7 @@ enum class ProblemKind : uint8_t {
   kMultipleOwners,
   kMisplacedRecord,  // Outside its shard's rows, or not under its name's hash.
   kInvalidRecord,
+  kInvalidAcl,
   kMissingRoot,
   kOrphan,
   kDanglingReference,

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "model/acl.h"
+
 namespace canopy {
 namespace {
 
@@ -65,6 +67,8 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
     add_problem(ProblemKind::kWrongLinkCount, key,
                 fmt::format("link_count is {}, expected 1", attributes.link_count));
   }
+  if (!has_consistent_acls(inode))
+    add_problem(ProblemKind::kInvalidAcl, key, "an ACL is invalid, or does not match acl_summary");
   std::optional<uint32_t> directory_index;
   if (inode.is_directory()) directory_index = directories_.add_directory(key, inode);
   if (directory_index) seals_.add_directory(*directory_index, inode);

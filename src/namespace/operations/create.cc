@@ -1,4 +1,5 @@
 // The operations that make an inode: create, mkdir, mknod and symlink.
+#include "model/acl.h"
 #include "namespace/operations/operations.h"
 #include "runtime/trace_point.h"
 
@@ -28,6 +29,8 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   if (context.execution.is_full_at(key) || context.execution.has_too_many_collisions(key))
     return {ENOSPC};
 
+  const bool inherits_acl = has_default_acl(directory.inode.attributes) && !S_ISLNK(mode);
+  if (inherits_acl) mode |= context.request.limit & ACCESSPERMS;
   uint32_t gid = user.gid;
   if ((directory.inode.attributes.mode & S_ISGID) != 0) {
     gid = directory.inode.attributes.gid;
@@ -42,6 +45,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   Node node{{.attributes = {execution.allocate_inode_number(), mode, 1, user.uid, gid, 0,
                             is_device ? context.request.device : 0, now_ns, now_ns, now_ns}},
             std::move(key)};
+  if (inherits_acl) RETURN_IF_ERROR(inherit_default_acl(directory.inode, node.inode));
   if (S_ISLNK(mode)) {
     node.inode.symlink_target = context.request.value;
     node.inode.attributes.size = context.request.value.size();

@@ -1,4 +1,5 @@
 // The writers of a file, and the settlement of its size and mtime. See journal/mount-contents.md.
+#include "model/acl.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -116,7 +117,8 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
 bool may_change_contents(const OperationContext& context, const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   return !context.has_flag(kIsRootSquashed) || attributes.uid != 0 ||
-         (attributes.mode & (attributes.gid != 0 ? S_IWGRP | S_IWOTH : S_IWOTH)) != 0;
+         (attributes.mode & (attributes.gid != 0 ? S_IWGRP | S_IWOTH : S_IWOTH)) != 0 ||
+         (compute_named_permissions(inode) & W_OK) != 0;
 }
 
 std::vector<Registration> list_some_writers(const FileState& state) {

@@ -31,6 +31,7 @@ Status execute_access(OperationContext& context);
 Status execute_readlink(OperationContext& context);
 Status execute_readdir(OperationContext& context);
 Status execute_get_xattr(OperationContext& context);
+Status execute_get_acl(OperationContext& context);
 Status execute_list_xattr(OperationContext& context);
 Status execute_mkdir(OperationContext& context);
 Status execute_create(OperationContext& context);
@@ -43,6 +44,10 @@ Status execute_rename(OperationContext& context);
 Status execute_setattr(OperationContext& context);
 Status execute_set_xattr(OperationContext& context);
 Status execute_remove_xattr(OperationContext& context);
+// Sets the ACL that the request names to `value`, or removes it if `value` has no entries.
+Status execute_set_acl(OperationContext& context, std::string_view value);
+// Follows the addition of an xattr to `node`. Fails with ENOSPC.
+Status check_xattr_space(const OperationContext& context, const Node& node);
 Status execute_retain_handle(OperationContext& context);
 Status execute_mount_call(OperationContext& context);
 

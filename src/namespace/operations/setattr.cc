@@ -40,13 +40,15 @@ Status check_mode(const OperationContext& context, const Inode& inode) {
 }
 
 Status check_times(const OperationContext& context, const Inode& inode) {
+  const bool is_explicit = context.has_flag(kSetAtime | kSetMtime);
+  // Write permission suffices for this, so a kernel's approval must cover the ACL.
+  if (!is_explicit && context.has_flag(kSetAtimeNow) && context.has_flag(kSetMtimeNow) &&
+      context.user.uid != inode.attributes.uid) {
+    return check_access(context.user, inode, W_OK);
+  }
   if (has_owner_rights(context.user, inode)) return {};
-  if (context.has_flag(kSetAtime | kSetMtime)) return {EPERM};
-  if (!context.has_flag(kSetAtimeNow) &&
-      (context.has_flag(kSetSize) || is_open_for_writing(context, inode)))
-    return {};
-  if (!context.has_flag(kSetAtimeNow) || !context.has_flag(kSetMtimeNow)) return {EPERM};
-  return check_access(context.user, inode, W_OK);
+  if (is_explicit || context.has_flag(kSetAtimeNow)) return {EPERM};
+  return {context.has_flag(kSetSize) || is_open_for_writing(context, inode) ? 0 : EPERM};
 }
 
 auto get_permissions(const Inode& inode) {

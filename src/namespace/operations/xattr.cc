@@ -1,4 +1,5 @@
 // Extended attributes in the user, trusted and security namespaces.
+#include "model/acl.h"
 #include "namespace/operations/operations.h"
 
 namespace canopy {
@@ -54,7 +55,14 @@ std::optional<std::string> take_xattr(Inode& inode, std::string_view name) {
 
 }  // namespace
 
+Status check_xattr_space(const OperationContext& context, const Node& node) {
+  size_t total_size = 0;
+  for (const Xattr& xattr : node.inode.xattrs) total_size += xattr.name.size() + xattr.value.size();
+  return {total_size > kMaxXattrSize || context.execution.is_full_at(node.key) ? ENOSPC : 0};
+}
+
 Status execute_get_xattr(OperationContext& context) {
+  if (is_acl_xattr(context.request.name)) return execute_get_acl(context);
   ASSIGN_OR_RETURN(node, resolve_xattr_node(context, R_OK));
   std::optional<std::string> value = take_xattr(node.inode, context.request.name);
   if (!value) return {ENODATA};
@@ -73,6 +81,7 @@ Status execute_list_xattr(OperationContext& context) {
 
 Status execute_set_xattr(OperationContext& context) {
   const Request& request = context.request;
+  if (is_acl_xattr(request.name)) return execute_set_acl(context, request.value);
   ASSIGN_OR_RETURN(node, resolve_xattr_node(context, W_OK));
   const bool did_exist = take_xattr(node.inode, request.name).has_value();
   if (did_exist && context.has_flag(kExclusive)) return {EEXIST};
@@ -82,14 +91,13 @@ Status execute_set_xattr(OperationContext& context) {
   const auto successor = std::find_if(
       xattrs.begin(), xattrs.end(), [&](const Xattr& xattr) { return xattr.name > request.name; });
   xattrs.insert(successor, {request.name, request.value});
-  size_t total_size = 0;
-  for (const Xattr& xattr : xattrs) total_size += xattr.name.size() + xattr.value.size();
-  if (total_size > kMaxXattrSize || context.execution.is_full_at(node.key)) return {ENOSPC};
+  RETURN_IF_ERROR(check_xattr_space(context, node));
   update_node(context.execution, node);
   return {};
 }
 
 Status execute_remove_xattr(OperationContext& context) {
+  if (is_acl_xattr(context.request.name)) return execute_set_acl(context, {});
   ASSIGN_OR_RETURN(node, resolve_xattr_node(context, W_OK));
   if (!take_xattr(node.inode, context.request.name)) return {ENODATA};
   update_node(context.execution, node);

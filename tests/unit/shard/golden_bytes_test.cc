@@ -20,6 +20,7 @@
 #include "controller/stored_map.h"
 #include "io/wire_format.h"
 #include "migration/handoff.h"
+#include "model/acl.h"
 #include "model/admin_messages.h"
 #include "model/capacity.h"
 #include "model/client_messages.h"
@@ -801,6 +802,22 @@ TEST(GoldenBytesTest, SealedTrees) {
   expect_record_bytes("8001018080010000000000010302020300000000",
                       Inode{.attributes = {.inode_number = 1, .mode = S_IFDIR, .sealed_tree = 1},
                             .seal = {TreeSealState::kSealed, 2, 3}});
+}
+
+TEST(GoldenBytesTest, Acls) {
+  expect_bytes("0f000000000000000000000000000001", Attributes{.acl_summary = 1});
+  expect_bytes("050000000001", InodePermissions{.acl_digest = 1});
+  EXPECT_EQ(encode(Attributes{.inode_number = 1}), "\1\1");
+  Inode inode{.attributes = {.inode_number = 1, .mode = S_IFREG}};
+  set_access_acl(inode, {{AclTag::kOwner, 6},
+                         {AclTag::kNamedUser, 4, 7},
+                         {AclTag::kOwningGroup, 2},
+                         {AclTag::kMask, 5},
+                         {AclTag::kOther, 1}});
+  expect_record_bytes(
+      "840201a983020000000000011773797374656d2e706f7369785f61636c5f6163636573732c0200000001000000ff"
+      "ffffff020004000700000004000200ffffffff10000000ffffffff20000000fffffffffef482bcd0b09de166",
+      inode);
 }
 
 std::string read_source(const std::filesystem::path& path) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "simulation/requests.h"
+#include "support/random_acl.h"
 
 namespace canopy::simulation {
 namespace {
@@ -53,6 +54,7 @@ RequestGenerator::RequestGenerator(uint64_t seed, bool do_handles_expire)
       unprivileged_percent_(random_.draw_element({0, 0, 20, 70})),
       variation_percent_(random_.draw_element({0, 3, 15})),
       names_{"a", "b", "c", "d", "e", "f", "g", "h"} {
+  if (seed % 4 == 0) acl_random_.emplace(seed);
   names_.resize(random_.draw_element({2, 3, 4, 8}));
   if (random_.draw_percent(20)) std::copy_n(kCollidingNames.begin(), 2, names_.begin());
   weighted_operations_ = {Operation::kMkdir, Operation::kCreate, Operation::kStat};
@@ -249,6 +251,8 @@ void RequestGenerator::draw_arguments(Request& request) {
     case Operation::kGetXattr:
     case Operation::kRemoveXattr:
       request.name = random_.draw_element({"user.a", "user.a", "user.b", "trusted.a"});
+      if (acl_random_ && request.name != "user.b")
+        draw_acl_arguments(*acl_random_, {1000, 1001, 1002}, {1000, 1001, 1002}, request);
       break;
     default:
       break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,7 @@ class RequestGenerator {
   void draw_setattr_arguments(Request& request);
 
   Random random_;
+  std::optional<std::mt19937_64> acl_random_;  // Only in the instances that use ACLs.
   bool do_handles_expire_;
   size_t pool_capacity_;
   uint32_t handle_percent_;

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "bench/checker/model.h"
+#include "bench/checker/model_acl.h"
 #include "bench/checker/path_walk.h"
 
 namespace canopy::checker {
@@ -71,7 +72,7 @@ class EntryOperation {
     }
     if (const int error = resolve_new_entry(request_.destination, false, entry)) return {error};
     if (!may_link(source)) return {EPERM};
-    if (!is_permitted(entry.directory, W_OK)) return {EACCES};
+    if (!is_permitted(entry.directory, W_OK | X_OK)) return {EACCES};
     if (is_directory(source)) return {EPERM};
     change_link_count(source, 1);
     put_entry(entry, source);
@@ -121,7 +122,7 @@ class EntryOperation {
   bool is_exchange() const { return (request_.flags & kExchange) != 0; }
 
   bool is_permitted(InodeId id, uint32_t access_mode) const {
-    return has_permission(credentials_, get_attributes(id), access_mode);
+    return has_permission(credentials_, state_.get_inode(id), access_mode);
   }
 
   bool is_in_subtree(InodeId directory, InodeId subtree_root) const {
@@ -172,7 +173,7 @@ class EntryOperation {
   }
 
   int check_removal(const Entry& entry, bool expects_directory) const {
-    if (!is_permitted(entry.directory, W_OK)) return EACCES;
+    if (!is_permitted(entry.directory, W_OK | X_OK)) return EACCES;
     const Attributes& directory = get_attributes(entry.directory);
     if ((directory.mode & S_ISVTX) && !is_owner(credentials_, directory) &&
         !is_owner(credentials_, get_attributes(entry.inode))) {
@@ -184,7 +185,7 @@ class EntryOperation {
 
   int check_rename_permissions(const Entry& source, const Entry& target) const {
     if (const int error = check_removal(source, is_directory(source.inode))) return error;
-    if (!is_permitted(target.directory, W_OK)) return EACCES;
+    if (!is_permitted(target.directory, W_OK | X_OK)) return EACCES;
     if (target.exists()) {
       const bool expects_directory = is_directory(is_exchange() ? target.inode : source.inode);
       if (const int error = check_removal(target, expects_directory)) return error;
@@ -198,7 +199,7 @@ class EntryOperation {
   }
 
   Outcome insert_inode(const Entry& entry, uint32_t mode) {
-    if (!is_permitted(entry.directory, W_OK)) return {EACCES};
+    if (!is_permitted(entry.directory, W_OK | X_OK)) return {EACCES};
     ModelInode inode;
     Attributes& attributes = inode.attributes;
     if (S_ISCHR(mode) || S_ISBLK(mode)) {
@@ -215,6 +216,7 @@ class EntryOperation {
     attributes.uid = credentials_.uid;
     attributes.gid = credentials_.gid;
     inherit_group(get_attributes(entry.directory), attributes);
+    inherit_acl(state_.get_inode(entry.directory), request_.limit, inode);
     state_.put_inode(new_inode_, std::move(inode));
     put_entry(entry, new_inode_);
     return {0, new_inode_, request_.operation == Operation::kCreate};

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "bench/checker/model.h"
+#include "bench/checker/model_acl.h"
 #include "bench/checker/path_walk.h"
 
 namespace canopy::checker {
@@ -27,27 +28,31 @@ int validate_arguments(const Request& request) {
 }
 
 // A client key may claim an open descriptor only for a file that a user other than root can open.
-bool is_open_for_writing(const Request& request, const Attributes& attributes) {
+bool is_open_for_writing(const Request& request, const ModelInode& inode) {
+  const Attributes& attributes = inode.attributes;
   const bool is_root_only = attributes.uid == 0 && !(attributes.mode & S_IWOTH) &&
-                            (attributes.gid == 0 || !(attributes.mode & S_IWGRP));
+                            (attributes.gid == 0 || !(attributes.mode & S_IWGRP)) &&
+                            !has_named_writer(inode);
   return (request.flags & kOpenForWriting) && !((request.flags & kIsRootSquashed) && is_root_only);
 }
 
-int check_truncation(const Request& request, const Attributes& attributes) {
+int check_truncation(const Request& request, const ModelInode& inode) {
+  const Attributes& attributes = inode.attributes;
   if (!(request.flags & kSetSize)) return 0;
   if (!S_ISREG(attributes.mode)) return S_ISDIR(attributes.mode) ? EISDIR : EINVAL;
-  if (is_open_for_writing(request, attributes)) return 0;
-  return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
+  if (is_open_for_writing(request, inode)) return 0;
+  return has_permission(request.credentials, inode, W_OK) ? 0 : EACCES;
 }
 
-int check_time_change(const Request& request, const Attributes& attributes) {
+int check_time_change(const Request& request, const ModelInode& inode) {
+  const Attributes& attributes = inode.attributes;
   const uint32_t time_flags = request.flags & (kSetAtime | kSetMtime | kSetAtimeNow | kSetMtimeNow);
   if (time_flags == 0 || is_owner(request.credentials, attributes)) return 0;
   if (time_flags == kSetMtimeNow &&
-      ((request.flags & kSetSize) || is_open_for_writing(request, attributes)))
+      ((request.flags & kSetSize) || is_open_for_writing(request, inode)))
     return 0;
   if (time_flags != (kSetAtimeNow | kSetMtimeNow)) return EPERM;
-  return has_permission(request.credentials, attributes, W_OK) ? 0 : EACCES;
+  return has_permission(request.credentials, inode, W_OK) ? 0 : EACCES;
 }
 
 bool sets_uid(const Request& request) {
@@ -92,16 +97,17 @@ void drop_privileges(const Request& request, ModelInode& inode) {
 
 int set_attributes(const Request& request, ModelInode& inode) {
   Attributes& attributes = inode.attributes;
-  if (const int error = check_truncation(request, attributes)) return error;
+  if (const int error = check_truncation(request, inode)) return error;
   if ((request.flags & kSetMode) && S_ISLNK(attributes.mode)) return EOPNOTSUPP;
   if (const int error = check_mode_and_owner_change(request, attributes)) return error;
-  if (const int error = check_time_change(request, attributes)) return error;
+  if (const int error = check_time_change(request, inode)) return error;
   drop_privileges(request, inode);
   if (sets_uid(request)) attributes.uid = request.uid;
   if (sets_gid(request)) attributes.gid = request.gid;
   if (request.flags & kSetMode) {
     attributes.mode = (attributes.mode & S_IFMT) | (request.mode & ALLPERMS);
     if (!is_group_member(request.credentials, attributes.gid)) attributes.mode &= ~S_ISGID;
+    copy_mode_to_acl(inode);
   }
   if (request.flags & kSetSize) {
     attributes.size = request.size;
@@ -114,7 +120,8 @@ int set_attributes(const Request& request, ModelInode& inode) {
   return 0;
 }
 
-int check_xattr_access(const Request& request, const Attributes& attributes) {
+int check_xattr_access(const Request& request, const ModelInode& inode) {
+  const Attributes& attributes = inode.attributes;
   const Credentials& credentials = request.credentials;
   const bool is_write = is_mutation(request.operation);
   const int denial = is_write ? EPERM : ENODATA;
@@ -128,29 +135,34 @@ int check_xattr_access(const Request& request, const Attributes& attributes) {
       const bool is_sticky = S_ISDIR(attributes.mode) && (attributes.mode & S_ISVTX);
       if (is_write && is_sticky && !is_owner(credentials, attributes)) return EPERM;
     }
-    if (!has_permission(credentials, attributes, is_write ? W_OK : R_OK)) return EACCES;
+    if (!has_permission(credentials, inode, is_write ? W_OK : R_OK)) return EACCES;
     if (prefix != "user.") return EOPNOTSUPP;
   }
   return request.name == prefix ? EINVAL : 0;
 }
 
-int set_xattr(const Request& request, ModelInode& inode) {
-  if (const int error = check_xattr_access(request, inode.attributes)) return error;
-  const bool is_new = inode.xattrs.insert_or_assign(request.name, request.value).second;
-  if (!is_new && (request.flags & kExclusive)) return EEXIST;
-  if (is_new && (request.flags & kMustExist)) return ENODATA;
+int check_xattr_space(const ModelInode& inode) {
   size_t total_size = 0;
   for (const auto& [name, value] : inode.xattrs) total_size += name.size() + value.size();
   return total_size > kMaxXattrSize ? ENOSPC : 0;
 }
 
+int set_xattr(const Request& request, ModelInode& inode) {
+  if (const int error = check_xattr_access(request, inode)) return error;
+  const bool is_new = inode.xattrs.insert_or_assign(request.name, request.value).second;
+  if (!is_new && (request.flags & kExclusive)) return EEXIST;
+  if (is_new && (request.flags & kMustExist)) return ENODATA;
+  return check_xattr_space(inode);
+}
+
 int remove_xattr(const Request& request, ModelInode& inode) {
-  if (const int error = check_xattr_access(request, inode.attributes)) return error;
+  if (const int error = check_xattr_access(request, inode)) return error;
   return inode.xattrs.erase(request.name) == 0 ? ENODATA : 0;
 }
 
 int get_xattr(const Request& request, const ModelInode& inode, std::string& value) {
-  if (const int error = check_xattr_access(request, inode.attributes)) return error;
+  if (is_acl_xattr(request.name)) return get_acl(request, inode, value);
+  if (const int error = check_xattr_access(request, inode)) return error;
   if (!inode.xattrs.contains(request.name)) return ENODATA;
   value = inode.xattrs.at(request.name);
   return 0;
@@ -167,14 +179,15 @@ std::string list_xattrs(const Request& request, const ModelInode& inode) {
 int read_inode(const Request& request, const ModelInode& inode, std::string& value) {
   switch (request.operation) {
     case Operation::kAccess:
-      return has_permission(request.credentials, inode.attributes, request.mode) ? 0 : EACCES;
+      return has_permission(request.credentials, inode, request.mode) ? 0 : EACCES;
     case Operation::kReadlink:
       value = inode.symlink_target;
       return S_ISLNK(inode.attributes.mode) ? 0 : EINVAL;
     case Operation::kReaddir: {
       if (!inode.is_directory()) return ENOTDIR;
-      const uint32_t access = request.flags & kWithAttributes ? R_OK | X_OK : R_OK;
-      return has_permission(request.credentials, inode.attributes, access) ? 0 : EACCES;
+      if ((request.flags & kWithAttributes) && !has_permission(request.credentials, inode, X_OK))
+        return EACCES;
+      return has_permission(request.credentials, inode, R_OK) ? 0 : EACCES;
     }
     case Operation::kGetXattr:
       return get_xattr(request, inode, value);
@@ -189,6 +202,10 @@ int read_inode(const Request& request, const ModelInode& inode, std::string& val
 // May leave `inode` partly changed on failure.
 int change_inode(const Request& request, ModelInode& inode) {
   if (request.operation == Operation::kSetattr) return set_attributes(request, inode);
+  if (is_acl_xattr(request.name)) {
+    if (const int error = change_acl(request, inode)) return error;
+    return inode.xattrs.contains(request.name) ? check_xattr_space(inode) : 0;
+  }
   if (request.operation == Operation::kSetXattr) return set_xattr(request, inode);
   return remove_xattr(request, inode);
 }

@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <unistd.h>
 
+#include "bench/checker/model_acl.h"
+
 namespace canopy::checker {
 
 constexpr int kMaxSymlinkCount = 40;
@@ -18,13 +20,15 @@ bool is_group_member(const Credentials& credentials, uint32_t gid) {
          absl::c_linear_search(credentials.groups, gid);
 }
 
-bool has_permission(const Credentials& credentials, const Attributes& attributes,
-                    uint32_t access_mode) {
+bool has_permission(const Credentials& credentials, const ModelInode& inode, uint32_t access_mode) {
+  const Attributes& attributes = inode.attributes;
   uint32_t granted = attributes.mode;
   if (is_superuser(credentials)) {
     granted = R_OK | W_OK | (S_ISDIR(attributes.mode) || (attributes.mode & 0111) ? X_OK : 0);
   } else if (is_owner(credentials, attributes)) {
     granted >>= 6;
+  } else if (const auto is_granted = evaluate_acl(credentials, inode, access_mode)) {
+    return *is_granted;
   } else if (is_group_member(credentials, attributes.gid)) {
     granted >>= 3;
   }
@@ -88,7 +92,7 @@ int PathWalk::walk_to_parent(InodeId start, std::string_view path, LastComponent
     if (name.empty()) return 0;
     const ModelInode& inode = state_.get_inode(directory);
     if (!inode.is_directory()) return ENOTDIR;
-    if (!has_permission(credentials_, inode.attributes, X_OK)) return EACCES;
+    if (!has_permission(credentials_, inode, X_OK)) return EACCES;
     if (path.find_first_not_of('/') == std::string_view::npos) return 0;
     if (const int error = resolve_component(last, true, directory)) return error;
   }

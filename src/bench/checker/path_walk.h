@@ -11,8 +11,7 @@ bool is_superuser(const Credentials& credentials);
 bool is_owner(const Credentials& credentials, const Attributes& attributes);
 bool is_group_member(const Credentials& credentials, uint32_t gid);
 // `access_mode` is a combination of R_OK, W_OK and X_OK.
-bool has_permission(const Credentials& credentials, const Attributes& attributes,
-                    uint32_t access_mode);
+bool has_permission(const Credentials& credentials, const ModelInode& inode, uint32_t access_mode);
 
 // Checks the size and the bytes of a path or symlink target.
 int validate_path(std::string_view path);

@@ -31,8 +31,10 @@ Status execute_readdir(OperationContext& context) {
   ASSIGN_OR_RETURN(directory, context.resolver.resolve_node(request.location, true));
   if (!directory.inode.is_directory()) return {ENOTDIR};
   // Attributes and handles are the results of a lookup, which needs search permission.
-  const uint32_t access = context.has_flag(kWithAttributes) ? R_OK | X_OK : R_OK;
-  RETURN_IF_ERROR(check_access(context.user, directory.inode, access));
+  // Separate checks, because different entries of an ACL may grant them.
+  RETURN_IF_ERROR(check_access(context.user, directory.inode, R_OK));
+  if (context.has_flag(kWithAttributes))
+    RETURN_IF_ERROR(check_access(context.user, directory.inode, X_OK));
   const std::string& placement = directory.inode.placement;
   context.execution.report_placement(request.location.path.size(), placement);
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "canopy/types.h"
+#include "support/random_acl.h"
 
 namespace canopy {
 
@@ -121,6 +122,12 @@ class RandomRequests {
         draw_from<uint32_t>({0, 0, 0, kExclusive, kMustExist, kExclusive | kMustExist});
   }
 
+  std::vector<uint32_t> list_ids(uint32_t Credentials::*id) const {
+    std::vector<uint32_t> ids(users_.size());
+    std::ranges::transform(users_, ids.begin(), id);
+    return ids;
+  }
+
   void draw_arguments(Request& request) {
     using enum Operation;
     switch (request.operation) {
@@ -157,7 +164,11 @@ class RandomRequests {
       case kGetXattr:
       case kSetXattr:
       case kRemoveXattr:
-        return draw_xattr_arguments(request);
+        draw_xattr_arguments(request);
+        if (draw_percent(50))
+          draw_acl_arguments(random_, list_ids(&Credentials::uid), list_ids(&Credentials::gid),
+                             request);
+        break;
       default:
         break;
     }

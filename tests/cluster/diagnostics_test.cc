@@ -98,6 +98,10 @@ TEST_F(DiagnosticsTest, BlockedNamesTheUnavailableShard) {
   check_canopy({"subtree", "move", "/a", "--to", "2"});
   check_canopy({"fs", "create", "/a/file"});  // Gives shard 2 a grant of /a.
   kill_backups_of_shard_2();
+  // A release needs no commit, so shard 2 releases grants until it has detected the loss.
+  ASSERT_TRUE(wait_until([&] {
+    return run_report({"blocked"})["unavailable_shards"].get<std::set<int>>().contains(2);
+  }));
 
   Subprocess chmod = start_canopy({"fs", "chmod", "700", "/a"});
   wait_for_row({"blocked"}, "requests",

@@ -67,7 +67,7 @@ TEST_F(ExportScheduleTest, OperatorExportsShareOneWindowAmongBoundedImporters) {
   for (ShardId importer = 1; importer <= 100; ++importer)
     add_export(MoveReason::kOperator, importer, 1);
   const std::vector<ScheduledExport> schedule = make_schedule();
-  ASSERT_EQ(schedule.size(), 32);
+  ASSERT_EQ(schedule.size(), 64);
   EXPECT_EQ(schedule.size() * schedule.front().window_bytes,
             MigrationSettings{}.handoff_window_bytes);
 }

@@ -126,6 +126,9 @@ enum RequestFlag : uint32_t {
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
   kIsRootSquashed = 1U << 18,  // The servers set it for a client key.
+  // Only for `canopy`. kReaddir: sums the non-directories that have no separate inode in `value`
+  // instead of listing them, and ends the listing before the cookie `size`, unless that is 0.
+  kWithUsage = 1U << 19,
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
 

@@ -50,6 +50,7 @@ inline bool is_dangling_symlink_error(int error) {
 }
 
 void add_fs_read_commands(const FsCommands& commands);
+void add_fs_usage_command(const FsCommands& commands);
 void add_fs_write_commands(const FsCommands& commands);
 void add_fs_xattr_commands(const FsCommands& commands);
 

@@ -29,7 +29,7 @@ bool may_have_large_reply(Operation operation) {
 // Readers of one page share a gather, which counts against the first of them.
 bool is_first_in_page_gather(const Task& task) {
   const std::shared_ptr<Gather>& gather = task.optimistic_read.gather;
-  return gather && gather->query.kind == QueryKind::kPage && gather->wait.others.size() == 1;
+  return gather && gather->query.is_page() && gather->wait.others.size() == 1;
 }
 
 // Counts like a gather. Otherwise a client that reads no reply could fill the backlog with them.

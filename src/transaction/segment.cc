@@ -97,7 +97,7 @@ DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) 
   }
   // A probe waits for the locks that precede it, and later ones belong to concurrent operations.
   if (query.kind == QueryKind::kTime) return scan;
-  if (query.kind == QueryKind::kPage &&
+  if (query.is_page() &&
       (!query.needs_all_segments() || is_truncated || entry_count > query.limit)) {
     return make_partial_page(segments.front());
   }

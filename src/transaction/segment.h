@@ -10,10 +10,11 @@
 namespace canopy {
 
 enum class QueryKind : uint8_t {
-  kRecord = 0,     // The value of one record, as a segment with one entry.
-  kTime = 1,       // The time of the last change to any entry.
-  kEmptiness = 2,  // Any one entry.
-  kPage = 3,       // Up to `limit` entries from `first_hash`.
+  kRecord = 0,       // The value of one record, as a segment with one entry.
+  kTime = 1,         // The time of the last change to any entry.
+  kEmptiness = 2,    // Any one entry.
+  kPage = 3,         // Up to `limit` entries from `first_hash`.
+  kPartialPage = 4,  // The same from one segment, so it never pauses writes.
 };
 
 struct Query {
@@ -23,8 +24,11 @@ struct Query {
   uint32_t limit = 0;
 
   auto operator<=>(const Query&) const = default;
+  bool is_page() const { return kind == QueryKind::kPage || kind == QueryKind::kPartialPage; }
   // A page that continues a listing ends with its first segment.
-  bool needs_all_segments() const { return kind != QueryKind::kRecord && first_hash == 0; }
+  bool needs_all_segments() const {
+    return kind != QueryKind::kRecord && kind != QueryKind::kPartialPage && first_hash == 0;
+  }
 };
 CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit)
 

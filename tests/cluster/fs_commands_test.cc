@@ -47,6 +47,16 @@ TEST_F(FsCommandsTest, BuildsListsAndRemovesTree) {
   EXPECT_THAT(check_canopy({"fsck"}), HasSubstr("clean: 0 paths"));
 }
 
+TEST_F(FsCommandsTest, CountsFilesAndBytes) {
+  check_canopy({"fs", "create", "/a/file", "/b/empty"});
+  check_canopy({"fs", "truncate", "-s", "1000", "/a/file"});
+  check_canopy({"fs", "ln", "/a/file", "/b/link"});
+  EXPECT_EQ(check_canopy({"fs", "du", "/"}), "/: 4 files (2 of them directories), 1000 bytes\n");
+  EXPECT_EQ(json::parse(check_canopy({"fs", "du", "--json", "/b/link"})),
+            (json{{"files", 1}, {"directories", 0}, {"bytes", 1000}, {"path", "/b/link"}}));
+  EXPECT_THAT(run_canopy({"fs", "du", "/absent"}), fails_with(1, "ENOENT"));
+}
+
 TEST_F(FsCommandsTest, ProcessesDependentPathsInOrder) {
   check_canopy({"fs", "mkdir", "/a/x", "/a/y", "/a/y/1", "/a/y/2", "/a/y/2/z"});
   check_canopy({"fs", "rmdir", "/a/y/2/z", "/a/y/1", "/a/y/2", "/a/y/", "/a/x"});

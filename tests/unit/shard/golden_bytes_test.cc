@@ -40,6 +40,7 @@
 #include "model/server_status.h"
 #include "model/shard_activity.h"
 #include "model/snapshot_messages.h"
+#include "model/usage.h"
 #include "namespace/operations/file_holders.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
@@ -782,6 +783,12 @@ TEST(GoldenBytesTest, Import) {
   expect_bytes("0e010c016e01020304050607080174", ImportEntries{{entry}});
   expect_bytes("03010168", ImportResult{.inode_number = 1, .directory_handle = "h"});
   expect_bytes("0123", list_numbers<MountCall, ImportEntries>());
+}
+
+TEST(GoldenBytesTest, Usage) {
+  expect_bytes("03010203", Usage{.inode_count = 1, .directory_count = 2, .byte_count = 3});
+  expect_bytes("01808020", std::vector{kWithUsage});
+  expect_bytes("0104", std::vector{QueryKind::kPartialPage});
 }
 
 TEST(GoldenBytesTest, SealedTrees) {

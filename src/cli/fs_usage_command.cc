@@ -1,0 +1,48 @@
+// canopy fs du.
+#include <fmt/core.h>
+
+#include "cli/fs_commands.h"
+#include "client/path.h"
+#include "client/usage_scan.h"
+
+namespace canopy {
+namespace {
+
+Usage scan_usage(ClientSession& session, const std::string& path, const Response& top) {
+  if (!S_ISDIR(top.attributes.mode)) {
+    Usage usage;
+    usage.add_inode(top.attributes);
+    return usage;
+  }
+  UsageScan scan(session.get_client(), session.get_credentials(), normalize_path(path), top,
+                 std::bind_front(&ClientSession::report_error, &session));
+  scan.finish_scan();
+  return scan.get_usage();
+}
+
+void run_du(ClientSession& session, const FsArguments& arguments) {
+  for (const std::string& path : arguments.paths) {
+    const Response top =
+        session.execute_and_report({Operation::kStat, {{}, path}, {}, kSkipDirectoryTimes});
+    if (top.error != 0) continue;
+    const Usage usage = scan_usage(session, path, top);
+    ReportJson report = {{"files", usage.inode_count},
+                         {"directories", usage.directory_count},
+                         {"bytes", usage.byte_count}};
+    set_bytes_field(report, "path", path);
+    session.print_line(arguments.is_json
+                           ? format_json(report)
+                           : fmt::format("{}: {} files ({} of them directories), {} bytes",
+                                         format_name(path), usage.inode_count,
+                                         usage.directory_count, usage.byte_count));
+  }
+}
+
+}  // namespace
+
+void add_fs_usage_command(const FsCommands& commands) {
+  CLI::App* command = commands.add_report("du", "Count the files and bytes below a path", run_du);
+  command->add_option("PATH", commands.arguments->paths)->check(check_absolute_path)->required();
+}
+
+}  // namespace canopy

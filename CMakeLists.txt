@@ -60,7 +60,7 @@ endif()
 
 # A layer depends only on layers that precede it.
 foreach(layer base runtime model storage replication channel transaction namespace migration
-              balancer shard io controller server client fuse bench cli)
+              balancer shard io controller server client fuse import bench cli)
   add_subdirectory(src/${layer})
 endforeach()
 foreach(layer model storage channel transaction namespace shard server)

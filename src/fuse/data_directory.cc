@@ -28,6 +28,10 @@ fs::path make_object_path(uint64_t inode_number) {
                      ((inode_number >> 16) + 37 * inode_number) & 0xff, inode_number);
 }
 
+fs::path make_staged_path(uint64_t inode_number) {
+  return make_object_path(inode_number) += ".import";
+}
+
 // Where format 1 of the data directory has its objects. They stay there.
 fs::path make_first_layout_path(uint64_t inode_number) {
   return fmt::format("./{:x}/{:x}/{}", inode_number & 0xffff, inode_number >> 30, inode_number);
@@ -167,13 +171,18 @@ Result<fs::path> DataDirectory::find_relative_path(uint64_t inode_number) const 
   });
 }
 
-Result<FileDescriptor> DataDirectory::create_path(const fs::path& path) const {
-  Result<FileDescriptor> object = open_object_path(path, O_RDWR | O_CREAT);
-  if (object.get_status().error != ENOENT) return object;
+Status DataDirectory::create_parent_directories(const fs::path& path) const {
   for (const auto& directory : {path.parent_path().parent_path(), path.parent_path()}) {
     if (mkdirat(root_.get(), directory.c_str(), S_IRWXU) < 0 && errno != EEXIST)
       return get_call_status(-1);
   }
+  return {};
+}
+
+Result<FileDescriptor> DataDirectory::create_path(const fs::path& path) const {
+  Result<FileDescriptor> object = open_object_path(path, O_RDWR | O_CREAT);
+  if (object.get_status().error != ENOENT) return object;
+  RETURN_IF_ERROR(create_parent_directories(path));
   return open_object_path(path, O_RDWR | O_CREAT);
 }
 
@@ -189,6 +198,31 @@ Result<FileDescriptor> DataDirectory::create_object(uint64_t inode_number, uint6
   unlinkat(root_.get(), temporary.c_str(), 0);
   if (!status.is_ok() && status.error != EEXIST) return status;
   return open_object(inode_number, /*is_writable=*/true);
+}
+
+Result<FileDescriptor> DataDirectory::create_staged_object(uint64_t inode_number) const {
+  const fs::path path = make_staged_path(inode_number);
+  Result<FileDescriptor> file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (file.get_status().is_ok()) return file;
+  RETURN_IF_ERROR(create_parent_directories(path));
+  remove_staged_object(inode_number);
+  return open_path(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
+void DataDirectory::remove_staged_object(uint64_t inode_number) const {
+  unlinkat(root_.get(), make_staged_path(inode_number).c_str(), 0);
+}
+
+Status DataDirectory::link_object(uint64_t inode_number, const FileDescriptor& file) const {
+  const std::string source = fmt::format("/proc/self/fd/{}", file.get());
+  const fs::path path = make_object_path(inode_number);
+  const auto link_file = [&] {
+    return get_call_status(
+        linkat(AT_FDCWD, source.c_str(), root_.get(), path.c_str(), AT_SYMLINK_FOLLOW));
+  };
+  if (const Status status = link_file(); status.error != ENOENT) return status;
+  RETURN_IF_ERROR(create_parent_directories(path));
+  return link_file();
 }
 
 Status DataDirectory::sync_object_name(uint64_t inode_number) const {

@@ -55,6 +55,11 @@ class DataDirectory {
   // Opens the object for writing. Unless it exists, it starts atomically as `size` zero bytes,
   // which have the mtime 0. Requires that the file has no object in the first layout.
   Result<FileDescriptor> create_object(uint64_t inode_number, uint64_t size) const;
+  // For `canopy import`. An empty file beside the object's path; replaces an earlier one.
+  Result<FileDescriptor> create_staged_object(uint64_t inode_number) const;
+  void remove_staged_object(uint64_t inode_number) const;
+  // Makes `file`, which has a name on this file system, the object. Fails with EEXIST.
+  Status link_object(uint64_t inode_number, const FileDescriptor& file) const;
   // Makes the object's name durable.
   Status sync_object_name(uint64_t inode_number) const;
   // Succeeds if the object does not exist.
@@ -67,6 +72,7 @@ class DataDirectory {
  private:
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
   Result<FileDescriptor> open_object_path(const std::filesystem::path& path, int flags) const;
+  Status create_parent_directories(const std::filesystem::path& path) const;
   Result<FileDescriptor> create_path(const std::filesystem::path& path) const;
   Result<std::filesystem::path> find_relative_path(uint64_t inode_number) const;
   // Calls `access` with each path that the object can have, until it does not fail with ENOENT.

@@ -8,7 +8,7 @@ add_library(canopy_simulation STATIC ${sources})
 target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench canopy_fuse)
 
 add_executable(simulation_test ${test_sources})
-target_link_libraries(simulation_test canopy_simulation GTest::gmock GTest::gtest_main)
+target_link_libraries(simulation_test canopy_simulation canopy_import GTest::gmock GTest::gtest_main)
 target_compile_definitions(simulation_test
                            PRIVATE CANOPY_SIMULATOR_PATH="$<TARGET_FILE:canopy_simulator>")
 add_dependencies(simulation_test canopy_simulator)

@@ -44,7 +44,7 @@ TEST_F(ImportEntriesTest, SetsAttributesAndKeepsExistingNamesAndDirectoryTimes) 
   EXPECT_EQ(require_success(make_stat("/d")).attributes, directory);
   const Attributes file = require_success(make_stat("/d/f1")).attributes;
   EXPECT_EQ(file, (Attributes{file.inode_number, S_IFREG | 04750, 1, 7, 8, 5000, 0, 100, 200,
-                              file.ctime_ns, 16}));
+                              file.ctime_ns, 16, 1}));
 }
 
 TEST_F(ImportEntriesTest, StopsAtTheFirstNameOfAnotherShard) {

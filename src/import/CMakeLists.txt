@@ -1,0 +1,1 @@
+add_layer(import canopy_fuse)

@@ -1,0 +1,210 @@
+#include "import/importer.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <future>
+
+#include "import/object_transfer.h"
+#include "import/scan_round.h"
+#include "io/configuration.h"
+#include "io/files.h"
+#include "model/mount_messages.h"
+
+namespace canopy::importer {
+namespace {
+
+namespace fs = std::filesystem;
+
+void throw_on_error(int error, const fs::path& path) {
+  if (error != 0) throw fs::filesystem_error("import", path, {error, std::generic_category()});
+}
+
+template <typename T>
+T get_or_throw(Result<T> result, const fs::path& path) {
+  throw_on_error(result.get_status().error, path);
+  return std::move(result.get_value());
+}
+
+SourceEntry read_source_root(const ImportOptions& options) {
+  const fs::path& path = options.source;
+  const FileDescriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  SourceEntry root = get_or_throw(read_source_entry(directory.get()), path);
+  XattrReader reader(/*may_change_working_directory=*/false);
+  throw_on_error(reader.select_directory(directory).error, path);
+  root.xattrs = get_or_throw(reader.read_xattrs(".", options.skipped_xattr_prefixes), path);
+  return root;
+}
+
+// Like the first mount, the first import determines the cluster's data directory.
+void check_data_directory(RequestPipeline& pipeline, const fuse::DataDirectory& data) {
+  const Response response = pipeline.execute_request(
+      make_mount_request(get_session_table_handle(),
+                         RenewSession{.timeout_ms = 1000, .data_directory_id = data.get_id()}));
+  throw_on_error(response.error, data.get_path());
+  const auto status = decode<SessionStatus>(response.value);
+  if (status.data_directory_id != data.get_id()) {
+    throw ConfigurationError(
+        fmt::format("{} is not this cluster's data directory: its id is {}, expected {}",
+                    data.get_path().native(), data.get_id(), status.data_directory_id));
+  }
+  if (status.is_redirect()) return;
+  pipeline.execute_request(
+      make_mount_request(get_session_table_handle(), CloseSession{status.session}));
+}
+
+bool is_directory_empty(RequestPipeline& pipeline, const Handle& handle, const std::string& path) {
+  for (Request request{.operation = Operation::kReaddir, .location = {handle, {}}, .limit = 1};;) {
+    const Response page = pipeline.execute_request(request);
+    throw_on_error(page.error, path);
+    if (!page.entries.empty() || page.next_cookie == 0) return page.entries.empty();
+    request.cookie = page.next_cookie;
+  }
+}
+
+void restrict_to_root(RequestPipeline& pipeline, const Handle& handle, const std::string& path) {
+  const Request request{.operation = Operation::kSetattr,
+                        .location = {handle, {}},
+                        .flags = kSetMode | kSetUid | kSetGid,
+                        .mode = S_IRWXU};
+  throw_on_error(pipeline.execute_request(request).error, path);
+}
+
+// Marks the destination as an unfinished import, and returns its handle.
+Handle prepare_destination(RequestPipeline& pipeline, const ImportOptions& options) {
+  const std::string& path = options.destination;
+  Response directory = pipeline.execute_request(
+      {.operation = Operation::kMkdir, .location = {{}, path}, .mode = S_IRWXU});
+  if (directory.error == EEXIST)
+    directory = pipeline.execute_request({Operation::kStat, {{}, path}});
+  throw_on_error(directory.error, path);
+  throw_on_error(S_ISDIR(directory.attributes.mode) ? 0 : ENOTDIR, path);
+
+  Request request{.operation = Operation::kGetXattr,
+                  .location = {directory.handle, {}},
+                  .name = kImportXattrName};
+  const Response mark = pipeline.execute_request(request);
+  if (mark.error == ENODATA) {
+    throw_on_error(is_directory_empty(pipeline, directory.handle, path) ? 0 : ENOTEMPTY, path);
+    request.operation = Operation::kSetXattr;
+    request.flags = kExclusive;
+    request.value = options.source;
+    throw_on_error(pipeline.execute_request(request).error, path);
+  } else if (mark.value != options.source) {
+    throw_on_error(mark.error, path);
+    throw std::runtime_error(
+        fmt::format("{:?} holds an unfinished import of {:?}", path, mark.value));
+  }
+  restrict_to_root(pipeline, directory.handle, path);
+  return directory.handle;
+}
+
+// Gives the destination the attributes of `root`, unless there is a problem. Returns whether it
+// did.
+bool publish_destination(const ImportContext& context, RequestPipeline& pipeline, ImportItem root) {
+  const std::string& path = context.options.destination;
+  const auto may_publish = [&] {
+    return context.options.ignores_problems || context.counters.problem_count == 0;
+  };
+  if (!may_publish()) return false;
+  // The group and others get access only together with the ACL, if there is one.
+  ImportItem private_root = root;
+  private_root.source.mode &= ~(S_IRWXG | S_IRWXO);
+  EntryWriter writer(context);
+  writer.set_attributes(private_root);
+  writer.flush_requests();
+  writer.replace_xattrs(root);
+  writer.flush_requests();
+  if (may_publish()) writer.set_attributes(root);
+  writer.flush_requests();
+  if (!may_publish()) {
+    restrict_to_root(pipeline, root.parent->handle, path);
+    return false;
+  }
+  const Request request{.operation = Operation::kRemoveXattr,
+                        .location = root.get_location(),
+                        .name = kImportXattrName};
+  throw_on_error(pipeline.execute_request(request).error, path);
+  return true;
+}
+
+// A file without its contents is removed again.
+void run_transfer(const ImportContext& context, const TransferTask& files) {
+  const std::vector<Status> statuses = transfer_objects(context, files);
+  EntryWriter writer(context);
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (statuses[index].is_ok()) continue;
+    for (const ImportItem& item : files[index].names) {
+      context.report_write_problem(
+          {item.get_source_path(), "cannot copy the contents", statuses[index].error});
+      writer.remove_entry(item, S_IFREG);
+      --context.counters.entry_count;
+      if (item.is_from_earlier_run) --context.counters.existing_entry_count;
+    }
+  }
+  writer.flush_requests();
+}
+
+void run_worker(ImportContext& context, bool is_own_thread) {
+  XattrReader xattr_reader(is_own_thread);
+  while (std::optional<ImportTask> task = context.tasks.wait_for_task()) {
+    if (auto* scan = std::get_if<ScanTask>(&*task)) {
+      ScanRound(context, xattr_reader).run_tasks(std::move(*scan));
+    } else {
+      run_transfer(context, std::get<TransferTask>(*task));
+    }
+    context.tasks.finish_round();
+  }
+}
+
+// Returns when no task remains.
+void run_workers(ImportContext& context) {
+  if (context.options.thread_count == 1) return run_worker(context, /*is_own_thread=*/false);
+  std::vector<std::future<void>> workers(context.options.thread_count);
+  for (std::future<void>& worker : workers) {
+    worker = std::async(std::launch::async, [&context] {
+      try {
+        run_worker(context, /*is_own_thread=*/true);
+      } catch (const std::future_error&) {
+        return;  // The thread that has broken its promise of a LinkTarget throws the cause.
+      } catch (...) {
+        context.tasks.cancel_tasks();
+        throw;
+      }
+    });
+  }
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+}  // namespace
+
+bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportCounters& counters) {
+  options.source = fs::canonical(options.source);
+  SourceEntry source = read_source_root(options);
+  if (std::ranges::count(source.xattrs, kImportXattrName, &Xattr::name) > 0)
+    throw std::runtime_error("the source is an unfinished import");
+  const FileDescriptor data_root = open_file(data.get_path(), O_RDONLY | O_DIRECTORY);
+  ImportContext context{options, data, counters,
+                        get_or_throw(read_source_entry(data_root.get()), data.get_path()).id};
+  if ((options.source / "").native().starts_with((fs::canonical(data.get_path()) / "").native()))
+    throw std::runtime_error("the source is inside " + data.get_path().native());
+  if (options.adopts_contents && source.id.device != context.data_directory_id.device)
+    throw std::runtime_error("--adopt needs the source and the data directory on one file system");
+
+  RequestPipeline pipeline(options.execute_requests);
+  check_data_directory(pipeline, data);
+  const auto root = std::make_shared<ImportDirectory>(ImportDirectory{
+      options.source, source.id, source.mtime_ns, prepare_destination(pipeline, options)});
+  context.tasks.push_scans({{root}});
+  run_workers(context);
+  std::vector<ImportedFile> files = context.hard_links.take_remaining_files();
+  std::erase_if(files, [](const auto& file) { return file.names.front().source.size == 0; });
+  context.tasks.push_transfers(std::move(files));
+  run_workers(context);
+  // Makes the names of the objects durable, including those from an earlier run.
+  if (counters.copied_file_count + counters.adopted_file_count + counters.existing_entry_count > 0)
+    check_system_call(syncfs(data_root.get()), data.get_path().native());
+  return publish_destination(context, pipeline, {root, std::move(source)});
+}
+
+}  // namespace canopy::importer

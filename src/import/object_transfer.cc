@@ -1,0 +1,127 @@
+#include "import/object_transfer.h"
+
+#include <fcntl.h>
+#include <sys/sendfile.h>
+
+namespace canopy::importer {
+namespace {
+
+using fuse::get_call_status;
+
+constexpr off_t kMaxCopyBytes = 64 << 20;  // Per system call, so that the progress is current.
+
+Status copy_range(int input, int output, off_t offset, off_t end, ImportCounters& counters) {
+  RETURN_IF_ERROR(get_call_status(lseek(output, offset, SEEK_SET)));
+  while (offset < end) {
+    const size_t size = std::min(end - offset, kMaxCopyBytes);
+    // This can share blocks or copy on an NFS server, but not between two file systems.
+    ssize_t copied_size = copy_file_range(input, &offset, output, nullptr, size, 0);
+    if (copied_size < 0) copied_size = sendfile(output, input, &offset, size);
+    RETURN_IF_ERROR(get_call_status(copied_size));
+    if (copied_size == 0) return {kSourceChanged};
+    counters.copied_bytes += copied_size;
+  }
+  return {};
+}
+
+// Keeps holes.
+Status copy_contents(int input, int output, off_t size, ImportCounters& counters) {
+  for (off_t end = 0; end < size;) {
+    const off_t begin = lseek(input, end, SEEK_DATA);
+    if (begin < 0 && errno == ENXIO) return get_call_status(ftruncate(output, size));
+    RETURN_IF_ERROR(get_call_status(begin));
+    end = std::min(lseek(input, begin, SEEK_HOLE), size);
+    RETURN_IF_ERROR(get_call_status(end));
+    if (end <= begin) return {kSourceChanged};
+    RETURN_IF_ERROR(copy_range(input, output, begin, end, counters));
+  }
+  return {};
+}
+
+Status set_mtime(const FileDescriptor& file, Nanoseconds mtime_ns) {
+  mtime_ns = std::max<Nanoseconds>(mtime_ns, 0);
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {mtime_ns / kSecond, mtime_ns % kSecond}}};
+  return get_call_status(futimens(file.get(), times.data()));
+}
+
+Status check_unchanged(const FileDescriptor& input, const SourceEntry& expected) {
+  ASSIGN_OR_RETURN(actual, read_source_entry(input.get()));
+  const bool is_unchanged = actual.size == expected.size && actual.mtime_ns == expected.mtime_ns;
+  return {is_unchanged ? 0 : kSourceChanged};
+}
+
+// A write through Canopy must not change a file outside the source, and the mounts, which run as
+// this user, must be able to open the object.
+bool may_adopt(const ImportedFile& file) {
+  const SourceEntry& source = file.names.front().source;
+  constexpr uint32_t kAccess = S_IRUSR | S_IWUSR;
+  return !file.has_outside_links &&
+         (geteuid() == 0 || (source.uid == geteuid() && (source.mode & kAccess) == kAccess));
+}
+
+// Returns the staged copy, or a closed descriptor if the file has its object.
+Result<FileDescriptor> start_transfer(const ImportContext& context, const ImportedFile& file) {
+  const ImportItem& item = file.names.front();
+  const uint64_t inode_number = item.destination.inode_number;
+  if (std::ranges::any_of(file.names, &ImportItem::is_from_earlier_run)) {
+    context.data.remove_staged_object(inode_number);
+    ASSIGN_OR_RETURN(object, context.data.find_object(inode_number));
+    if (object) return FileDescriptor();
+  }
+  ASSIGN_OR_RETURN(input, open_source_file(item.get_source_path(), item.source.id));
+  if (context.options.adopts_contents && may_adopt(file)) {
+    RETURN_IF_ERROR(check_unchanged(input, item.source));
+    if (context.data.link_object(inode_number, input).is_ok()) {
+      ++context.counters.adopted_file_count;
+      return FileDescriptor();
+    }
+  }
+  ASSIGN_OR_RETURN(output, context.data.create_staged_object(inode_number));
+  RETURN_IF_ERROR(copy_contents(input.get(), output.get(), static_cast<off_t>(item.source.size),
+                                context.counters));
+  RETURN_IF_ERROR(check_unchanged(input, item.source));
+  RETURN_IF_ERROR(set_mtime(output, item.source.mtime_ns));
+  // Starts the write-back, so that one journal commit serves all files of the task.
+  RETURN_IF_ERROR(get_call_status(sync_file_range(output.get(), 0, 0, SYNC_FILE_RANGE_WRITE)));
+  return std::move(output);
+}
+
+Status commit_copy(const ImportContext& context, uint64_t inode_number,
+                   const FileDescriptor& copy) {
+  RETURN_IF_ERROR(context.data.link_object(inode_number, copy));
+  ++context.counters.copied_file_count;
+  return {};
+}
+
+}  // namespace
+
+std::vector<Status> transfer_objects(const ImportContext& context, const TransferTask& files) {
+  std::vector<Status> statuses(files.size());
+  std::vector<FileDescriptor> copies(files.size());
+  for (size_t index = 0; index < files.size(); ++index) {
+    Result<FileDescriptor> copy = start_transfer(context, files[index]);
+    statuses[index] = copy.get_status();
+    if (statuses[index].is_ok()) copies[index] = std::move(copy.get_value());
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (copies[index].is_open()) statuses[index] = get_call_status(fsync(copies[index].get()));
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    Status& status = statuses[index];
+    if (status.is_ok() && !copies[index].is_open()) continue;
+    const uint64_t inode_number = files[index].names.front().destination.inode_number;
+    if (status.is_ok()) status = commit_copy(context, inode_number, copies[index]);
+    copies[index] = {};  // NFS renames an open file instead of removing it.
+    context.data.remove_staged_object(inode_number);
+  }
+  return statuses;
+}
+
+bool is_object_adopted(const fuse::DataDirectory& data, const ImportItem& item) {
+  const std::string path = data.find_object_path(item.destination.inode_number);
+  if (path.empty()) return false;
+  Result<SourceEntry> object = read_source_entry(AT_FDCWD, path);
+  return object.get_status().is_ok() && object.get_value().id == item.source.id;
+}
+
+}  // namespace canopy::importer

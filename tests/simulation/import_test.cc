@@ -1,0 +1,384 @@
+// Imports of real directory trees into a simulated cluster.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/xattr.h>
+
+#include "client/admin/backup.h"
+#include "fuse/object_checker.h"
+#include "import/importer.h"
+#include "io/files.h"
+#include "model/acl.h"
+#include "simulation/cluster_checks.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_options.h"
+#include "support/temporary_directory.h"
+
+namespace canopy::simulation {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kXattrName = "user.sample";
+
+struct CommandCrash {};
+
+// By relative path. A description includes the first path of the same inode.
+using Tree = std::map<std::string, std::string>;
+
+struct TreeBuilder {
+  void add_entry(const std::string& path, const Attributes& attributes, const std::string& xattr,
+                 const std::string& contents) {
+    entries[path] = {
+        attributes.inode_number,
+        fmt::format("mode={:o} uid={} gid={} mtime_ns={} xattr={} contents={}", attributes.mode,
+                    attributes.uid, attributes.gid, attributes.mtime_ns, xattr, contents)};
+  }
+  Tree build_tree() const {
+    Tree tree;
+    std::map<uint64_t, std::string> first_paths;
+    for (const auto& [path, entry] : entries)
+      tree[path] = entry.second + " inode=" + first_paths.emplace(entry.first, path).first->second;
+    return tree;
+  }
+
+  std::map<std::string, std::pair<uint64_t, std::string>> entries;
+};
+
+class ImportScenario {
+ public:
+  explicit ImportScenario(const ClusterOptions& cluster_options = {.records_history = false})
+      : cluster(cluster_options) {
+    fs::create_directory(source);
+    options.execute_requests = [this](std::vector<Request> requests) {
+      std::vector<Response> responses = client.execute_requests(std::move(requests));
+      on_responses();
+      return responses;
+    };
+    options.report_problem = [this](const importer::ImportProblem& problem) {
+      problems[fs::path(problem.source_path).lexically_relative(source)] = problem.error;
+    };
+  }
+
+  void write_file(const fs::path& path, const std::string& contents) const {
+    std::ofstream(source / path) << contents;
+  }
+
+  // Returns false after a CommandCrash too.
+  bool run_import() try {
+    problems.clear();
+    return importer::import_tree(options, data, counters.emplace());
+  } catch (const CommandCrash&) {
+    return false;
+  }
+
+  // Runs `action` once during an import, as soon as `path` exists in the cluster.
+  void run_after_creation(const std::string& path, const std::function<void()>& action) {
+    on_responses = [=, this, has_run = false]() mutable {
+      if (has_run || cluster.execute_request(make_stat(path)).error != 0) return;
+      has_run = true;
+      action();
+    };
+  }
+
+  Tree read_source_tree() const {
+    TreeBuilder builder;
+    add_source_subtree("", builder);
+    return builder.build_tree();
+  }
+
+  Tree read_imported_tree(SimulatedCluster& holder) const {
+    TreeBuilder builder;
+    add_imported_subtree(holder, "", builder);
+    return builder.build_tree();
+  }
+
+  void verify_import() {
+    EXPECT_THAT(problems, IsEmpty());
+    EXPECT_THAT(read_imported_tree(cluster), testing::ContainerEq(read_source_tree()));
+    verify_cluster(cluster);
+    fuse::ObjectChecker checker(client, data, /*settles_sizes=*/false);
+    const FsckReport report = run_fsck(client, &checker);
+    for (const FsckProblem& problem : report.problems) ADD_FAILURE() << problem.description;
+    EXPECT_THAT(report.warnings, Each(Not(HasSubstr("is not an object"))));
+  }
+
+  SimulatedCluster cluster;
+  BlockingClient client = cluster.add_client().make_blocking_client();
+  TemporaryDirectory directory;
+  fs::path source = directory.get_path() / "source";
+  fuse::DataDirectory data{directory.get_path(), 0};
+  importer::ImportOptions options{source, "/imported"};
+  std::optional<importer::ImportCounters> counters;
+  std::map<std::string, int> problems;
+  std::function<void()> on_responses = [] {};
+
+ private:
+  void add_source_subtree(const std::string& relative_path, TreeBuilder& builder) const {
+    const fs::path path = source.native() + relative_path;
+    struct stat file {};
+    check_system_call(lstat(path.c_str(), &file), path.native());
+    std::string xattr(64, '\0');
+    xattr.resize(std::max(lgetxattr(path.c_str(), kXattrName, xattr.data(), xattr.size()), 0L));
+    builder.add_entry(relative_path,
+                      {.inode_number = file.st_ino,
+                       .mode = file.st_mode,
+                       .uid = file.st_uid,
+                       .gid = file.st_gid,
+                       .mtime_ns = file.st_mtim.tv_sec * kSecond + file.st_mtim.tv_nsec},
+                      xattr,
+                      S_ISLNK(file.st_mode)   ? fs::read_symlink(path).string()
+                      : S_ISREG(file.st_mode) ? read_small_file(path)
+                                              : "");
+    if (!S_ISDIR(file.st_mode)) return;
+    for (const fs::path& child : fs::directory_iterator(path))
+      add_source_subtree(relative_path + "/" + child.filename().native(), builder);
+  }
+
+  void add_imported_subtree(SimulatedCluster& holder, const std::string& relative_path,
+                            TreeBuilder& builder) const {
+    const Location location{{}, options.destination + relative_path};
+    const Attributes attributes = holder.require_success({Operation::kStat, location}).attributes;
+    const Response xattr = holder.execute_request(
+        {.operation = Operation::kGetXattr, .location = location, .name = kXattrName});
+    std::string contents;
+    if (S_ISLNK(attributes.mode)) {
+      contents = holder.require_success({Operation::kReadlink, location}).value;
+    } else if (attributes.size > 0) {
+      contents = read_small_file(data.find_object_path(attributes.inode_number));
+    }
+    EXPECT_EQ(attributes.size, contents.size()) << location.path;
+    builder.add_entry(relative_path, attributes, xattr.value, contents);
+    if (!S_ISDIR(attributes.mode)) return;
+    for (const std::string& name : holder.list_directory(location.path))
+      add_imported_subtree(holder, fmt::format("{}/{}", relative_path, name), builder);
+  }
+};
+
+void create_random_tree(ImportScenario& scenario, Random& random) {
+  std::vector<fs::path> directories{scenario.source};
+  std::vector<fs::path> files;
+  for (int index = 0; index < 80; ++index) {
+    const fs::path path = random.draw_element(directories) / std::to_string(index);
+    if (random.draw_percent(15)) {
+      fs::create_directory(directories.emplace_back(path));
+    } else if (!files.empty() && random.draw_percent(20)) {
+      fs::create_hard_link(random.draw_element(files), path);
+    } else if (random.draw_percent(15)) {
+      fs::create_symlink("missing", files.emplace_back(path));
+    } else if (random.draw_percent(10)) {
+      check_system_call(mkfifo(files.emplace_back(path).c_str(), 0600), path.native());
+    } else {
+      scenario.write_file(files.emplace_back(path), random.draw_percent(30) ? path.string() : "");
+    }
+    if (fs::is_symlink(path)) continue;
+    fs::permissions(path, static_cast<fs::perms>(S_IRWXU | random.draw_index(010000)));
+    // Fails for a FIFO.
+    if (random.draw_percent(20)) setxattr(path.c_str(), kXattrName, &index, sizeof(index), 0);
+  }
+}
+
+ClusterOptions draw_options(Random& random) {
+  std::string description;
+  ClusterOptions options = draw_cluster_options(random, description);
+  options.records_history = false;  // The checker does not model mount calls.
+  options.server.shard.transaction.retry_retention_ns =
+      ShardSettings().transaction.retry_retention_ns;
+  return options;
+}
+
+// The command crashes and is repeated, while ranges move and the cluster suffers random faults.
+void import_during_faults(ImportScenario& scenario, Random& random) {
+  SimulatedCluster& cluster = scenario.cluster;
+  cluster.require_success(make_mkdir("/imported"));
+  const std::string placement = cluster.fetch_placement("/imported");
+  FaultInjector faults(cluster, random.draw_seed());
+  int remaining_crash_count = 4;
+  scenario.options.execute_requests = [&](std::vector<Request> requests) {
+    const auto first_hash32 = random.draw_element<uint32_t>({0, 1U << 30, 1U << 31});
+    cluster.start_move(
+        make_slice_range(placement, first_hash32, uint64_t{first_hash32} + (1U << 31)),
+        random.draw_index(cluster.get_cluster_map().shards.size()));
+    if (remaining_crash_count == 0 || random.draw_percent(94))
+      return scenario.client.execute_requests(std::move(requests));
+    --remaining_crash_count;
+    requests.resize(random.draw_index(requests.size()));
+    scenario.client.execute_requests(std::move(requests));
+    throw CommandCrash{};
+  };
+  for (bool is_finished = false; !is_finished && scenario.problems.empty();) {
+    faults.start_round(300 * kMillisecond);
+    try {
+      is_finished = scenario.run_import();
+    } catch (const std::system_error& error) {
+      ASSERT_EQ(error.code().value(), ENOSPC) << error.what();
+      faults.stop_faults();
+      cluster.run_for(5 * kSecond);
+    }
+  }
+  faults.stop_faults();
+}
+
+constexpr uint64_t kSeedsPerTest = 8;
+
+class RandomImportTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomImportTest, EqualsSourceAfterFaultsAndAfterRestore) {
+  TracePointCounts totals;
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    ImportScenario scenario(draw_options(random));
+    scenario.options.adopts_contents = seed % 2 == 0;
+    create_random_tree(scenario, random);
+    const Tree expected = scenario.read_source_tree();
+    import_during_faults(scenario, random);
+    scenario.verify_import();
+    if (scenario.options.adopts_contents) {
+      EXPECT_EQ(scenario.counters->copied_file_count, 0);
+    }
+    for (const auto& [name, count] : scenario.cluster.get_trace_point_counts())
+      totals[name] += count;
+    totals["import.resumed"] += scenario.counters->existing_entry_count;
+
+    const fs::path file = scenario.directory.get_path() / "backup";
+    create_backup(scenario.client, file);
+    SimulatedCluster restored({.records_history = false});
+    BlockingClient client = restored.add_client().make_blocking_client();
+    restore_backup(client, file);
+    EXPECT_THAT(scenario.read_imported_tree(restored), testing::ContainerEq(expected));
+  }
+  for (const char* name : {"import.resumed", "import.divided_batch", "migration.exported"})
+    EXPECT_GT(totals[name], 0) << name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomImportTest, testing::Values(1, 1 + kSeedsPerTest));
+
+class ImportTest : public testing::Test, public ImportScenario {};
+
+TEST_F(ImportTest, UnfinishedImportIsPrivateAndBelongsToItsSource) {
+  write_file("file", "contents");
+  fs::permissions(source, fs::perms::all);
+  run_after_creation("/imported/file", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  Request lookup = make_stat("/imported/file");
+  lookup.credentials = {1000, 1000};
+  EXPECT_EQ(cluster.execute_request(lookup).error, EACCES);
+
+  options.source = directory.get_path();
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("holds an unfinished import")));
+  options.source = source;
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(cluster.execute_request(lookup).error, 0);
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::system_error>(HasSubstr("Directory not empty")));
+  verify_import();
+}
+
+TEST_F(ImportTest, ResumptionReplacesChangedFiles) {
+  for (const char* name : {"same", "longer", "becomes_directory"}) write_file(name, "old");
+  fs::create_directories(source / "a/b");
+  setxattr((source / "same").c_str(), kXattrName, "old", 3, 0);
+  run_after_creation("/imported/a/b", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  EXPECT_EQ(counters->copied_file_count, 3);
+
+  write_file("longer", "newer");
+  removexattr((source / "same").c_str(), kXattrName);
+  fs::remove(source / "becomes_directory");
+  fs::create_directory(source / "becomes_directory");
+  fs::permissions(source / "a", fs::perms::owner_all);
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(counters->copied_file_count, 1);
+  verify_import();
+}
+
+TEST_F(ImportTest, OmitsAndReportsWhatChangesDuringTheImport) {
+  for (const char* name : {"removed", "modified", "replaced", "../outside"})
+    write_file(name, "old");
+  fs::create_hard_link(source / "modified", source / "link");
+  fs::create_directory(source / "directory");
+  run_after_creation("/imported/removed", [&] {
+    write_file("modified", "longer");
+    for (const char* name : {"removed", "replaced", "directory"}) fs::remove(source / name);
+    fs::create_symlink("../outside", source / "replaced");
+    fs::create_symlink("..", source / "directory");
+  });
+  EXPECT_FALSE(run_import());
+  EXPECT_EQ(problems, (std::map<std::string, int>{{"directory", ESTALE},
+                                                  {"link", ESTALE},
+                                                  {"modified", ESTALE},
+                                                  {"removed", ENOENT},
+                                                  {"replaced", ESTALE}}));
+  EXPECT_THAT(cluster.list_directory("/imported"), testing::ElementsAre("directory"));
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportTest, AdoptsNoFileThatHasLinksOutsideTheSource) {
+  for (const char* name : {"single", "inside", "outside"}) write_file(name, name);
+  fs::create_hard_link(source / "inside", source / "link");
+  fs::create_hard_link(source / "outside", source / "../link");
+  options.adopts_contents = true;
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(counters->adopted_file_count, 2);
+  EXPECT_EQ(fs::hard_link_count(source / "outside"), 2);
+  verify_import();
+
+  options.destination = "/second";
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(counters->adopted_file_count, 0);
+  verify_import();
+}
+
+TEST_F(ImportTest, KeepsAclsAndGrantsNothingForAFailedOne) {
+  const std::string acl = encode_acl({{AclTag::kOwner, 7},
+                                      {AclTag::kOwningGroup, 0},
+                                      {AclTag::kNamedGroup, 7, 2002},
+                                      {AclTag::kMask, 7},
+                                      {AclTag::kOther, 5}});
+  const std::string access_name(kAccessAclXattr);
+  const std::string default_name(kDefaultAclXattr);
+  fs::create_directory(source / "d");
+  for (const char* name : {"d/plain", "d/file", "failed"}) write_file(name, "");
+  const std::multimap<std::string, std::string> acls{{".", access_name},
+                                                     {".", default_name},
+                                                     {"d", default_name},
+                                                     {"d/file", access_name},
+                                                     {"failed", access_name}};
+  for (const auto& [path, name] : acls)
+    ASSERT_EQ(setxattr((source / path).c_str(), name.c_str(), acl.data(), acl.size(), 0), 0);
+  options.ignores_problems = true;
+  options.execute_requests = [&](std::vector<Request> requests) {
+    for (Request& request : requests) {
+      if (request.location.path == "failed" && request.name == access_name)
+        request.value.pop_back();
+    }
+    return client.execute_requests(std::move(requests));
+  };
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(problems, (std::map<std::string, int>{{"failed", EINVAL}}));
+  EXPECT_EQ(cluster.require_success(make_stat("/imported/failed")).attributes.mode, S_IFREG | 0700);
+  for (const auto& [path, name] : acls) {
+    const Request request{
+        .operation = Operation::kGetXattr, .location = {{}, "/imported/" + path}, .name = name};
+    EXPECT_EQ(cluster.execute_request(request).value, path == "failed" ? "" : acl) << path;
+  }
+  EXPECT_EQ(cluster.require_success({Operation::kListXattr, {{}, "/imported/d/plain"}}).value, "");
+  verify_cluster(cluster);
+}
+
+TEST_F(ImportTest, DividesLargeDirectoriesAndLongSymlinksIntoBatches) {
+  for (int index = 0; index < 1100; ++index) write_file(std::to_string(index), "");
+  fs::create_directory(source / "links");
+  for (int index = 0; index < 20; ++index)
+    fs::create_symlink(std::string(4000, 'x'), source / "links" / std::to_string(index));
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(cluster.list_directory("/imported").size(), 1101);
+  EXPECT_EQ(cluster.list_directory("/imported/links").size(), 20);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -1,0 +1,96 @@
+#!/usr/bin/env bash
+# Loads a cluster of release 0.1, upgrades it by the steps in CHANGELOG.md, and runs the examples of
+# 0.1's manual against the result. Each argument is a checkout in which `make build-all` has run.
+# Usage: release_0.1_test.sh OLD_CHECKOUT NEW_CHECKOUT
+set -euo pipefail
+old_checkout=$(realpath "$1")
+new_checkout=$(realpath "$2")
+work_directory=$(mktemp -d)
+cd "$work_directory"
+export CANOPY_CONFIG=$PWD/old-cluster/client.toml
+
+clean_up() {
+  local exit_code=$?
+  if mountpoint -q mount; then fusermount3 -uz mount; fi
+  for cluster in ./*-cluster; do canopy cluster down "$cluster"; done
+  if ((exit_code != 0)); then tail -n 4 ./*-cluster/server-*/log; fi
+  rm -rf "$work_directory"
+}
+trap clean_up EXIT
+
+describe_tree() {
+  find mount/files -mindepth 1 -printf '%p %i %M %n %s %T@ %l\n' | sort
+  find mount/files -type f | sort | xargs sha256sum
+  getfattr -d mount/files/large
+}
+
+# Arguments: a page of 0.1's manual, a language, and the number of a code block in that language.
+extract_example() {
+  awk -v fence='```'"$2" -v number="$3" \
+    '/^```/ { is_selected = $0 == fence && ++count == number; next } is_selected' "$old_checkout/docs/$1"
+}
+
+# Arguments: a page, and the number of a shell block. The example runs in the work directory.
+run_example() {
+  extract_example "$1" sh "$2" | sed -E "/cluster up|^export/d; s|/mnt/canopy|mount|; s|DIR|old-cluster|g
+    s#/(tmp|backups|shared)/##g; s|generate task-directories|& --root /example ${workload_options[*]}|" | bash -ex >/dev/null
+}
+
+workload_options=(--seconds 6 --clients 2000 --rate 2000 --files 200000 --bursts 1 --burst-rate 10000 --burst-seconds 2)
+PATH=$old_checkout/build/release/bin:$PATH
+canopy cluster up old-cluster --servers 4
+mkdir -m 700 objects mount
+canopy mount mount --data-directory objects
+mkdir -p mount/files/pinned mount/projects/lab
+canopy subtree pin /files/pinned --to 2
+cp -a "$old_checkout/docs" mount/files/pinned
+seq 100000 >mount/files/large
+setfattr -n user.origin -v old mount/files/large
+ln mount/files/large mount/files/pinned/link
+ln -s large mount/files/symlink
+for key in valid revoked; do canopy key issue "$key" --keys old-cluster/keys --output "$key"; done
+canopy key revoke revoked --keys old-cluster/keys
+canopy bench generate task-directories old-workload --root /old "${workload_options[@]}"
+canopy bench replay old-workload >/dev/null
+describe_tree >expected-tree
+
+canopy key list --keys old-cluster/keys
+fusermount3 -u mount
+canopy backup create old-backup
+canopy cluster down old-cluster
+PATH=$new_checkout/build/release/bin:$PATH
+canopy cluster up old-cluster
+timeout 60 bash -c 'until canopy status | grep "health: healthy"; do sleep 1; done'
+canopy fsck --data-directory objects
+canopy mount mount --data-directory objects
+
+describe_tree | diff expected-tree -
+canopy bench verify old-workload
+canopy backup verify old-backup
+canopy subtree unpin /files/pinned
+canopy fs stat / --config valid/client.toml >/dev/null
+{ canopy fs stat / --config revoked/client.toml 2>&1 || true; } | grep 'revoked'
+
+export CPATH=$new_checkout/include PYTHONPATH=$new_checkout/python
+export {LD_,}LIBRARY_PATH="$new_checkout/build/release/packaging"
+printf '#include <%s>\n' canopy/client.h system_error >example.cpp
+printf '#include <%s>\n' canopy/canopy.h err.h stdio.h >example.c
+for language in cpp c; do
+  printf 'int main() {\n%s\n}\n' "$(extract_example client-api.md "$language" 1)" >>"example.$language"
+  gcc -w -std=c++20 "example.$language" -o example -lcanopy -lstdc++
+  env -C old-cluster ../example
+done
+extract_example client-api.md python 1 | python3 -B
+run_example security.md 1
+run_example monitoring.md 1
+for page in benchmarks.md checking-histories.md; do
+  rm -rf workload history.tsv
+  run_example "$page" 1
+done
+fusermount3 -u mount
+run_example mount.md 1
+canopy cluster up new-cluster --servers 3
+run_example backup.md 1
+run_example backup.md 2
+describe_tree | diff expected-tree -
+echo "the upgraded cluster has all data and runs the examples of 0.1"

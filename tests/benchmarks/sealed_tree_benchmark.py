@@ -32,11 +32,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=lambda path: Path(path).resolve())
     parser.add_argument("environment", type=Path, help="a conda prefix with pandas and scipy")
+    parser.add_argument("--floor", type=Path, help="that prefix through a trivial FUSE file system")
     options = parser.parse_args()
     print(f"{'':20}{'time, us':>9}{'requests':>9}{'commits':>9}{'CPU, us':>9}")
     warm_up = ["sh", "-c", PROGRAMS["import"]]  # Writes the bytecode.
     subprocess.check_call([*warm_up, options.environment])
     measure_programs(None, "local", options.environment)
+    if options.floor:
+        measure_programs(None, "cold floor", options.floor)
+        measure_programs(None, "floor", options.floor)
     with tempfile.TemporaryDirectory() as scratch_directory, \
             start_mount(options.program, Path(scratch_directory)) as mount:
         tree = Path(scratch_directory) / "mount/software/env"

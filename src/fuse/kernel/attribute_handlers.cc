@@ -35,8 +35,7 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
   if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
   ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
                                                : report_description_size(request, info));
-  return request.send_attributes(convert_attributes(attributes),
-                                 get_leases().grant_lease(attributes.inode_number));
+  return request.send_attributes(convert_attributes(attributes));
 }
 
 // Like other file systems, clamps a time to the range that it can store.

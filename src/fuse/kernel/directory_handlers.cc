@@ -2,7 +2,6 @@
 #include <map>
 
 #include "fuse/kernel/handlers.h"
-#include "fuse/kernel/sealed_replies.h"
 #include "model/key.h"
 
 namespace canopy::fuse {
@@ -101,9 +100,6 @@ Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_has
 Status handle_opendir(KernelRequest& request, uint64_t directory, fuse_file_info* info) {
   RETURN_IF_ERROR(check_open_access(request, directory, R_OK));
   info->fh = request.get_descriptions().add_description(DirectoryDescription{});
-  // A prototype, which never invalidates a listing; see journal/sealed-trees.md.
-  if (std::getenv("CANOPY_KERNEL_LISTINGS") != nullptr && find_sealed_inode(request, directory))
-    info->cache_readdir = info->keep_cache = 1;
   return send_reply(request, fuse_reply_open, info);
 }
 

@@ -132,14 +132,7 @@ Status KernelRequest::add_credentials(Request& request) {
 
 Result<Response> KernelRequest::execute_as_caller(Request request) {
   RETURN_IF_ERROR(add_credentials(request));
-  if (!get_leases().is_enabled() || !is_mutation(request.operation))
-    return file_system.sealed.execute_request(*this, std::move(request));
-  ASSIGN_OR_RETURN(response, file_system.sealed.execute_request(*this, request));
-  get_leases().wait_for_other_mounts(
-      {decode_handle(request.location.base).value_or(InodeAddress{}).inode_number,
-       decode_handle(request.destination.base).value_or(InodeAddress{}).inode_number,
-       response.attributes.inode_number});
-  return std::move(response);
+  return file_system.sealed.execute_request(*this, std::move(request));
 }
 
 Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request request) {
@@ -168,10 +161,6 @@ Status KernelRequest::set_attributes(uint64_t inode_number, Request request) {
 }
 
 Status KernelRequest::begin_getattr(uint64_t inode_number) {
-  if (get_leases().is_enabled()) {  // The prefetch requires a getattr at the start of each call.
-    nodes.begin_other_request(get_thread(), node);
-    return {};
-  }
   const uint64_t reported_number = file_system.inodes.find_attributes(inode_number).inode_number;
   return use_prefetch([&](PathPrefetch& prefetch) -> Status {
     const bool is_new_call = prefetch.begin_getattr(*this, reported_number);

@@ -7,7 +7,6 @@
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
-#include "fuse/kernel/lease_prototype.h"
 #include "fuse/kernel/path_prefetch.h"
 #include "fuse/node_table.h"
 #include "io/system_clock.h"

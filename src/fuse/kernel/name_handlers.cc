@@ -27,10 +27,7 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
     return status;
   }
-  if (result.get_status().error == ENOENT && get_leases().is_enabled()) result = fuse_entry_param{};
   ASSIGN_OR_RETURN(entry, result);
-  entry.entry_timeout = get_leases().grant_lease(directory);
-  if (entry.ino != 0) entry.attr_timeout = get_leases().grant_lease(entry.attr.st_ino);
   return send_reply(request, fuse_reply_entry, &entry);
 }
 

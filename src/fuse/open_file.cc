@@ -167,7 +167,10 @@ Status OpenFile::unlock_owners(
 Status OpenFile::revalidate_cache(PageCache& cache, uint64_t node) {
   const std::optional<uint64_t> version = writer.get_exclusive_version();
   pages.revalidate_pages(cache, node, version);
-  return pages.raise_size(cache, version ? get_attributes().size : UINT64_MAX);
+  // An unsettled append of this mount may have followed bytes that the kernel's size omits.
+  const Attributes attributes = get_attributes();
+  const bool is_settled = version && attributes.writer_count == 0;
+  return pages.raise_size(cache, is_settled ? attributes.size : UINT64_MAX);
 }
 
 }  // namespace canopy::fuse

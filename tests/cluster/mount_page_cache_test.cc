@@ -214,6 +214,18 @@ TEST_F(MountPageCacheTest, SendfileAfterALockReachesTheRemoteSize) {
   EXPECT_EQ(read_text(copy), "longer");
 }
 
+TEST_F(MountPageCacheTest, SendfileAfterALockReachesTheEndOfAnUnsettledAppend) {
+  write_text(second / "file", "");
+  const FileDescriptor file = open_file(first / "file", O_RDWR | O_APPEND);
+  write_text(second / "file", "old");
+  ASSERT_EQ(write(file.get(), "appended", 8), 8);
+  ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+  const FileDescriptor copy(memfd_create("copy", 0));
+  off_t offset = 0;
+  ASSERT_EQ(sendfile(copy.get(), file.get(), &offset, 4096), 11);
+  EXPECT_EQ(read_text(copy), "oldappended");
+}
+
 // Dropping many pages takes longer than the second lock call.
 TEST_F(MountPageCacheTest, ConcurrentSharedLocksBothSeeRemoteWrite) {
   constexpr size_t kSize = 256 << 20;

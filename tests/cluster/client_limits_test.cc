@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <fstream>
+#include <set>
 
 #include "cluster/access_fixture.h"
 #include "shard/shard_settings.h"
@@ -41,13 +42,14 @@ class ClientLimitsTest : public AccessFixture {
     ASSERT_EQ(prlimit(pid, RLIMIT_AS, &limit, nullptr), 0);
   }
 
-  // The node counts its replies in `reply_counts_`.
+  // The node counts its replies in `reply_counts_`, once each: a relayed one can arrive twice.
   std::unique_ptr<NetworkNode> connect_node() {
     auto node = make_node(key_);
     node->message_handler = [this](std::string_view message) {
       Decoder decoder(message);
       decoder.read<MessageType>();
-      ++reply_counts_[decoder.read<ReplyHeader>().status];
+      const auto header = decoder.read<ReplyHeader>();
+      if (answered_requests_.insert(encode(header.id)).second) ++reply_counts_[header.status];
     };
     node->network.open_connection(kServer, TrafficClass::kClient);
     EXPECT_TRUE(run_nodes_until(
@@ -93,6 +95,7 @@ class ClientLimitsTest : public AccessFixture {
 
   std::filesystem::path key_;
   uint32_t sent_count_ = 0;
+  std::set<std::string> answered_requests_;  // Encoded ids.
   std::map<ReplyStatus, uint64_t> reply_counts_;
 };
 

@@ -369,3 +369,22 @@ so this does not show that 28 or the timeouts are fixed. Reclamation took 14 to 
 a network file system as the data directory, the disk limit, and real uptime beyond a few minutes.
 
 On a new minimal Debian 12 root, an ordinary user with sudo ran `make demo` and `make test` at 922eedb. Both passed.
+
+## Check of 0.2
+
+On one machine with a load average of 20 to 110. `make check-promises` and the upgrade of a loaded 0.1 cluster each passed once at 2ced8c0.
+
+Three tests failed under the sanitizers, each because it lagged behind a deliberate change:
+
+| Test | Cause |
+| --- | --- |
+| `OperatorExportsShareOneWindowAmongBoundedImporters` | The limit had risen from 32 to 64 importers. |
+| `BlockedNamesTheUnavailableShard` | A release needs no commit, so a primary releases grants until it detects the loss of its backups. |
+| `RefusesRepeatedLongPathWalks` | A relayed reply can arrive twice, and the test waited for an exact count. The first guess, deferred requests that expire, was wrong: the server had answered all. |
+
+17 of 122,000 simulator seeds failed, none with a wrong answer: 10001 to 119000 ran at b02efb5, and 119001 to 132000 at 2ced8c0. **They are not fixed.**
+
+- 15 did not finish in 60 simulated seconds: 11160, 39080, 50470, 55698, 62192, 62487, 65956, 73267, 79323, 85998, 90736, 100540, 108608, 117127 and 129290.
+  All have `fragment_bytes=200` and `message_ns=150000`, so a server receives at most 1.3 MB/s. In the eight that were traced, most of the last events were fragments.
+  This matches the collapse in [bounded-work.md](bounded-work.md): each retransmitted probe or grant request queues another answer behind the first.
+- For 72598 and 77041, the linearizability search reached its work limit.

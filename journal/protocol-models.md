@@ -38,3 +38,14 @@ Each showed a bound or a scenario that was too small.
 - `NO_TICKET_RENEWAL` passed in `PAIR`, where a common entry serializes the two renames. `ANCESTOR`,
   in which a second request reuses a cached grant, finds it in 50 states.
 - `NO_SHARER_HANDOFF` needs two moves with two shards: after one, the sharer is the owner.
+
+## Reads and sealed trees
+
+`reads.pml` and `tree_seal.pml` were written from the code, by someone who had not written it. Neither found a defect, and each of 15 removed safeguards
+has a counterexample, as does a lease under a stopped clock. Early failover needs no model: `failover.pml` replaces a primary at any time.
+
+| Passing configuration | States |
+| --- | --- |
+| Reads: 1 and 2 writes | 3.3 and 28.0 million |
+| Reads with a lease: 0 and 1 writes | 0.4 and 7.6 million |
+| Sealed tree: 3 and 4 commands | 0.1 and 2.2 million |

@@ -66,6 +66,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Who checks permissions on a mount](mount-permissions.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
+- [Quotas: measure instead of count](quotas.md)
 - [Sealed trees: caching in mounts without making writers wait](sealed-trees.md)
 - [Sessions and locks of 20,000 mounts](many-mounts.md)
 

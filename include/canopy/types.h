@@ -128,6 +128,7 @@ enum RequestFlag : uint32_t {
   kIsRootSquashed = 1U << 18,  // The servers set it for a client key.
   // Only for `canopy`. kReaddir: sums the non-directories that have no separate inode in `value`
   // instead of listing them, and ends the listing before the cookie `size`, unless that is 0.
+  // kStat: executes the QuotaQuery in `value`.
   kWithUsage = 1U << 19,
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
@@ -153,6 +154,11 @@ struct Request {
   Credentials credentials;
 };
 
+enum QuotaFlag : uint8_t {
+  kIsQuotaRoot = 1,
+  kIsBelowQuotaRoot = 2,  // May be outdated after a rename of an ancestor. See docs/quotas.md.
+};
+
 struct Attributes {
   uint64_t inode_number = 0;
   uint32_t mode = 0;        // File type and permissions, as in st_mode.
@@ -173,6 +179,7 @@ struct Attributes {
   uint64_t sealed_tree = 0;
   // 0 without POSIX ACLs. Bit 0 is set for a default ACL; the others are the access ACL's digest.
   uint64_t acl_summary = 0;
+  uint8_t quota_flags = 0;  // QuotaFlag bits. Directories only.
 
   bool operator==(const Attributes&) const = default;
 };

@@ -26,6 +26,7 @@ struct FsArguments {
   bool is_symbolic = false;
   bool is_recursive = false;
   bool is_forced = false;
+  bool must_scan = false;
   bool is_long = false;
   bool is_json = false;
   bool is_tsv = false;

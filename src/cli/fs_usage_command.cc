@@ -4,6 +4,7 @@
 #include "cli/fs_commands.h"
 #include "client/path.h"
 #include "client/usage_scan.h"
+#include "model/quota_messages.h"
 
 namespace canopy {
 namespace {
@@ -20,21 +21,32 @@ Usage scan_usage(ClientSession& session, const std::string& path, const Response
   return scan.get_usage();
 }
 
+// std::nullopt unless `top` is a quota root that has been scanned.
+std::optional<UsageMeasurement> fetch_measurement(ClientSession& session, const Response& top) {
+  if ((top.attributes.quota_flags & kIsQuotaRoot) == 0) return std::nullopt;
+  const Response status = session.execute_request(make_quota_query({top.handle, {}}, GetQuota{}));
+  if (status.error != 0 || (status.attributes.quota_flags & kIsQuotaRoot) == 0) return std::nullopt;
+  const UsageMeasurement measurement = decode<QuotaStatus>(status.value).measurement;
+  return measurement.time_ns == 0 ? std::nullopt : std::optional(measurement);
+}
+
 void run_du(ClientSession& session, const FsArguments& arguments) {
   for (const std::string& path : arguments.paths) {
     const Response top =
         session.execute_and_report({Operation::kStat, {{}, path}, {}, kSkipDirectoryTimes});
     if (top.error != 0) continue;
-    const Usage usage = scan_usage(session, path, top);
+    const auto stored = arguments.must_scan ? std::nullopt : fetch_measurement(session, top);
+    const Usage usage = stored ? stored->usage : scan_usage(session, path, top);
     ReportJson report = {{"files", usage.inode_count},
                          {"directories", usage.directory_count},
                          {"bytes", usage.byte_count}};
+    if (stored) report["measured_ns"] = stored->time_ns;
     set_bytes_field(report, "path", path);
-    session.print_line(arguments.is_json
-                           ? format_json(report)
-                           : fmt::format("{}: {} files ({} of them directories), {} bytes",
-                                         format_name(path), usage.inode_count,
-                                         usage.directory_count, usage.byte_count));
+    session.print_line(
+        arguments.is_json ? format_json(report)
+                          : fmt::format("{}: {} files ({} of them directories), {} bytes{}",
+                                        format_name(path), usage.inode_count, usage.directory_count,
+                                        usage.byte_count, stored ? " at the last quota scan" : ""));
   }
 }
 
@@ -42,6 +54,8 @@ void run_du(ClientSession& session, const FsArguments& arguments) {
 
 void add_fs_usage_command(const FsCommands& commands) {
   CLI::App* command = commands.add_report("du", "Count the files and bytes below a path", run_du);
+  command->add_flag("--scan", commands.arguments->must_scan,
+                    "Scan a quota root too, instead of showing its last measurement");
   command->add_option("PATH", commands.arguments->paths)->check(check_absolute_path)->required();
 }
 

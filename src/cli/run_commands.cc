@@ -12,6 +12,7 @@
 #include "cli/monitoring/dashboard.h"
 #include "cli/monitoring/metrics.h"
 #include "cli/prefaulted_heap.h"
+#include "cli/quota_monitor_thread.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"
@@ -120,6 +121,7 @@ void run_server(const ServerConfiguration& configuration) {
   network.listen_on(configuration.listen_address);
   spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,
                context.get_cluster_id(), configuration.listen_address);
+  QuotaMonitorThread quota_monitor(configuration, context, loop, server);
   try {
     loop.run(server);
   } catch (const SupersededError& error) {

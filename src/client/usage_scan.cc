@@ -3,13 +3,15 @@
 #include <fmt/core.h>
 
 #include "client/path.h"
+#include "model/mount_messages.h"
 
 namespace canopy {
 
 UsageScan::UsageScan(BlockingClient& client, Credentials credentials, const std::string& path,
                      const Response& top, ErrorHandler on_error)
     : client_(client), credentials_(std::move(credentials)), on_error_(std::move(on_error)) {
-  tasks_.push_back({std::make_shared<Directory>(Directory{path, top.handle})});
+  tasks_.push_back(
+      {std::make_shared<Directory>(Directory{path, top.handle, top.attributes.quota_flags})});
 }
 
 void UsageScan::advance_scan(size_t max_outstanding_count) {
@@ -35,6 +37,7 @@ void UsageScan::submit_task(const Task& task) {
                   .flags = kWithUsage | kWithAttributes | kSkipDirectoryTimes,
                   .size = task.interval.end_cookie,
                   .cookie = task.interval.cookie};
+  if (task.is_flag_update) request = make_mount_request(task.directory->handle, InheritQuotaFlag{});
   request.credentials = credentials_;
   ++outstanding_count_;
   client_.get_core().submit_request(client_.get_cache(), std::move(request),
@@ -48,6 +51,11 @@ void UsageScan::handle_response(const Task& task, Response& response) {
   if (response.error != 0) {
     has_timed_out_ = response.error == kOutcomeUnknown;
     if (response.error != ESTALE) on_error_(directory.path, response.error);
+    return;
+  }
+  if (task.is_flag_update) {
+    directory.quota_flags = response.attributes.quota_flags;
+    tasks_.push_back({task.directory});
     return;
   }
   const auto summed = decode<Usage>(response.value);
@@ -74,8 +82,11 @@ void UsageScan::add_entry(const Directory& parent, DirectoryEntry& entry) {
   }
   usage_.add_inode(attributes);
   if (!is_directory) return;
-  Directory child{join_path(parent.path, entry.name), std::move(entry.handle)};
-  tasks_.push_back({std::make_shared<Directory>(std::move(child))});
+  Directory child{join_path(parent.path, entry.name), std::move(entry.handle),
+                  attributes.quota_flags};
+  tasks_.push_back({std::make_shared<Directory>(std::move(child)),
+                    {},
+                    updates_flags_ && is_quota_flag_outdated(attributes, parent.quota_flags)});
 }
 
 }  // namespace canopy

@@ -22,6 +22,8 @@ class UsageScan {
   UsageScan(BlockingClient& client, Credentials credentials, const std::string& path,
             const Response& top, ErrorHandler on_error);
 
+  // Makes the scan correct each outdated kIsBelowQuotaRoot. Requires the credentials of root.
+  void enable_flag_updates() { updates_flags_ = true; }
   // Handles the responses that have arrived, and submits requests. Does not block.
   void advance_scan(size_t max_outstanding_count);
   // Blocks until is_finished.
@@ -34,11 +36,13 @@ class UsageScan {
   struct Directory {
     std::string path;
     Handle handle;
+    uint8_t quota_flags = 0;
     uint64_t listed_count = 0;
   };
   struct Task {
     std::shared_ptr<Directory> directory;
     CookieInterval interval;
+    bool is_flag_update = false;  // Precedes the listing.
   };
   using Completions = std::vector<std::pair<Task, Response>>;
 
@@ -53,6 +57,7 @@ class UsageScan {
   absl::flat_hash_set<uint64_t> counted_inodes_;  // Directories, and files with several links.
   std::vector<Task> tasks_;                       // A stack: depth first keeps it small.
   size_t outstanding_count_ = 0;
+  bool updates_flags_ = false;
   bool has_timed_out_ = false;
   std::shared_ptr<Completions> completions_ = std::make_shared<Completions>();
 };

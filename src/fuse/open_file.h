@@ -4,6 +4,7 @@
 #include "fuse/append_lock.h"
 #include "fuse/file_registration.h"
 #include "fuse/file_writer.h"
+#include "fuse/quota_guard.h"
 
 namespace canopy::fuse {
 
@@ -79,6 +80,7 @@ class OpenFile {
   AppendLock append_lock{object};
   CachedPages pages;
   FileWriter writer;
+  QuotaGuard quota;
   std::atomic<size_t> writable_description_count = 0;
 
  private:

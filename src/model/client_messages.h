@@ -49,7 +49,7 @@ CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
 CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
                          atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count,
-                         sealed_tree, acl_summary)
+                         sealed_tree, acl_summary, quota_flags)
 template <>
 inline constexpr bool kOmitsTrailingZeros<InodePermissions> = true;
 template <>

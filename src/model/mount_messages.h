@@ -7,6 +7,7 @@
 
 #include "model/client_messages.h"
 #include "model/import_messages.h"
+#include "model/quota_messages.h"
 #include "model/record.h"
 #include "model/tree_seal_messages.h"
 
@@ -207,7 +208,8 @@ using MountCall = NumberedVariant<
     Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
-    Alternative<35, ImportEntries>>;
+    Alternative<35, ImportEntries>, Alternative<40, SetQuota>, Alternative<41, RemoveQuota>,
+    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

@@ -22,7 +22,8 @@ enum InodeField : uint16_t {
   kHasFileState = 32,
   kHasSeal = 128,
   kHasAcls = 256,
-  kAllInodeFields = 63 | kHasSeal | kHasAcls
+  kHasQuotaFlags = 512,
+  kAllInodeFields = 63 | kHasSeal | kHasQuotaFlags | kHasAcls
 };
 
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
@@ -44,6 +45,8 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
   if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
+  if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
+  if (inode.is_quota_root()) read_all(inode.quota);
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   decoder.require_known_fields();  // The next write of the inode would drop them.
@@ -96,11 +99,11 @@ std::string encode_record(const Inode& inode) {
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const bool has_seal = inode.has_seal_fields();
-  const uint32_t fields = (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
-                          (has_times ? kHasTimes : 0) | (attributes.device != 0 ? kHasDevice : 0) |
-                          (inode.xattrs.empty() ? 0 : kHasXattrs) |
-                          (inode.file_state ? kHasFileState : 0) |
-                          (inode.entry_hint.empty() ? 0 : kHasEntryHint);
+  const uint32_t fields =
+      (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
+      (attributes.quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
+      (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
+      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -111,6 +114,8 @@ std::string encode_record(const Inode& inode) {
   if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
+  if (attributes.quota_flags != 0) append_encoded(value, attributes.quota_flags);
+  if (inode.is_quota_root()) append_encoded(value, inode.quota);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);

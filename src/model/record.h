@@ -17,6 +17,7 @@
 #include "base/ids.h"
 #include "canopy/types.h"
 #include "model/file_state.h"
+#include "model/quota.h"
 #include "model/tree_seal.h"
 
 namespace canopy {
@@ -57,11 +58,13 @@ struct Inode {
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
   Nanoseconds mtime_set_ns = 0;  // When mtime_ns was assigned; supersedes older directory times.
+  Quota quota;                   // If is_quota_root().
   TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
+  bool is_quota_root() const { return (attributes.quota_flags & kIsQuotaRoot) != 0; }
   bool is_sealed() const { return attributes.sealed_tree != 0; }
   bool has_seal_fields() const { return is_sealed() || seal.contains_tree(); }
   bool is_orphan() const { return file_state && attributes.link_count == 0; }

@@ -1,6 +1,7 @@
 #include "namespace/namespace.h"
 
 #include "namespace/operations/operations.h"
+#include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -9,6 +10,7 @@ namespace {
 Status execute_operation(OperationContext& context) {
   switch (context.request.operation) {
     case Operation::kStat:
+      if (context.has_flag(kWithUsage)) return execute_quota_query(context);
       return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:
       return execute_access(context);

@@ -18,6 +18,7 @@ std::string_view get_problem_name(ProblemKind kind) {
                                         "wrong_parent",
                                         "wrong_placement",
                                         "cycle",
+                                        "unregistered_quota",
                                         "leftover_lock",
                                         "leftover_transaction",
                                         "replica_mismatch",

@@ -21,6 +21,7 @@ enum class ProblemKind : uint8_t {
   kWrongParent,
   kWrongPlacement,
   kCycle,
+  kUnregisteredQuota,
   kLeftoverLock,
   kLeftoverTransaction,
   kReplicaMismatch,

@@ -37,6 +37,7 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record)
   const KeyParts parts = split_record_key(key);
   const bool is_entry = parts.kind == KeyKind::kEntry;
   const uint32_t directory_index = directories_.get_node_index(parts.placement);
+  quotas_.add_record(key, record);
   if (is_entry) {
     ++counts_.entry_count;
     directories_.add_entry(directory_index);
@@ -144,6 +145,8 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
     }
   }
   for (const auto& [inode_key, target] : link_targets_) check_links(inode_key, target);
+  for (const auto& [inode_number, key] : quotas_.list_unregistered_roots())
+    add_problem(ProblemKind::kUnregisteredQuota, key, "the quota registry omits this quota root");
   directories_.check_structure();
   seals_.check_trees();
   check_duplicates();

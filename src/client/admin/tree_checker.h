@@ -10,6 +10,7 @@
 
 #include "client/admin/directory_graph.h"
 #include "client/admin/fsck_problem.h"
+#include "client/admin/quota_checker.h"
 #include "client/admin/tree_seal_checker.h"
 #include "model/table.h"
 
@@ -72,6 +73,7 @@ class TreeChecker {
   std::vector<std::pair<std::string, FsckProblem>> record_problems_;  // With their keys.
   DirectoryGraph directories_{problems_};
   TreeSealChecker seals_{directories_};
+  QuotaChecker quotas_;
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
   TreeCounts counts_;

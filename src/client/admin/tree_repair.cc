@@ -31,6 +31,7 @@ class TreeRepairPlanner {
     resolve_references();
     create_missing_directories();
     for (auto& [key, node] : nodes_) repair_links(node);
+    register_quota_roots();
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
     if (has_seals_) repair_seals(scan);
@@ -69,6 +70,7 @@ class TreeRepairPlanner {
     std::optional<Record> decoded = try_decode_record(table, key, value);
     if (!decoded) return;
     Record& record = *decoded;
+    quotas_.add_record(key, record);
     if (table == Table::kEntry) {
       const KeyParts parts = split_record_key(key);
       ++entry_counts_[std::string(parts.placement)];
@@ -89,6 +91,17 @@ class TreeRepairPlanner {
         add_node(std::string(key), std::move(*inode));
       }
     }
+  }
+
+  void register_quota_roots() {
+    QuotaRegistry registry = quotas_.get_registry();
+    for (const auto& [inode_number, key] : quotas_.list_unregistered_roots()) {
+      registry.push_back({inode_number, key});
+      report_problem(ProblemKind::kUnregisteredQuota,
+                     fmt::format("registered the quota of inode {}", inode_number));
+    }
+    if (registry.size() > quotas_.get_registry().size())
+      repair_.writes[make_quota_registry_key()] = encode_quota_record(registry);
   }
 
   Node& add_node(const std::string& key, Inode inode) {
@@ -296,6 +309,7 @@ class TreeRepairPlanner {
     }
   }
 
+  QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.

@@ -98,8 +98,9 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   return request.send_attributes(attributes);
 }
 
-Status handle_statfs(KernelRequest& request, uint64_t /*inode_number*/) {
+Status handle_statfs(KernelRequest& request, uint64_t inode_number) {
   ASSIGN_OR_RETURN(usage, request.file_system.data.read_usage());
+  RETURN_IF_ERROR(apply_quota(request, request.file_system, inode_number, usage));
   usage.f_namemax = kMaxNameSize;
   return send_reply(request, fuse_reply_statfs, &usage);
 }

@@ -56,6 +56,11 @@ void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_
   std::ignore = file.pages.raise_size(request);
 }
 
+Status check_byte_quota(KernelRequest& request, OpenFile& file) {
+  return file.quota.check_write(request, request.file_system, file.get_inode_number(),
+                                file.writer.is_file_new());
+}
+
 Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const char* bytes,
                     size_t size, off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
@@ -64,6 +69,10 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
   if (info->writepage) {
     RETURN_IF_ERROR(file->write_bytes(request, description.user, write).get_status());
     return send_reply(request, fuse_reply_write, size);
+  }
+  if (const Status refusal = check_byte_quota(request, *file); !refusal.is_ok()) {
+    description.appends->abort_call();
+    return refusal;
   }
   write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
   write.is_append = (info->flags & O_APPEND) != 0;
@@ -97,6 +106,7 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
                         off_t length, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, file));
   RETURN_IF_ERROR(
       file.allocate_range(request, get_writer(request, description), mode, offset, length));
   // The reply raises the kernel's size.

@@ -1,6 +1,7 @@
 // The operations that make an inode: create, mkdir, mknod and symlink.
 #include "model/acl.h"
 #include "namespace/operations/operations.h"
+#include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -26,6 +27,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   const bool is_device = S_ISCHR(mode) || S_ISBLK(mode);
   const bool is_whiteout = S_ISCHR(mode) && context.request.device == 0;
   if (is_device && !is_whiteout && !is_root(user)) return {EPERM};
+  RETURN_IF_ERROR(check_quotas(context.execution, directory));
   if (context.execution.is_full_at(key) || context.execution.has_too_many_collisions(key))
     return {ENOSPC};
 
@@ -67,6 +69,7 @@ Status add_named_inode(OperationContext& context, uint32_t mode) {
 }  // namespace
 
 void initialize_directory(Execution& execution, const Node& directory, Node& node) {
+  inherit_quota_flag(node.inode, directory.inode);
   node.inode.placement = choose_placement(execution, node);
   node.inode.parent = directory.get_address();
   node.inode.mtime_set_ns = execution.get_time_ns();

@@ -46,6 +46,7 @@ Result<ImportResult> import_entry(OperationContext& context, const Node& directo
   RETURN_IF_ERROR(check_entry(entry));
   ASSIGN_OR_RETURN(value, execution.read_record(key));
   if (!value.empty()) return ImportResult{};
+  RETURN_IF_ERROR(check_quotas(execution, directory));
   if (execution.is_full_at(key) || execution.has_too_many_collisions(key)) return Status{ENOSPC};
   Node node{make_inode(execution, entry), std::move(key)};
   if (node.inode.is_directory()) initialize_directory(execution, directory, node);

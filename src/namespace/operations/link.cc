@@ -1,6 +1,7 @@
 // The operations that make an inode separate: link and kRetainHandle.
 #include "model/acl.h"
 #include "namespace/operations/operations.h"
+#include "namespace/operations/quotas.h"
 
 namespace canopy {
 namespace {
@@ -38,6 +39,7 @@ Status execute_link(OperationContext& context) {
   RETURN_IF_ERROR(check_may_create(context.user, name.get_value().directory->inode));
   if (node.inode.is_directory()) return {EPERM};
   if (node.inode.is_orphan()) return {ENOENT};
+  RETURN_IF_ERROR(check_quotas(context.execution, *name.get_value().directory));
   if (node.inode.attributes.link_count == UINT32_MAX) return {EMLINK};
 
   RETURN_IF_ERROR(separate_node(context.execution, node));

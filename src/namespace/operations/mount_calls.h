@@ -3,6 +3,7 @@
 
 #include "model/mount_messages.h"
 #include "namespace/operations/operations.h"
+#include "namespace/operations/quotas.h"
 
 namespace canopy {
 

@@ -1,4 +1,5 @@
 #include "namespace/operations/operations.h"
+#include "namespace/operations/quotas.h"
 
 namespace canopy {
 namespace {
@@ -77,6 +78,7 @@ void move_node(Execution& execution, Node node, const Side& destination) {
   node.key = make_inode_key(node.key, inode_number);
   if (node.inode.is_directory()) {
     node.inode.parent = destination.get_directory().get_address();
+    inherit_quota_flag(node.inode, destination.get_directory().inode);
     node.inode.entry_hint.resize(1);
     node.inode.entry_hint.front().name = destination.parent.name;
   }
@@ -147,6 +149,9 @@ Status execute_rename(OperationContext& context) {
   RETURN_IF_ERROR(check_permissions(context, source, destination));
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
+  RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
+  if (is_exchange)
+    RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||
        (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {

@@ -785,8 +785,20 @@ TEST(GoldenBytesTest, Import) {
   expect_bytes("0123", list_numbers<MountCall, ImportEntries>());
 }
 
-TEST(GoldenBytesTest, Usage) {
+TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("03010203", Usage{.inode_count = 1, .directory_count = 2, .byte_count = 3});
+  expect_bytes("0401020100", Quota{1, 2, true, false});
+  expect_bytes("06030000000002", UsageMeasurement{.version = 2});
+  expect_bytes("03010500", SetQuota{.inode_limit = 5});
+  expect_bytes("050103000000", ReportUsage{.expected_version = 1});
+  expect_bytes("0e012f040102000006030000000000", QuotaStatus{.path = "/", .quota = {1, 2}});
+  expect_bytes("0428292a2b",
+               list_numbers<MountCall, SetQuota, RemoveQuota, ReportUsage, InheritQuotaFlag>());
+  expect_bytes("03000102", list_numbers<QuotaQuery, GetQuota, CheckByteQuota, ListQuotas>());
+  expect_record_bytes(
+      "800401808001000000000001040102000000000000",
+      Inode{.attributes = {.inode_number = 1, .mode = S_IFDIR, .quota_flags = kIsQuotaRoot},
+            .quota = {1, 2}});
   expect_bytes("01808020", std::vector{kWithUsage});
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
 }

@@ -1,0 +1,70 @@
+#include "client/quota_administration.h"
+
+#include <filesystem>
+
+#include "client/path.h"
+#include "client/usage_scan.h"
+#include "model/mount_messages.h"
+
+namespace canopy {
+namespace {
+
+void throw_on_path_error(const std::string& path, int error) {
+  if (error != 0)
+    throw std::filesystem::filesystem_error("quota", path, {error, std::generic_category()});
+}
+
+Response execute_or_throw(BlockingClient& client, const std::string& path, Request request) {
+  Response response = client.execute_request(std::move(request));
+  throw_on_path_error(path, response.error);
+  return response;
+}
+
+Response call_directory(BlockingClient& client, const std::string& path, const MountCall& call) {
+  const Response directory =
+      execute_or_throw(client, path, {Operation::kStat, {{}, path + "/"}, {}, kSkipDirectoryTimes});
+  return execute_or_throw(client, path, make_mount_request(directory.handle, call));
+}
+
+Usage scan_and_update_flags(BlockingClient& client, const std::string& path, const Response& top) {
+  UsageScan scan(client, {}, normalize_path(path), top, throw_on_path_error);
+  scan.enable_flag_updates();
+  scan.finish_scan();
+  return scan.get_usage();
+}
+
+}  // namespace
+
+void set_quota(BlockingClient& client, const std::string& path, const SetQuota& limits) {
+  const Response root = call_directory(client, path, limits);
+  const Response status =
+      execute_or_throw(client, path, make_quota_query({root.handle, {}}, GetQuota{}));
+  const ReportUsage report{decode<QuotaStatus>(status.value).measurement.version,
+                           scan_and_update_flags(client, path, root)};
+  // ECANCELED: the report of another scan, which also began after the SetQuota, was first.
+  const int error = client.execute_request(make_mount_request(root.handle, report)).error;
+  if (error != ECANCELED) throw_on_path_error(path, error);
+}
+
+void remove_quota(BlockingClient& client, const std::string& path) {
+  scan_and_update_flags(client, path, call_directory(client, path, RemoveQuota{}));
+}
+
+std::vector<QuotaStatus> list_quotas(BlockingClient& client) {
+  const Response registry =
+      execute_or_throw(client, "/", make_quota_query({{}, "/"}, ListQuotas{}));
+  std::vector<Request> queries;
+  for (const InodeAddress& address : decode<QuotaRegistry>(registry.value))
+    queries.push_back(make_quota_query({encode_handle(address), {}}, GetQuota{}));
+  std::vector<QuotaStatus> statuses;
+  for (const Response& response : client.execute_requests(std::move(queries))) {
+    if (response.error == ESTALE || response.error == ENODATA) continue;
+    throw_on_path_error("/", response.error);
+    if ((response.attributes.quota_flags & kIsQuotaRoot) != 0)
+      statuses.push_back(decode<QuotaStatus>(response.value));
+  }
+  std::ranges::sort(statuses, {}, &QuotaStatus::path);
+  return statuses;
+}
+
+}  // namespace canopy

@@ -35,9 +35,11 @@ CANOPY_EXTENSIBLE_FIELDS(SizeOffer, record_count)
 
 // Admitted if the receiver owns the row that ends at `boundary`.
 struct MergeOffer {
-  std::string boundary;
+  std::string boundary;  // The beginning of the offered row.
+  std::string end;
+  uint64_t record_count = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(MergeOffer, boundary)
+CANOPY_EXTENSIBLE_FIELDS(MergeOffer, boundary, end, record_count)
 
 // A receiver above CapacityLevel::kNormal admits none.
 using Offer = NumberedVariant<Alternative<0, HeatOffer>, Alternative<1, SizeOffer>,

@@ -52,13 +52,19 @@ std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
   schedule_evaluation(now_ns + context_.settings.idle_interval_ns);
   offered_fragments_.clear();
   std::vector<Proposal> proposals;
+  const auto earlier_begins = std::exchange(offered_begins_, {});
   for (const KeyRange& fragment : list_fragments(now_ns)) {
     const ShardId neighbor = context_.find_previous_owner(fragment.begin);
-    if (proposals.size() < kFragmentsPerRound && neighbor != context_.shard &&
-        offered_fragments_.emplace(neighbor, fragment).second) {
-      proposals.push_back({neighbor, MergeOffer{fragment.begin}});
+    if (earlier_begins.contains(fragment.begin)) {
+      offered_begins_.insert(fragment.begin);
+    } else if (proposals.size() < kFragmentsPerRound && neighbor != context_.shard &&
+               offered_fragments_.emplace(neighbor, fragment).second) {
+      proposals.push_back(
+          {neighbor, MergeOffer{fragment.begin, fragment.end, context_.count_records(fragment)}});
+      offered_begins_.insert(fragment.begin);
     }
   }
+  if (proposals.empty()) offered_begins_.clear();
   return proposals;
 }
 
@@ -76,15 +82,26 @@ void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_
   }
 }
 
+uint64_t MergePolicy::count_merged_records(const MergeOffer& offer) const {
+  const RangeMap& range_map = context_.host.get_range_map();
+  const RangeRowView previous = range_map.list_rows_around(offer.boundary, 1).front();
+  const RangeRowView next = range_map.find_row(std::max(offer.boundary, offer.end));
+  // The rows of other shards add nothing to the local count.
+  return offer.record_count +
+         context_.count_records({std::string(previous.begin), std::string(next.end)});
+}
+
 bool MergePolicy::admit_offer(const MergeOffer& offer) const {
   // A row that joins a departing one removes no boundary, and would be moved again.
   const auto is_exported = [&](const Export& migration) {
     return migration.range.end == offer.boundary;
   };
   const auto is_offered = [&](const auto& entry) { return entry.second.end == offer.boundary; };
+  // SizePolicy would split a row above the size limit again.
   return context_.find_previous_owner(offer.boundary) == context_.shard &&
          absl::c_none_of(context_.host.get_exports(), is_exported) &&
-         absl::c_none_of(offered_fragments_, is_offered);
+         absl::c_none_of(offered_fragments_, is_offered) &&
+         count_merged_records(offer) <= context_.get_size_limit();
 }
 
 }  // namespace canopy

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "balancer/offer_round.h"
 
@@ -23,9 +24,13 @@ class MergePolicy : public ExportPolicy {
  private:
   // The rows to give away, smallest first.
   std::vector<KeyRange> list_fragments(Nanoseconds now_ns) const;
+  // The size of this shard's row after an import of `offer`.
+  uint64_t count_merged_records(const MergeOffer& offer) const;
 
   const BalancerContext& context_;
   absl::btree_map<ShardId, KeyRange> offered_fragments_;
+  // The beginnings of the fragments that were offered and have stayed. The others go first.
+  absl::btree_set<std::string> offered_begins_;
 };
 
 }  // namespace canopy

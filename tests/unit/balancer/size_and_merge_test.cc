@@ -97,6 +97,21 @@ TEST(MergePolicyTest, RangeMapStaysBoundedUnderMovingHotSpots) {
   EXPECT_EQ(cluster.run_traffic(10 * kSecond, {}).started_exports.size(), 0);
 }
 
+TEST(MergePolicyTest, SkipsFragmentThatWouldExceedTheSizeLimit) {
+  ModelCluster cluster(2, 1, {.max_range_record_count = kSizeLimit, .merge_row_count = 0});
+  std::vector<std::string> directories = {"/a", "/b", "/c", "/d", "/e"};
+  std::ranges::sort(directories, {},
+                    [](const std::string& path) { return make_subtree_range(path).begin; });
+  const std::array file_counts = {3000, 10, 2000, 20, 1000};
+  for (size_t index = 0; index < directories.size(); ++index) {
+    cluster.assign_subtree(directories[index], index % 2);
+    create_tree(cluster, directories[index], file_counts.at(index));
+  }
+  EXPECT_THAT(
+      cluster.run_traffic(10 * kSecond, {}).started_exports,
+      testing::ElementsAre(testing::Field(&Export::range, make_subtree_range(directories[3]))));
+}
+
 TEST(DisabledBalancerTest, SendsAndExportsNothing) {
   ModelCluster cluster(4, 1, {.is_enabled = false, .max_range_record_count = kSizeLimit});
   const Traffic creates{50'000, [](uint64_t value) { return fmt::format("/flat/f{}", value); }};

@@ -85,7 +85,7 @@ TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("050000000105", LoadReport{.refuses_imports = true, .commit_latency_us = 5});
   expect_bytes("020102", HeatOffer{.max_process_rate = 1, .offered_rate = 2});
   expect_bytes("0101", SizeOffer{.record_count = 1});
-  expect_bytes("020161", MergeOffer{.boundary = "a"});
+  expect_bytes("050161016203", MergeOffer{.boundary = "a", .end = "b", .record_count = 3});
   expect_bytes("050100020000", OfferRequest{.round_id = 1, .offer = {}});
   expect_bytes("06000000000006", LoadReport{.pause_version = 6});
   expect_bytes("020101", OfferReply{.round_id = 1, .is_admitted = true});

@@ -93,6 +93,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The full load on one machine](full-load-on-one-machine.md)
 - [A server with 94 million files](full-size.md)
 - [Separate machines: 64 and 1,000 servers](scaling.md)
+- [Costs that grow with the cluster](large-cluster-costs.md)
 - [Is resident memory bounded?](soak.md)
 - [Comparing with CephFS](cephfs-comparison.md)
 - [The runs behind the figures of release 0.1](runs-of-0.1.md)

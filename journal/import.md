@@ -31,6 +31,33 @@ A rename into the data directory would destroy the source step by step, and a re
 But a file with another link, for example into a package cache or an earlier import, would share later writes with it. So a file is adopted only once all its links
 have been found in the source.
 
+## Measurements
+
+`tests/benchmarks/import_benchmark.py` alternates `find` and an import into a new cluster of 8 servers, and checks each import with fsck. The source is on ext4, just
+created, with 20 empty entries per directory unless stated. **Other jobs overloaded the 32 vCPUs in every run**, and the ratio rose with their load.
+CPU times exclude the servers.
+
+| Entries | Threads | Load average | `find`, s | Import, s | CPU s of `find`; of the import |
+| --- | --- | --- | --- | --- | --- |
+| 1 million | 8 | 43 | 0.55, 0.52 | 1.56, 1.44 | 3.8–4.1; 5.3–5.5 |
+| 1 million | 16 | 84 | 0.68, 0.67, 0.62 | 3.22, 3.24, 3.33 | 4.4–4.5; 5.8–6.2 |
+| 1 million, 1,000 per directory | 16 | 84–89 | 0.65, 0.66, 0.61 | 3.07, 3.08, 3.35 | 4.0–4.4; 5.0–5.6 |
+| 10 million | 16 | 104–122 | 9.3, 5.5, 6.7 | 27, 31, 40 | 48–58; 65–79 |
+| 100,000, files of 4 KiB copied | 16 | 89 | 0.47 | 13.6 | 0.7; 52 |
+
+The target is missed: the ratio is 2.8 to 6. The command needs 1.2 to 1.7 times the CPU time of `find`, two thirds of it in the kernel, where it adds one `llistxattr`
+per entry. The servers add 5 to 7 CPU seconds per million entries for three replicas, or 3 to 4 without the balancer, which moves records after their import.
+The largest item of their profile is the first touch of memory, at 19%.
+
+| Tried at one million entries, load average 45–60 | Seconds | Verdict |
+| --- | --- | --- |
+| 16 threads | 1.56, 1.23 | The default |
+| `subtree spread` first | 1.37, 1.15 | Within the noise; not added |
+| That, and 32 threads | 1.25, 1.62 | No gain |
+| No balancer, so one shard takes everything | 1.41, 1.67 | 600,000 to 700,000 entries/s, against 322,000 pipelined creates/s on an idle machine |
+
+Not measured: an idle machine, separate machines, a cold or remote source, and batches of one entry.
+
 ## Found by the tests
 
 The first version left `content_version` at 0. The simulator tests and `fsck --data-directory` passed, but mounts read zeros, because they take version 0 to mean that

@@ -35,3 +35,13 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
 - **In an emulated guest** the cluster never started. Repeated requests to a slow etcd each opened a TLS connection, and etcd did nothing but handshakes.
 - **One hour each at 2fe2a32**, which precedes the last fixes of the mount, found no violation. Each run had as many mount crashes as server crashes: 375 on ext4, 48 on NFS and 51 on Linux 6.1.
   The last two ran in emulated guests, and so passed far fewer rounds.
+- **One hour on ext4 at 51ad0ff** (seed 100; 1,038 crashes each of mounts and servers, 6,834 moves, 63,686 rounds) found one violation. After an append that followed another mount's bytes, a lock did not
+  raise the kernel's size, so `sendfile` ended early. The mount had taken the inode's size as an upper bound, although it was a writer itself. The round failed on each replay, and passes since f2cfb0c.
+- **Three runs in emulated guests did not complete:** on NFS and on Linux 6.1 at 51ad0ff, and on NFS with that fix. None reported a violation of the contract. But each stopped injecting faults when its wait for a healthy
+  cluster failed, the first two after 20 to 29 crashes of each kind and the third before 10, and each then had a round that took over ten minutes. The host's load average was 40 to 125 on 32 cores, and TLS handshakes
+  with etcd timed out. Lack of CPU time is the probable cause; that was not proven. The last clean hour on NFS is thus that of 2fe2a32.
+
+## Scripted cases
+
+With that fix, 20 independently written cases pass on ext4, and pjdfstest passes 8,823 of 8,827 checks, as before. On NFS and on Linux 6.1 a store to a mapping beyond the cached size is lost, which `docs/mount.md` lists.
+In those guests the case for the order of mtimes exceeded its 60 s, and on 6.1 so did that for prefetched lookups; run separately, they passed in 122 to 172 s. The case for `O_SYNC` needs Linux 6.5. All others pass.

@@ -13,7 +13,7 @@ PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-de
 	libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev mold ninja-build \
 	nlohmann-json3-dev pkgconf spin
 # For `canopy mount`, and the programs that its tests run.
-PACKAGES += attr fuse3 git libfuse3-dev nftables openssl rsync sqlite3
+PACKAGES += acl attr fuse3 git libfuse3-dev nftables openssl rsync sqlite3
 # For the Debian package, and the tests of deployment.
 PACKAGES += dpkg-dev file iproute2 jq systemd
 ifneq ($(PRESET),release)

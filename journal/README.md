@@ -64,6 +64,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Two mounts against a model](mount-model-test.md)
 - [The page cache of a growing or mapped file](mount-page-cache.md)
 - [Who checks permissions on a mount](mount-permissions.md)
+- [POSIX ACLs](posix-acls.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 - [Quotas: measure instead of count](quotas.md)

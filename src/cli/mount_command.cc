@@ -20,6 +20,7 @@ struct MountArguments {
   std::string subtree = "/";
   uint32_t session_timeout_s = 30;
   std::string passthrough = "on";
+  std::string acl = "restrict";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
 };
@@ -40,6 +41,12 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
                   "Let the kernel read and map a local data directory; an expired lock then stops "
                   "only writes")
       ->check(CLI::IsMember({"on", "off"}))
+      ->capture_default_str();
+  command
+      .add_option("--acl", arguments.acl,
+                  "Whether POSIX ACLs only restrict what the mode permits, or apply in full, which "
+                  "slows path lookups")
+      ->check(CLI::IsMember({"restrict", "full"}))
       ->capture_default_str();
   command.add_option("--subtree", arguments.subtree, "Directory of the cluster to mount")
       ->check([](const std::string& path) {
@@ -106,7 +113,8 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.session_timeout_s * kSecond,
                                    std::move(fuse_options),
                                    arguments.subtree,
-                                   arguments.passthrough == "on"};
+                                   arguments.passthrough == "on",
+                                   arguments.acl == "full"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   try {
     fuse::run_mount(configuration, options, [&] {

@@ -184,6 +184,12 @@ void NodeTable::report_permissions(pid_t thread, KernelNodeId node,
   if (entry != nodes_.end()) entry->second.permissions.add_report(thread, permissions);
 }
 
+void NodeTable::report_acl(pid_t thread, KernelNodeId node, const InodePermissions& permissions) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) entry->second.acl.add_report(thread, permissions);
+}
+
 std::vector<InodePermissions> NodeTable::list_checked_permissions(
     pid_t thread, std::span<const KernelNodeId> nodes) const {
   const std::lock_guard lock(mutex_);
@@ -191,8 +197,10 @@ std::vector<InodePermissions> NodeTable::list_checked_permissions(
   for (const KernelNodeId node : nodes) {
     const auto entry = nodes_.find(node);
     if (entry == nodes_.end()) continue;
-    if (const auto checked = entry->second.permissions.find_checked_permissions(thread))
-      result.push_back(*checked);
+    auto checked = entry->second.permissions.find_checked_permissions(thread);
+    if (!checked) continue;
+    checked->acl_digest = entry->second.acl.find_checked_acl_digest(thread, checked->mode);
+    result.push_back(*checked);
   }
   return result;
 }

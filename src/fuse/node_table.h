@@ -95,8 +95,10 @@ class NodeTable {
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
 
-  // See ReportedPermissions. Both ignore nodes without references.
+  // See ReportedPermissions. All ignore nodes without references. report_acl precedes a reply with
+  // an access ACL, and takes empty `permissions` for the absence of one.
   void report_permissions(pid_t thread, KernelNodeId node, const InodePermissions& permissions);
+  void report_acl(pid_t thread, KernelNodeId node, const InodePermissions& permissions);
   std::vector<InodePermissions> list_checked_permissions(pid_t thread,
                                                          std::span<const KernelNodeId> nodes) const;
 
@@ -116,6 +118,7 @@ class NodeTable {
     KernelNodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
+    ReportedPermissions acl;  // The kernel caches it separately.
   };
 
   struct InodeNodes {

@@ -22,4 +22,11 @@ std::optional<InodePermissions> ReportedPermissions::find_checked_permissions(pi
   return recipients_.empty() || absl::c_linear_search(recipients_, thread) ? latest_ : std::nullopt;
 }
 
+uint64_t ReportedPermissions::find_checked_acl_digest(pid_t thread, uint32_t mode) const {
+  if (!latest_) return 0;
+  const std::optional<InodePermissions> checked = find_checked_permissions(thread);
+  return checked && (checked->acl_digest == 0 || checked->mode == mode) ? checked->acl_digest
+                                                                        : UINT64_MAX;
+}
+
 }  // namespace canopy::fuse

@@ -1,5 +1,7 @@
 #include "fuse/sealed_cache.h"
 
+#include "model/acl.h"
+
 namespace canopy::fuse {
 
 struct SealedCache::Hold {
@@ -157,6 +159,7 @@ std::optional<SealedCache::Hit> SealedCache::find_name(uint64_t directory, const
   const auto record = records_.find_name(directory, name, user);
   if (!record || !is_valid()) return std::nullopt;
   Hit hit = make_hit(record->tree, record->child, sequence);
+  hit.has_directory_acl = get_acl_digest(record->directory->inode.attributes) != 0;
   hit.directory_mode = record->directory->inode.attributes.mode;
   return hit;
 }

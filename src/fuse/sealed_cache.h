@@ -33,6 +33,7 @@ class SealedCache {
     std::shared_ptr<Hold> hold;
     std::optional<KnownInode> inode;  // std::nullopt for an absent name.
     uint32_t directory_mode = 0;      // Of find_name.
+    bool has_directory_acl = false;   // Of find_name.
     uint64_t validated_node = 0;
   };
 

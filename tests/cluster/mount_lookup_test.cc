@@ -141,7 +141,7 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
   });
   const FileDescriptor readable = open_file(file, O_RDONLY);
   expect_cost("ACL", 0, [&] {
-    EXPECT_EQ(get_errno(fsetxattr(readable.get(), "system.posix_acl_access", "", 0, 0)),
+    EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)),
               EOPNOTSUPP);
   });
   const FileDescriptor parent = open_file(directory, O_PATH);

@@ -1,6 +1,7 @@
 // Attributes, extended attributes and statfs.
 #include <sys/xattr.h>
 
+#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/sealed_replies.h"
 
@@ -12,9 +13,8 @@ constexpr std::string_view kCapabilityXattr = "security.capability";
 // SELinux labels a FUSE mount as a whole. `ls -l` queries each entry unless it gets EOPNOTSUPP.
 constexpr std::string_view kSelinuxXattr = "security.selinux";
 
-// The servers refuse POSIX ACLs too, but `cp -a` tries to set one on each file.
 bool is_unsupported_xattr(std::string_view name) {
-  return name.starts_with("system.") || name == kSelinuxXattr;
+  return (name.starts_with("system.") && !is_acl_xattr(name)) || name == kSelinuxXattr;
 }
 
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
@@ -105,10 +105,7 @@ Status handle_statfs(KernelRequest& request, uint64_t inode_number) {
   return send_reply(request, fuse_reply_statfs, &usage);
 }
 
-Status send_xattr_value(KernelRequest& request, uint64_t inode_number, Request query,
-                        size_t buffer_size) {
-  ASSIGN_OR_RETURN(response, request.execute_at(inode_number, std::move(query)));
-  const std::string& value = response.value;
+Status send_xattr_value(const KernelRequest& request, std::string_view value, size_t buffer_size) {
   if (buffer_size == 0) return send_reply(request, fuse_reply_xattr, value.size());
   if (buffer_size < value.size()) return {ERANGE};
   return send_reply(request, fuse_reply_buf, value.data(), value.size());
@@ -117,13 +114,23 @@ Status send_xattr_value(KernelRequest& request, uint64_t inode_number, Request q
 Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        size_t buffer_size) {
   if (name == kCapabilityXattr) return {ENODATA};
+  if (is_acl_xattr(name)) {
+    ASSIGN_OR_RETURN(value, read_acl_xattr(request, inode_number, name));
+    return send_xattr_value(request, value, buffer_size);
+  }
   if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
-  return send_xattr_value(request, inode_number, {.operation = Operation::kGetXattr, .name = name},
-                          buffer_size);
+  if (std::string_view(name).starts_with("user.")) {
+    RETURN_IF_ERROR(
+        check_acl_access(request, request.file_system.inodes.find_attributes(inode_number), R_OK));
+  }
+  ASSIGN_OR_RETURN(response, request.execute_at(inode_number,
+                                                {.operation = Operation::kGetXattr, .name = name}));
+  return send_xattr_value(request, response.value, buffer_size);
 }
 
 Status handle_listxattr(KernelRequest& request, uint64_t inode_number, size_t buffer_size) {
-  return send_xattr_value(request, inode_number, {Operation::kListXattr}, buffer_size);
+  ASSIGN_OR_RETURN(response, request.execute_at(inode_number, {Operation::kListXattr}));
+  return send_xattr_value(request, response.value, buffer_size);
 }
 
 Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char* name,
@@ -132,12 +139,16 @@ Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char
   Request change{.operation = Operation::kSetXattr, .name = name, .value = {value, size}};
   if ((flags & XATTR_CREATE) != 0) change.flags |= kExclusive;
   if ((flags & XATTR_REPLACE) != 0) change.flags |= kMustExist;
+  if (is_acl_xattr(name))
+    return send_status(request, change_acl_xattr(request, inode_number, std::move(change)));
   return send_status(request, request.execute_at(inode_number, std::move(change)).get_status());
 }
 
 Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const char* name) {
   if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
   const Request change{.operation = Operation::kRemoveXattr, .name = name};
+  if (is_acl_xattr(name))
+    return send_status(request, change_acl_xattr(request, inode_number, change));
   return send_status(request, request.execute_at(inode_number, change).get_status());
 }
 

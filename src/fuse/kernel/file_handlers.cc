@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/sealed_replies.h"
 
@@ -154,7 +155,7 @@ bool may_open_unchecked(KernelRequest& request, const Attributes& attributes, in
   const uint32_t allowed = fuse_req_ctx(request.native)->uid == attributes.uid
                                ? attributes.mode >> 6
                                : attributes.mode >> 3 & attributes.mode;
-  return S_ISREG(attributes.mode) && (access & ~allowed) == 0;
+  return S_ISREG(attributes.mode) && get_acl_digest(attributes) == 0 && (access & ~allowed) == 0;
 }
 
 // Another client may have added `name` since the kernel's lookup. After ESTALE, the kernel opens
@@ -183,7 +184,8 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                          .flags = kExclusive | kWithContents,
                          .mode = mode,
                          .value = writer ? encode(*writer) : ""};
-  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, creation, info->flags));
+  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, apply_umask(request, creation),
+                                                 info->flags));
   if (!response.created) writer.reset();
   const KnownInode inode{response.handle, response.attributes, sequence};
   KnownInode unwritten = inode;  // Spares make_entry the search for an object.

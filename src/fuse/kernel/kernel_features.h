@@ -9,8 +9,10 @@ namespace canopy::fuse {
 
 // The flags of the INIT request, as in linux/fuse.h. Older versions of that header lack some.
 enum KernelFeature : uint64_t {
+  kDontMask = uint64_t{1} << 6,
   kParallelDirectoryOperations = uint64_t{1} << 18,
   kHandleKillPrivileges = uint64_t{1} << 19,
+  kPosixAcl = uint64_t{1} << 20,
   kHandleKillPrivilegesV2 = uint64_t{1} << 28,
   kDirectIoAllowMmap = uint64_t{1} << 36,
   kPassthrough = uint64_t{1} << 37,  // With a maximum stack depth of 1.

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "namespace/permissions.h"
 
@@ -89,6 +90,8 @@ Status KernelRequest::check_caller() const {
   return {EACCES};
 }
 
+bool KernelRequest::is_from_mount_process() const { return tgkill(getpid(), get_thread(), 0) == 0; }
+
 const Credentials& KernelRequest::get_user() {
   if (user_) return *user_;
   Credentials& user = user_.emplace();
@@ -106,15 +109,16 @@ const Credentials& KernelRequest::get_user() {
 Credentials KernelRequest::make_approved_user() const {
   Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
   // Root squash must not stop the lookups of update_parent_dentries.
-  if (!is_root(user) || (file_system.squashes_root && tgkill(getpid(), get_thread(), 0) == 0))
+  if (!is_root(user) || (file_system.squashes_root && is_from_mount_process()))
     user.approval.emplace();
   if (file_system.squashes_root) squash_root(user);
   return user;
 }
 
-Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) const {
+Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) {
   RETURN_IF_ERROR(check_caller());
   if ((access & W_OK) != 0 && attributes.sealed_tree != 0) return {EROFS};
+  if (get_acl_digest(attributes) != 0) return check_acl_access(*this, attributes, access);
   if (!file_system.squashes_root) return {};
   return canopy::check_access(make_approved_user(), Inode{attributes}, access);
 }

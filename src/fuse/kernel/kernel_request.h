@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fuse/acl_cache.h"
 #include "fuse/kernel/backing_table.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
@@ -24,6 +25,8 @@ struct KernelConnection {
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;
   BackingTable backings;
+  AclCache acls;
+  std::atomic<bool> has_warned_of_acl = false;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
 };
 
@@ -44,14 +47,16 @@ class KernelRequest : public Caller, public PageCache {
   // Fails with EACCES for thread 0, whose lookups cannot be told apart. Precedes every lookup, open
   // and change; requests on an open file use the credentials of its open instead.
   Status check_caller() const;
+  // Whether the caller is a thread of this mount, as in update_parent_dentries.
+  bool is_from_mount_process() const;
   // The caller's ids. The groups come from /proc and may be incomplete.
   const Credentials& get_user();
   // Without groups, and with an approval of every inode unless the caller is squashed.
   Credentials make_approved_user() const;
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
-  // Checks what the kernel does not: seals and root squash. `access` is a set of R_OK, W_OK and
-  // X_OK. Fails with EROFS or EACCES.
-  Status check_access(const Attributes& attributes, uint32_t access) const;
+  // Checks what the kernel does not: seals, root squash and ACLs that it has not seen. `access` is
+  // a set of R_OK, W_OK and X_OK. Fails with EROFS or EACCES.
+  Status check_access(const Attributes& attributes, uint32_t access);
   // Declares that the kernel has checked this request against the mode of `checked`, as it has
   // against that of `node`.
   void add_checked_node(KernelNodeId checked) { checked_nodes_.push_back(checked); }
@@ -63,7 +68,7 @@ class KernelRequest : public Caller, public PageCache {
   Result<Response> execute_at(uint64_t inode_number, Request request);
   // Executes a kSetattr, and stores its result in the InodeTable.
   Status set_attributes(uint64_t inode_number, Request request);
-  // Executes a kStat or kSetattr, and stores its result in the InodeTable.
+  // Executes a kStat, a kSetattr or a change of an ACL, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
   // Must precede fetch_attributes. Fails as update_parent_dentries does.

@@ -12,11 +12,11 @@ namespace {
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
 
-// Without these, the kernel sends one lookup per directory at a time, clears set-ID bits with a
-// getattr and a chmod as the caller (the servers clear them), and refuses shared mappings of a
-// description with direct_io.
+// Without these, the kernel applies the umask despite a default ACL, sends one lookup per directory
+// at a time, clears set-ID bits with a getattr and a chmod as the caller (the servers clear them),
+// and refuses shared mappings of a description with direct_io.
 constexpr uint64_t kRequestedFeatures =
-    kParallelDirectoryOperations | kHandleKillPrivileges | kDirectIoAllowMmap;
+    kDontMask | kParallelDirectoryOperations | kHandleKillPrivileges | kDirectIoAllowMmap;
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
@@ -67,7 +67,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   const bool is_local = file_system.data.get_storage_kind() == StorageKind::kLocal;
   connection.features = negotiate_features(
       session,
-      kRequestedFeatures |
+      kRequestedFeatures | (options.has_full_acls ? uint64_t{kPosixAcl} : 0) |
           (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
   connection.mount_point = options.mount_point;
   connection.device = read_mount_device(options.mount_point.c_str());

@@ -1,4 +1,5 @@
 // Lookups, and changes to the names in a directory.
+#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
@@ -21,6 +22,8 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
   request.nodes.begin_lookup(request.get_thread(), entry_name);
+  RETURN_IF_ERROR(
+      check_acl_access(request, request.file_system.inodes.find_attributes(directory), X_OK));
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
   if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
@@ -54,14 +57,17 @@ Status add_entry(KernelRequest& request, uint64_t base, const EntryName& name,
 
 Status handle_mknod(KernelRequest& request, uint64_t directory, const char* name, mode_t mode,
                     dev_t device) {
-  return add_entry(
-      request, directory, {request.node, name},
-      {.operation = Operation::kMknod, .location = {{}, name}, .mode = mode, .device = device});
+  return add_entry(request, directory, {request.node, name},
+                   apply_umask(request, {.operation = Operation::kMknod,
+                                         .location = {{}, name},
+                                         .mode = mode,
+                                         .device = device}));
 }
 
 Status handle_mkdir(KernelRequest& request, uint64_t directory, const char* name, mode_t mode) {
-  return add_entry(request, directory, {request.node, name},
-                   {.operation = Operation::kMkdir, .location = {{}, name}, .mode = mode});
+  return add_entry(
+      request, directory, {request.node, name},
+      apply_umask(request, {.operation = Operation::kMkdir, .location = {{}, name}, .mode = mode}));
 }
 
 Status handle_symlink(KernelRequest& request, uint64_t directory, const char* name,

@@ -111,6 +111,11 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
                             : std::optional(skipped->result.get_value().inode.attributes);
 }
 
+bool PathPrefetch::has_current_attributes(const KernelRequest& request, uint64_t inode_number) {
+  return !paths_.empty() && !paths_.front().path.empty() && attributes_.contains(inode_number) &&
+         call_ == read_system_call(request.get_thread(), proc_file_);
+}
+
 Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const KnownInode& directory,
                                                const std::string& name) {
   const uint64_t directory_number = directory.attributes.inode_number;

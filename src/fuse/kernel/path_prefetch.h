@@ -56,6 +56,9 @@ class PathPrefetch {
   // Whether the getattr of a directory may be the one whose times the system call returns.
   bool may_return_times() const { return !call_ || call_->is_stat; }
 
+  // Whether the caller's current system call has stored the inode's attributes in the InodeTable.
+  bool has_current_attributes(const KernelRequest& request, uint64_t inode_number);
+
   Result<LookupResult> lookup_name(KernelRequest& request, const KnownInode& directory,
                                    const std::string& name);
   // Records attributes that were fetched during the current request.

@@ -24,7 +24,11 @@ Status execute_set_acl(OperationContext& context, std::string_view value) {
   ASSIGN_OR_RETURN(acl, decode_acl(value));
   if (S_ISLNK(inode.attributes.mode)) return {EOPNOTSUPP};
   const bool is_default = context.request.name == kDefaultAclXattr;
-  if (is_default && !inode.is_directory()) return {acl.empty() ? 0 : EACCES};
+  if (is_default && !inode.is_directory()) {
+    if (!acl.empty()) return {EACCES};
+    describe_node(node, context.response);
+    return {};
+  }
   if (!has_owner_rights(context.user, inode)) return {EPERM};
   if (!acl.empty() && !is_valid_acl(acl)) return {EINVAL};
   if (acl.size() > kMaxAclEntryCount) return {E2BIG};
@@ -43,6 +47,7 @@ Status execute_set_acl(OperationContext& context, std::string_view value) {
   if (!find_stored_acl(inode, context.request.name).empty())
     RETURN_IF_ERROR(check_xattr_space(context, node));
   update_node(context.execution, node);
+  describe_node(node, context.response);
   return {};
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fuse/reported_permissions.h"
+#include "model/acl.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -35,6 +36,41 @@ TEST(KernelApprovalTest, DoesNotCoverAChangedModeOrAReplacedEntry) {
   EXPECT_EQ(check_may_delete(user, directory, make_inode(6, S_IFREG, 30, 30), false).error, 0);
   EXPECT_EQ(check_may_delete(user, directory, make_inode(7, S_IFREG, 30, 30), false).error, EPERM);
   EXPECT_EQ(check_may_create(user, make_inode(5, S_IFDIR | 0750, 20, 20)).error, EACCES);
+}
+
+Inode make_inode_with_acl(uint32_t owner, AclEntry named_user) {
+  Inode inode = make_inode(5, S_IFREG, owner, owner);
+  set_access_acl(inode, {{AclTag::kOwner, 6},
+                         named_user,
+                         {AclTag::kOwningGroup, 6},
+                         {AclTag::kMask, 6},
+                         {AclTag::kOther, 0}});
+  return inode;
+}
+
+TEST(KernelApprovalTest, CoversOnlyTheAclThatTheThreadHasReceived) {
+  const Inode before = make_inode_with_acl(20, {AclTag::kNamedUser, 6, 10});
+  const Inode after = make_inode_with_acl(20, {AclTag::kNamedUser, 0, 10});
+  ReportedPermissions reported;
+  const auto check_write = [&](pid_t thread) {
+    InodePermissions checked = get_inode_permissions(after.attributes);
+    checked.acl_digest = reported.find_checked_acl_digest(thread, checked.mode);
+    return check_access(make_user({{checked}}), after, W_OK).error;
+  };
+  EXPECT_EQ(check_write(1), EACCES);
+  reported.add_report(1, get_inode_permissions(before.attributes));
+  EXPECT_EQ(check_write(1), EACCES);
+  reported.add_report(2, get_inode_permissions(after.attributes));
+  EXPECT_EQ(check_write(1), EACCES);
+  EXPECT_EQ(check_write(2), 0);  // The kernel has permitted it, so the caller has a capability.
+}
+
+TEST(KernelApprovalTest, MaskAloneGivesAClientKeyNoAccessToAFileOfRoot) {
+  Credentials user = make_user(std::nullopt);
+  squash_root(user);
+  const Inode file = make_inode_with_acl(0, {AclTag::kNamedUser, 4, 10});
+  EXPECT_EQ(check_access(user, file, R_OK).error, 0);
+  EXPECT_EQ(check_access(user, file, W_OK).error, EACCES);
 }
 
 TEST(KernelApprovalTest, GivesAClientKeyNothingThatOnlyRootMayDo) {

@@ -1,0 +1,58 @@
+# POSIX ACLs
+
+## The problem
+
+A file with `group::---,group:2002:rw` arrived through `tar --acls` as mode 0660: the denied group could read it, and the allowed one could not.
+ACLs had to be enforced without slowing a tree that has none.
+
+## On the servers
+
+An ACL is an xattr of its inode. Grants, handoffs, transactions and backups carry whole inodes, and a write revokes grants and invalidates the
+path cache. So path search across shards needed no protocol change, only a branch in `check_access`.
+
+The owner, mask and other entries are stored as 0, and filled in from the mode. No code that changes a mode needs to know about ACLs.
+
+A mount needs the ACL of every path component. These options were considered; only the last was built.
+
+| In a reply | Consequence |
+| --- | --- |
+| A flag | One more round trip per component. |
+| The ACL | A lookup of 2,048 names could return 8 MB, and each retry record would hold a copy. |
+| A 63-bit digest | The mount fetches each distinct ACL once, and that cache is never outdated. It is from SHA-256, because with xxHash a user could construct a permissive ACL with the digest of another's. |
+
+An inode without ACLs has the same bytes as before. The new field would have added a byte to each reply, so `Attributes` now omits trailing zeros.
+A default ACL overrides the umask, and only the server knows whether one exists at the create. The mount sends the masked mode, and the removed bits in
+the existing field `limit`.
+
+## In the mount
+
+With `FUSE_POSIX_ACL`, the kernel drops its cached ACL at every permission check with expired attributes, which here is every check outside
+a sealed tree. It then asks for it again, unless the caller is the owner. And once `getxattr` stops returning EOPNOTSUPP, `ls -l` resolves each
+entry a second time. Both costs apply without any ACL, and the flag cannot change after the mount. Without the flag, the kernel refuses what only an ACL grants.
+Reporting a wider mode to permission checks was rejected, because the kernel shares that mode with concurrent `stat` calls.
+
+So both designs exist, as `--acl full` and `--acl restrict`. Five alternating rounds on one cluster, on a machine with a load average of 80 on 32 cores;
+median and range. Only the direction is reliable.
+
+| Tree | Call | `restrict` | `full` |
+| --- | --- | --- | --- |
+| No ACLs | `stat` below six directories of another user, µs | 667 (658–850) | 721 (678–1,074) |
+| No ACLs | `ls -l` of 200 files, ms | 89 (71–98) | 135 (91–159) |
+| ACLs on five of them, and on the files | `stat`, µs | 979 (937–1,141) | 686 (549–1,093) |
+| The same | `ls -l`, ms | 147 (133–153) | 138 (112–161) |
+
+`restrict` is the default because it adds no request to a tree without ACLs. With ACLs it is slower, probably because it reads the caller's groups from `/proc`
+for each component. A burst under a default ACL, which computes one SHA-256 per create, has not been measured.
+
+A [kernel's approval](mount-permissions.md) now names the digest that the kernel has checked for that thread. If it differs from the inode's, the
+servers evaluate the ACL for a change, and the mount does for a lookup or an open. A `restrict` mount is the case in which it always differs.
+
+## Tests and mistakes
+
+The history checker's model has its own evaluation and inheritance, and shares the parser. It is compared with ext4 and with a shard, and
+judges the random simulations, in which a quarter of the request generators draw ACLs. `mount_acl_test.cc` compares random calls on mounts with ext4.
+
+- The model checked write and search permission of a directory separately. ext4 and the shard both disagreed: one group entry must grant both.
+- A `restrict` mount took a `getfacl` as proof that the kernel had checked that ACL, and then let the denied group in. The test of `rsync -A` found it.
+- The first version read the caller's system call from `/proc`, to give `fgetxattr` a current ACL. The kernel answers that call from its own
+  cache, so this gained nothing and was removed.

@@ -1,0 +1,27 @@
+// POSIX ACLs in a mount. See docs/acls.md.
+//
+// With the feature kPosixAcl, the kernel asks for the access ACL during its permission checks.
+// Without it, the kernel checks only the mode, and the mount and the servers then apply the ACL.
+#pragma once
+
+#include "fuse/kernel/kernel_request.h"
+#include "model/acl.h"
+
+namespace canopy::fuse {
+
+inline bool does_kernel_check_acls(const KernelRequest& request) {
+  return (get_connection(request.native).features & kPosixAcl) != 0;
+}
+
+// The value of the ACL xattr `name`, for a getxattr(2) or for the kernel's permission check.
+Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number,
+                                   std::string_view name);
+// Executes `change`, a kSetXattr or kRemoveXattr of an ACL.
+Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request change);
+// Checks `access` to the request's node, which has `attributes`, against its access ACL, unless the
+// kernel has done so. Fails with EACCES.
+Status check_acl_access(KernelRequest& request, const Attributes& attributes, uint32_t access);
+// Applies the caller's umask to `creation`, so that the parent's default ACL can override it.
+Request apply_umask(const KernelRequest& request, Request creation);
+
+}  // namespace canopy::fuse

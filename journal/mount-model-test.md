@@ -40,6 +40,7 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
 - **Three runs in emulated guests did not complete:** on NFS and on Linux 6.1 at 51ad0ff, and on NFS with that fix. None reported a violation of the contract. But each stopped injecting faults when its wait for a healthy
   cluster failed, the first two after 20 to 29 crashes of each kind and the third before 10, and each then had a round that took over ten minutes. The host's load average was 40 to 125 on 32 cores, and TLS handshakes
   with etcd timed out. Lack of CPU time is the probable cause; that was not proven. The last clean hour on NFS is thus that of 2fe2a32.
+- **A run on ext4 with that fix gave no result.** Its log ends after 720 crashes of each kind, at about 43 minutes. Whether it hung was not determined.
 
 ## Scripted cases
 

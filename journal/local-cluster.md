@@ -29,3 +29,8 @@ The resulting 404 was hidden at first because only the first error of an outage 
 
 On a loaded 32-vCPU machine (rough guidance, one run each), `up` took 0.4 s for 4 servers and 0.9 s for 64, new or
 resumed, and `down` took 0.15 s for 64.
+
+## An unfixed port conflict
+
+`ClientLibraryTest.RunsEveryOperationDuringMovesAndFsck` failed once in its setup, because etcd could not bind a port of its new reservation. The probable cause, from reading the code, is another
+cluster that resumed: it checks only for listeners, so it can reuse a port that was reserved while it was stopped. This was not reproduced.

@@ -56,3 +56,8 @@ judges the random simulations, in which a quarter of the request generators draw
 - A `restrict` mount took a `getfacl` as proof that the kernel had checked that ACL, and then let the denied group in. The test of `rsync -A` found it.
 - The first version read the caller's system call from `/proc`, to give `fgetxattr` a current ACL. The kernel answers that call from its own
   cache, so this gained nothing and was removed.
+
+## An unfixed difference from ext4
+
+With `CANOPY_ACL_SEED_COUNT=150`, `RandomCallsAgreeWithLocalFileSystem` failed at seed 90 in two of four configurations. The owner, a supplementary member of the file's group, truncated a file
+without an ACL, and that cleared a set-group-ID bit without group execute permission. The suspects are the user without groups in `apply_writes`, and incomplete groups from `/proc`. Neither is confirmed.

@@ -8,7 +8,7 @@
 namespace canopy {
 
 // A burst can exceed what one machine receives, so each millisecond of delay costs its writers
-// several. See journal/burst-split.md and journal/burst-spread.md.
+// several. See journal/burst-split.md and journal/wide-split-series.md.
 class SpreadPolicy {
  public:
   SpreadPolicy(const BalancerContext& context, LoadGossip& gossip)

@@ -1,4 +1,4 @@
-// Decides from measurements which servers should be primaries. See journal/slow-servers.md.
+// Decides from measurements which servers should be primaries. See docs/replication.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Measures how long one replica takes to acknowledge. See journal/slow-servers.md.
+// Measures how long one replica takes to acknowledge. See docs/replication.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Detects the silence of a busy primary before `failure_timeout_ns`. See journal/silence.md.
+// Detects the silence of a busy primary before `failure_timeout_ns`. See docs/replication.md.
 #pragma once
 
 #include <optional>

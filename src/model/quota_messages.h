@@ -26,19 +26,6 @@ struct UsageMeasurement {
 };
 CANOPY_EXTENSIBLE_FIELDS(UsageMeasurement, usage, time_ns, version)
 
-// An empty `value` yields the default. Throws DecodeError.
-template <typename T>
-T decode_quota_record(std::string_view value) {
-  if (value.empty()) return {};
-  const Record record = decode_record(value);
-  const auto* stored = std::get_if<SessionRecord>(&record);
-  if (stored == nullptr) throw DecodeError("the quota table holds a record of another type");
-  return decode<T>(stored->payload);
-}
-std::string encode_quota_record(const auto& payload) {
-  return encode_record(SessionRecord{encode(payload)});
-}
-
 // Mount calls on a directory, for root only.
 
 // Changes the given limits. Returns the attributes and the handle. Fails with EROFS in a sealed

@@ -101,6 +101,19 @@ std::string encode_record(const Forwarding& forwarding);
 std::string encode_record(const SessionRecord& record);
 // Throws DecodeError.
 Record decode_record(std::string_view value);
+// The value of a SessionRecord with `payload`.
+std::string encode_payload_record(const auto& payload) {
+  return encode_record(SessionRecord{encode(payload)});
+}
+// The payload of the SessionRecord `value`, or T{} if `value` is empty. Throws DecodeError.
+template <typename T>
+T decode_payload_record(std::string_view value) {
+  if (value.empty()) return {};
+  const Record record = decode_record(value);
+  const auto* stored = std::get_if<SessionRecord>(&record);
+  if (stored == nullptr) throw DecodeError("the record is not a SessionRecord");
+  return decode<T>(stored->payload);
+}
 // Whether `value` is a Reference. Much cheaper than decoding it.
 bool is_reference(std::string_view value);
 // Whether a path can lead through `value`: a directory, a symlink or a reference to one. False for

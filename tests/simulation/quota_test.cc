@@ -105,8 +105,8 @@ TEST_F(QuotaTest, FsckFindsAndRepairsLostRegistry) {
   EXPECT_THAT(checker.find_problems(),
               ElementsAre(testing::Field(&FsckProblem::kind, ProblemKind::kUnregisteredQuota)));
   const TreeRepair repair = plan_tree_repair(scan_without_registry);
-  EXPECT_EQ(decode_quota_record<QuotaRegistry>(repair.writes.at(make_quota_registry_key())).size(),
-            1);
+  EXPECT_EQ(
+      decode_payload_record<QuotaRegistry>(repair.writes.at(make_quota_registry_key())).size(), 1);
 }
 
 // Backs the cluster up to `file`, with /top at its limit.

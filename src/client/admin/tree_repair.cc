@@ -101,7 +101,7 @@ class TreeRepairPlanner {
                      fmt::format("registered the quota of inode {}", inode_number));
     }
     if (registry.size() > quotas_.get_registry().size())
-      repair_.writes[make_quota_registry_key()] = encode_quota_record(registry);
+      repair_.writes[make_quota_registry_key()] = encode_payload_record(registry);
   }
 
   Node& add_node(const std::string& key, Inode inode) {

@@ -36,19 +36,14 @@ Result<T> decode_argument(const OperationContext& context) try {
   return Status{EINVAL};
 }
 
-// The payload of the SessionRecord `value`, or T{} if that is empty.
-template <typename T>
-T decode_mount_record(std::string_view value) {
-  return value.empty() ? T{} : decode<T>(std::get<SessionRecord>(decode_record(value)).payload);
-}
 template <typename T>
 Result<T> read_mount_record(Execution& execution, std::string_view key) {
   ASSIGN_OR_RETURN(value, execution.read_record(key));
-  return decode_mount_record<T>(value);
+  return decode_payload_record<T>(value);
 }
 template <typename T>
 void write_mount_record(Execution& execution, std::string_view key, const T& payload) {
-  execution.write_record(key, encode_record(SessionRecord{encode(payload)}));
+  execution.write_record(key, encode_payload_record(payload));
 }
 
 // How many registrations or writers of one inode a response lists.

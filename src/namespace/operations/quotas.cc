@@ -42,12 +42,6 @@ Result<std::string> read_directory_path(Execution& execution, Node directory) {
   return path.empty() ? "/" : path;
 }
 
-template <typename T>
-Result<T> read_quota_record(Execution& execution, std::string_view key) {
-  ASSIGN_OR_RETURN(value, execution.read_record(key));
-  return decode_quota_record<T>(value);
-}
-
 Result<Node> resolve_directory(OperationContext& context) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_node(context.request.location, true));
   if (!node.inode.is_directory()) return Status{ENOTDIR};
@@ -64,7 +58,7 @@ Status execute_query(OperationContext& context, const Node& directory, const Get
   if (!root) return {ENODATA};
   ASSIGN_OR_RETURN(
       path, context.resolver.is_confined() ? std::string() : read_directory_path(execution, *root));
-  ASSIGN_OR_RETURN(measurement, read_quota_record<UsageMeasurement>(
+  ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(
                                     execution, make_measurement_key(root->get_inode_number())));
   context.response.value = encode(QuotaStatus{std::move(path), root->inode.quota, measurement});
   return {};
@@ -82,7 +76,7 @@ Status execute_query(OperationContext& context, const Node& /*directory*/,
                      const ListQuotas& /*query*/) {
   RETURN_IF_ERROR(require_root(context));
   ASSIGN_OR_RETURN(registry,
-                   read_quota_record<QuotaRegistry>(context.execution, make_quota_registry_key()));
+                   read_mount_record<QuotaRegistry>(context.execution, make_quota_registry_key()));
   context.response.value = encode(registry);
   return {};
 }
@@ -125,11 +119,11 @@ Status execute_call(OperationContext& context, const SetQuota& call) {
   RETURN_IF_ERROR(check_unsealed(root.inode));
   const std::string measurement_key = make_measurement_key(root.get_inode_number());
   ASSIGN_OR_RETURN(registry,
-                   read_quota_record<QuotaRegistry>(execution, make_quota_registry_key()));
-  ASSIGN_OR_RETURN(measurement, read_quota_record<UsageMeasurement>(execution, measurement_key));
+                   read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));
+  ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(execution, measurement_key));
   const bool is_registered = erase_root(registry, root.get_inode_number());
   registry.push_back(root.get_address());
-  std::string registry_value = encode_quota_record(registry);
+  std::string registry_value = encode_payload_record(registry);
   if (!is_registered && registry_value.size() > kMaxQuotaRegistryBytes) return {ENOSPC};
 
   Quota& quota = root.inode.quota;
@@ -140,7 +134,7 @@ Status execute_call(OperationContext& context, const SetQuota& call) {
   measurement.version = execution.allocate_inode_number();
   update_node(execution, root);
   execution.write_record(make_quota_registry_key(), std::move(registry_value));
-  execution.write_record(measurement_key, encode_quota_record(measurement));
+  write_mount_record(execution, measurement_key, measurement);
   describe_node(root, context.response);
   return {};
 }
@@ -159,12 +153,12 @@ Status execute_call(OperationContext& context, const RemoveQuota& /*call*/) {
   }
   const std::string measurement_key = make_measurement_key(address->inode_number);
   ASSIGN_OR_RETURN(registry,
-                   read_quota_record<QuotaRegistry>(execution, make_quota_registry_key()));
+                   read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));
   RETURN_IF_ERROR(execution.read_record(measurement_key).get_status());
 
   erase_root(registry, address->inode_number);
   execution.write_record(make_quota_registry_key(),
-                         registry.empty() ? "" : encode_quota_record(registry));
+                         registry.empty() ? "" : encode_payload_record(registry));
   execution.write_record(measurement_key, {});
   if (is_stale) return {};
   Node& node = root.get_value();
@@ -188,11 +182,11 @@ Status execute_call(OperationContext& context, const ReportUsage& call) {
   const bool has_changed = quota != std::exchange(root.inode.quota, quota);
   if (has_changed) RETURN_IF_ERROR(execution.read_record(root.key).get_status());
   const std::string measurement_key = make_measurement_key(root.get_inode_number());
-  ASSIGN_OR_RETURN(measurement, read_quota_record<UsageMeasurement>(execution, measurement_key));
+  ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(execution, measurement_key));
   if (measurement.version != call.expected_version) return {ECANCELED};
 
   measurement = {call.usage, execution.get_time_ns(), execution.allocate_inode_number()};
-  execution.write_record(measurement_key, encode_quota_record(measurement));
+  write_mount_record(execution, measurement_key, measurement);
   if (has_changed) execution.write_record(root.key, encode_record(root.inode));
   return {};
 }

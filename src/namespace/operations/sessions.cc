@@ -128,9 +128,9 @@ void end_all_sessions(LoggedStore& store) {
     const std::string key = make_session_table_key(partition, kHeaderIndex);
     const auto value = store.get_state().find_value(Table::kInode, key);
     if (!value) continue;
-    auto header = decode_mount_record<Header>(*value);
+    auto header = decode_payload_record<Header>(*value);
     header.sequence += kSkippedSequenceCount;
-    store.put_record(Table::kInode, key, encode_record(SessionRecord{encode(header)}));
+    store.put_record(Table::kInode, key, encode_payload_record(header));
   }
 }
 

@@ -20,12 +20,11 @@ std::string make_session_holder_key(const Node& top, SessionId session) {
 
 Result<Holders> read_holders(Execution& execution, std::string_view key) {
   ASSIGN_OR_RETURN(value, execution.read_record(key));
-  if (value.empty()) return Holders{};
-  return decode<Holders>(std::get<SessionRecord>(decode_record(value)).payload);
+  return decode_payload_record<Holders>(value);
 }
 
 void write_holders(Execution& execution, std::string_view key, const Holders& holders) {
-  execution.write_record(key, holders.empty() ? "" : encode_record(SessionRecord{encode(holders)}));
+  execution.write_record(key, holders.empty() ? "" : encode_payload_record(holders));
 }
 
 Result<Holders> list_some_holders(Execution& execution, const Node& top) {

@@ -11,12 +11,14 @@ ETCD_PORT = 7200
 GROUP_PORT = 7300
 MAX_SERVERS_PER_MACHINE = CONTROLLER_PORTS[0] - SERVER_PORT
 ECHO = "echo"
+FAULT_ACTIONS = ("kill", "pause", "command")
 
 
 @dataclass(frozen=True)
 class Candidate:
     program: str
     server_settings: str = ""  # TOML that precedes the generated configuration.
+    controller_settings: str = ""
     client_settings: str = ""
     replay_options: str = ""
     mounts: int = 0  # On each client machine. With 0, the replay uses the library.
@@ -25,7 +27,7 @@ class Candidate:
 
 @dataclass(frozen=True)
 class Fault:
-    action: str  # "kill" or "pause".
+    action: str  # One of FAULT_ACTIONS.
     at_seconds: float
     seconds: float = 0  # Until the restart or the resumption; 0 for never.
     server: int = 0
@@ -33,6 +35,9 @@ class Fault:
     # With a period, a pause takes only this share of each period, until `seconds` have passed.
     period_seconds: float = 0
     paused_share: float = 0.8
+    # For "command": shell commands for the server's machine.
+    command: str = ""
+    undo_command: str = ""
 
 
 @dataclass(frozen=True)
@@ -98,8 +103,11 @@ class Plan:
         common = dict(zip(self.workload_options[::2], self.workload_options[1::2]))
         options += [word for pair in common.items() if pair[0] not in options for word in pair]
         parsed_fault = Fault(**fault) if fault else None  # type: ignore[arg-type]
-        if parsed_fault and (parsed_fault.action not in ("kill", "pause") or ECHO in candidates):
-            raise ValueError("a fault needs the action kill or pause, and no echo among candidates")
+        if parsed_fault and (parsed_fault.action not in FAULT_ACTIONS or ECHO in candidates):
+            raise ValueError(f"a fault needs an action among {FAULT_ACTIONS}, "
+                             "and no echo among candidates")
+        if parsed_fault and (parsed_fault.action == "command") != bool(parsed_fault.command):
+            raise ValueError("a fault has a command if and only if its action is command")
         if parsed_fault and parsed_fault.server not in range(self.server_count):
             raise ValueError(f"a fault's server is {parsed_fault.server!r}, "
                              f"expected 0 to {self.server_count - 1}")

@@ -4,6 +4,7 @@ from typing import Any
 
 import call_tracer
 from call_tracer import Record
+from fault_phases import merge_fault_phases
 
 OUTLIER_FACTOR = 3
 
@@ -49,7 +50,7 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
         "slow_servers": sum(": slow, because" in line for line in events),
         "errors": run["wrong_results"] + run["unknown_results"],
         "tree_differences": report.get("final_tree", {}).get("differences"),
-    }
+    } | merge_fault_phases([row["fault_phases"] for row in machines if "fault_phases" in row])
 
 
 def make_machine_row(result: Record, index: int) -> Record:

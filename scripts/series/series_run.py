@@ -15,6 +15,7 @@ from typing import Any
 import call_tracer
 import transit_times
 from call_tracer import Record
+from fault_phases import summarize_fault_phases
 from machine_counters import Flow, list_child_connections, read_counters, resolve_host
 from machine_group import MachineGroup, get_wall_us
 from packet_capture import PacketCapture, make_capture_command
@@ -124,7 +125,8 @@ class SeriesRun:
             command = [self.candidate.program, "controller", "run", "--config", "controller.toml"]
             for index in range(len(CONTROLLER_PORTS)):
                 name = f"controller-{index}"
-                self.start_process(name, command, self.copy_configuration(name))
+                directory = self.copy_configuration(name, self.candidate.controller_settings)
+                self.start_process(name, command, directory)
         self.group.broadcast_value(self.wait_until_healthy)
         if self.is_client:
             command = self.make_client_command("bench", "setup", self.workload, "--part", self.part)
@@ -206,6 +208,8 @@ class SeriesRun:
         self.figures["fault"] = f"{fault.action} of server {server} at {seconds:.3f} s"
         if fault.action == "pause" and fault.period_seconds > 0:
             return self.pause_repeatedly(self.processes[name], fault)
+        if fault.action == "command":
+            return self.run_fault_commands(fault)
         if fault.action == "kill":
             self.stop_process(name)
         else:
@@ -216,6 +220,13 @@ class SeriesRun:
                 self.start_server(server)
             else:
                 self.processes[name].send_signal(signal.SIGCONT)
+
+    def run_fault_commands(self, fault: Fault) -> None:
+        try:
+            subprocess.run(fault.command, shell=True, check=True)
+            self.sleep_until(fault.at_seconds + fault.seconds)
+        finally:
+            subprocess.run(fault.undo_command, shell=True, check=True)
 
     def pause_repeatedly(self, process: subprocess.Popen[bytes], fault: Fault) -> None:
         for index in range(round(fault.seconds / fault.period_seconds)):
@@ -371,6 +382,8 @@ class SeriesRun:
         report = self.reduce_histories()
         calls = self.read_calls() if self.is_client else []
         self.record_pauses(calls)
+        if self.run.fault:
+            self.figures["fault_phases"] = summarize_fault_phases(calls, self.run.fault)
         operations = self.trace_operations(calls, report) if self.run.is_traced else []
         self.figures["incidents"] = {
             kind: call_tracer.merge_intervals(intervals)

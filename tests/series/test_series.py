@@ -7,11 +7,12 @@ import sys
 from pathlib import Path
 
 import call_tracer
+import fault_phases
 import pytest
 import run_series
 import transit_times
 from call_tracer import Call, Record
-from series_plan import Plan
+from series_plan import Fault, Plan
 
 PLAN = """
 servers = "127.0.0.2 127.0.0.3 127.0.0.4"
@@ -92,6 +93,36 @@ def test_write_is_excused_only_by_a_pause_that_covers_its_excess() -> None:
     pauses_by_cpu = [[(0, 20_000), (90_000, 120_000), (500_000, 700_000)], [(200_000, 230_000)]]
     counts = call_tracer.count_slow_writes(calls, pauses_by_cpu)
     assert counts == {"excused_writes": 1, "slow_writes": 1}
+
+
+def test_fault_phases_merge_the_writes_of_all_machines() -> None:
+    def make_writes(time_us: int, latencies_ms: range) -> list[Call]:
+        return [Call(0, "create", True, time_us, 0, time_us + ms * 1000) for ms in latencies_ms]
+
+    fault = Fault("kill", at_seconds=3, seconds=6)
+    first = make_writes(1_000_000, range(1, 1001)) + make_writes(2_900_000, range(70, 71))
+    second = make_writes(2_000_000, range(1001, 2001)) + make_writes(6_000_000, range(9, 10))
+    second += make_writes(9_500_000, range(500, 501)) + [Call(0, "stat", False, 8_000_000, 0, 9**9)]
+    summaries = [fault_phases.summarize_fault_phases(calls, fault) for calls in (first, second)]
+    assert fault_phases.merge_fault_phases(summaries) == {
+        "healthy_longest": 2000, "healthy_p999": 1998, "begin_longest": 70, "begin_p999": 70,
+        "during_longest": 9, "during_p999": 9,
+    }
+
+
+def test_series_runs_and_undoes_the_command_of_a_fault(tmp_path: Path) -> None:
+    runs = """[[runs]]
+        workload = "creates --burst-rate 500 --burst-seconds 0.2"
+        candidates = ["good"]
+        [runs.fault]
+        action = "command"
+        at_seconds = 1
+        command = "echo command >> fault.txt"
+        undo_command = "echo undo_command >> fault.txt"
+        """
+    assert perform_series(write_plan(tmp_path, runs)) == 0
+    assert (tmp_path / "fault.txt").read_text().split() == ["command", "undo_command"]
+    assert "begin_longest" in (tmp_path / "output/summary.txt").read_text()
 
 
 def test_delay_is_attributed_to_the_incident_that_overlaps_its_hop() -> None:

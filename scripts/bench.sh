@@ -127,6 +127,8 @@ run_benchmark() {
       start_cluster 64
       measure "$burst_figures" replay "$workload" --processes 936
       ;;
+    new-writers) run_burst task-directories "${short_bursts[@]}" --burst-clients 4000 --new-burst-clients ;;
+    deep-parents) run_burst task-directories "${short_bursts[@]}" --burst-parents 256 --burst-depth 13 ;;
     overlapping | pulsing) run_burst "$1" ;;
     *) run_burst "$1" "${short_bursts[@]}" ;;
   esac
@@ -134,7 +136,7 @@ run_benchmark() {
 
 if (($# == 0)); then
   set -- task-directories populated-tree flat-empty flat-populated write-rename hard-links \
-    ancestor-rename overlapping pulsing purge \
+    ancestor-rename overlapping pulsing purge flat-listed new-writers deep-parents \
     {creates,task-directories,flat-empty,flat-populated,populated-tree,pulsing,purge}@350000 \
     {ancestor-rename,overlapping}@250000 write-rename@150000 hard-links@180000 \
     creates@800000 {write-rename,hard-links}@350000 \

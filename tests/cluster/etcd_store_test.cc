@@ -70,7 +70,7 @@ class EtcdStoreTest : public testing::Test {
   }
 
   const TemporaryDirectory directory_;
-  const PortReservation ports_ = reserve_ports(3);
+  const PortReservation ports_ = reserve_ports(3, get_path());
   const std::string address_ = format_loopback_address(ports_.first_port);
   const Daemon etcd_ = make_etcd_daemon(get_path() / "etcd");
   const TlsFiles controller_keys_ = get_key_files(get_path() / "etcd/keys", "controller");

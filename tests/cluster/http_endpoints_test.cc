@@ -44,7 +44,7 @@ TEST_F(HttpEndpointsTest, PrometheusScrapesEveryProcessAndRaisesAlerts) {
   EXPECT_EQ(lint.exit_code, 0) << lint;
 
   std::filesystem::copy(CANOPY_PROMETHEUS_DIRECTORY, directory);
-  const PortReservation port = reserve_ports(1);
+  const PortReservation port = reserve_ports(1, get_scratch().get_path());
   const Subprocess prometheus({"prometheus", "--log.level=error", "--config.file",
                                directory / "prometheus.yml", "--storage.tsdb.path",
                                directory / "tsdb", "--web.listen-address",

@@ -102,6 +102,28 @@ TEST_F(LifecycleTest, UpPicksNewPortsIfOneWasTaken) {
   expect_all_files();
 }
 
+TEST_F(LifecycleTest, StoppedClusterKeepsItsPortsAndItsCopyGetsOthers) {
+  const auto get_ports = [&] {
+    return PortRange{get_layout().first_port, get_layout().get_port_count()};
+  };
+  start_cluster(3);
+  create_files();
+  const PortRange original_ports = get_ports();
+  stop_cluster();
+
+  const auto copy_directory = get_scratch().get_path() / "copy";
+  copy(get_cluster_directory(), copy_directory, std::filesystem::copy_options::recursive);
+  check_canopy({"cluster", "up", copy_directory});
+  check_canopy({"cluster", "down", copy_directory});
+  const ClusterLayout copy_layout = ClusterLayout::load_from(copy_directory);
+  EXPECT_FALSE(
+      original_ports.overlaps_with({copy_layout.first_port, copy_layout.get_port_count()}));
+
+  start_cluster(3);
+  EXPECT_EQ(get_ports().first_port, original_ports.first_port);
+  expect_all_files();
+}
+
 TEST_F(LifecycleTest, SurvivesKillOfEachServerInTurn) {
   start_cluster(3);
   for (ServerId server = 0; server < 3; ++server) {

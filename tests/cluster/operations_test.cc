@@ -114,7 +114,7 @@ TEST_F(OperationsTest, CopiedConfigurationReplacesOnlyServerThatIsSilent) {
   start_cluster(3);
   const std::filesystem::path file = get_cluster_directory() / "server-2/server.toml";
   const std::filesystem::path other_file = file.parent_path() / "other.toml";
-  const PortReservation ports = reserve_ports(2);
+  const PortReservation ports = reserve_ports(2, get_scratch().get_path());
   const std::string other_address = format_loopback_address(ports.first_port);
   const auto configuration = load_server_configuration(file);
   write_private_file(

@@ -41,17 +41,10 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
 }
 
 PortReservation assign_ports(ClusterLayout& layout) {
-  PortReservation reservation = reserve_ports(layout.get_port_count());
+  PortReservation reservation = reserve_ports(layout.get_port_count(), layout.directory);
   layout.first_port = reservation.first_port;
   layout.write_configuration();
   return reservation;
-}
-
-bool is_any_port_listening(const ClusterLayout& layout) {
-  for (uint32_t offset = 0; offset < layout.get_port_count(); ++offset) {
-    if (is_port_listening(layout.first_port + offset)) return true;
-  }
-  return false;
 }
 
 PortReservation prepare_new_cluster(const ClusterOptions& options, ClusterLayout& layout) {
@@ -85,8 +78,12 @@ PortReservation prepare_existing_cluster(const ClusterOptions& options, ClusterL
   };
   apply_switch("--balancer", options.balancer, layout.is_balancer_enabled);
   apply_switch("--adaptive-failover", options.adaptive_failover, layout.is_failover_adaptive);
-  if (!is_stopped || !is_any_port_listening(layout)) return {};
-  fmt::print(stderr, "another process uses a port of this cluster; rewriting its configuration\n");
+  if (!is_stopped ||
+      try_reuse_ports({layout.first_port, layout.get_port_count()}, layout.directory))
+    return {};
+  fmt::print(stderr,
+             "a port of this cluster is in use or assigned to another cluster; rewriting its "
+             "configuration\n");
   return assign_ports(layout);
 }
 

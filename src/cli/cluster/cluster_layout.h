@@ -22,7 +22,7 @@ struct ClusterLayout {
 
   uint32_t get_process_count() const { return kControllerCount + server_count; }
   // etcd has the first and the last port, so that the port of a killed server is never at the edge
-  // of a free range, where another cluster could take it.
+  // of a free range, where a cluster of another user could take it.
   uint32_t get_port_count() const { return 2 * get_process_count() + kControllerCount + 2; }
   uint16_t get_controller_port(uint32_t index) const { return first_port + 1 + index; }
   uint16_t get_server_port(ServerId server) const {

@@ -42,21 +42,39 @@ std::optional<PortReservation> try_reserve_ports(uint16_t first_port, uint32_t p
 
 }  // namespace
 
-PortReservation reserve_ports(uint32_t port_count) {
-  uint32_t first_ephemeral = 0;
+PortReservation reserve_ports(uint32_t port_count, const std::filesystem::path& owner) {
+  uint16_t first_ephemeral = 0;
   uint32_t last_ephemeral = 0;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  const PortRange ephemeral_range{first_ephemeral, last_ephemeral + 1 - first_ephemeral};
+  PortRegistry registry;
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    const uint32_t first_port =
-        kMinPort + generate_random_id() % (kPortLimit - kMinPort - port_count);
-    const bool is_ephemeral =
-        first_port + port_count > first_ephemeral && first_port <= last_ephemeral;
+    const PortRange range{
+        static_cast<uint16_t>(kMinPort +
+                              generate_random_id() % (kPortLimit - kMinPort - port_count)),
+        port_count};
     // On some hosts the ephemeral range covers every unprivileged port.
-    if (is_ephemeral && attempt < kAttemptCount / 2) continue;
-    if (auto reservation = try_reserve_ports(first_port, port_count))
+    if (attempt < kAttemptCount / 2 && range.overlaps_with(ephemeral_range)) continue;
+    if (!registry.is_available(range, owner)) continue;
+    if (auto reservation = try_reserve_ports(range.first_port, port_count)) {
+      registry.assign_range(range, owner);
       return std::move(*reservation);
+    }
   }
-  throw std::runtime_error(fmt::format("cannot find {} consecutive free ports", port_count));
+  throw std::runtime_error(
+      fmt::format("cannot find {} consecutive free ports; {} lists those of local clusters",
+                  port_count, PortRegistry::get_default_file().string()));
+}
+
+bool try_reuse_ports(const PortRange& range, const std::filesystem::path& owner) {
+  PortRegistry registry;
+  if (!registry.is_available(range, owner)) return false;
+  // A test with bind would also fail for the owner's own connections in TIME_WAIT.
+  for (uint32_t offset = 0; offset < range.port_count; ++offset) {
+    if (is_port_listening(range.first_port + offset)) return false;
+  }
+  registry.assign_range(range, owner);
+  return true;
 }
 
 bool is_port_listening(uint16_t port) { return open_socket(port, connect).is_open(); }

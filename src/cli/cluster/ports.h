@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "cli/cluster/port_registry.h"
 #include "io/file_descriptor.h"
 
 namespace canopy {
@@ -15,9 +16,13 @@ struct PortReservation {
   std::vector<FileDescriptor> sockets;
 };
 
-// Picks random ports. Avoids the ephemeral range, in which any outgoing connection could take the
-// port of a restarting process. Throws std::runtime_error.
-PortReservation reserve_ports(uint32_t port_count);
+// Picks random ports and assigns them to `owner` in the PortRegistry. Avoids the ranges of other
+// owners, and the ephemeral range, in which any outgoing connection could take the port of a
+// restarting process. Throws std::runtime_error.
+PortReservation reserve_ports(uint32_t port_count, const std::filesystem::path& owner);
+
+// Assigns `range` to `owner` again. Returns false if a port has another owner or a listener.
+bool try_reuse_ports(const PortRange& range, const std::filesystem::path& owner);
 
 bool is_port_listening(uint16_t port);
 // Whether a GET of "/" succeeds within two seconds. A paused process still listens.

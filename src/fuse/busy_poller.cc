@@ -11,11 +11,16 @@ constexpr uint32_t kFirstSkippingExponent = 4;
 constexpr uint32_t kMaxBackoffExponent = kFirstSkippingExponent + 6;
 // A poll that takes this long has lost its core to another thread for a time slice.
 constexpr Nanoseconds kMinPreemptionDurationNs = 2 * kMillisecond;
+// Longer than a commit on a local network.
+constexpr Nanoseconds kMaxFrequentIntervalNs = 2 * kMillisecond;
+constexpr Nanoseconds kMaxCreditNs = 10 * kMillisecond;
 
 }  // namespace
 
 bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done) {
+  const bool is_frequent = record_call(clock_.get_monotonic_ns());
   if (is_done()) return true;
+  if (!is_frequent) return false;
   if (skip_count_ > 0) {
     --skip_count_;
     return false;
@@ -35,6 +40,13 @@ bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done) {
   }
   start_backoff(std::min(backoff_exponent_ + 1, kMaxBackoffExponent));
   return false;
+}
+
+bool BusyPoller::record_call(Nanoseconds now_ns) {
+  const Nanoseconds interval_ns = now_ns - std::exchange(last_call_ns_, now_ns);
+  credit_ns_ += interval_ns <= kMaxFrequentIntervalNs ? interval_ns : -interval_ns;
+  credit_ns_ = std::clamp(credit_ns_, -kMaxCreditNs, kMaxCreditNs);
+  return credit_ns_ >= 0;
 }
 
 void BusyPoller::start_backoff(uint32_t exponent) {

@@ -8,8 +8,9 @@
 
 namespace canopy::fuse {
 
-// Backs off exponentially while polls time out, and to the maximum when other
-// threads need the core. Not thread-safe.
+// Polls only while most of the recent time was between frequent calls, because a program that
+// mostly computes or sleeps gains nothing. Backs off exponentially while polls time out, as on a
+// slow network, and to the maximum when other threads need the core. Not thread-safe.
 class BusyPoller {
  public:
   BusyPoller(const Clock& clock, Nanoseconds timeout_ns) : clock_(clock), timeout_ns_(timeout_ns) {}
@@ -18,10 +19,14 @@ class BusyPoller {
   bool poll_until(absl::FunctionRef<bool()> is_done);
 
  private:
+  // Returns whether calls have been frequent.
+  bool record_call(Nanoseconds now_ns);
   void start_backoff(uint32_t exponent);
 
   const Clock& clock_;
   const Nanoseconds timeout_ns_;
+  Nanoseconds last_call_ns_ = clock_.get_monotonic_ns();
+  Nanoseconds credit_ns_ = 0;  // The short intervals between calls, minus the long ones.
   uint32_t backoff_exponent_ = 0;
   uint32_t skip_count_ = 0;  // The number of following calls that poll only once.
 };

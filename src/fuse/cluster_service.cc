@@ -6,6 +6,8 @@ namespace canopy::fuse {
 namespace {
 
 constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
+// Longer than most commits on a local network.
+constexpr Nanoseconds kBusyPollTimeoutNs = 1500 * kMicrosecond;
 
 bool is_ready(const PendingResponse& pending) {
   return pending.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -15,7 +17,8 @@ bool is_ready(const PendingResponse& pending) {
 
 ClusterService::ClusterService(const ClientConfiguration& configuration,
                                const TlsContext& tls_context, Nanoseconds connect_timeout_ns)
-    : runtime_(configuration, tls_context, kRequestTimeout) {
+    : runtime_(configuration, tls_context, kRequestTimeout),
+      poller_(runtime_.get_clock(), kBusyPollTimeoutNs) {
   runtime_.get_core().set_lock_handler(std::bind_front(&LockWaitTable::notify_wait, &lock_waits));
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });
@@ -62,7 +65,7 @@ bool ClusterService::run_turns_until_ready(const PendingResponse& pending) {
     run_turn();
     return is_ready(pending);
   };
-  if (receive_response()) return true;
+  if (poller_.poll_until(receive_response)) return true;
   const Clock& clock = runtime_.get_clock();
   const Nanoseconds deadline_ns =
       clock.get_monotonic_ns() + std::chrono::nanoseconds(kInterruptPollInterval).count();

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/client_runtime.h"
+#include "fuse/busy_poller.h"
 #include "fuse/input_waiter.h"
 #include "fuse/metadata_service.h"
 
@@ -31,9 +32,10 @@ class ClusterService : public MetadataService {
   // Makes the background thread wake by `next_turn_ns_`.
   void schedule_background_turn();
 
-  std::mutex loop_mutex_;  // Guards the next five members.
+  std::mutex loop_mutex_;  // Guards the next six members.
   ClientRuntime runtime_;
   std::shared_ptr<LocationCache> cache_ = make_location_cache();
+  BusyPoller poller_;
   Nanoseconds next_turn_ns_ = 0;
   Nanoseconds next_background_turn_ns_ = 0;
   bool is_closing_ = false;

@@ -105,20 +105,13 @@ class WorkerPool {
 
   // Returns false once the session has exited.
   bool receive_request(fuse_buf& buffer) {
-    bool has_request = !has_exited() && has_active_request() && poll_for_request(buffer);
+    bool has_request = !has_exited() && poll_for_request(buffer);
     while (!has_request && !has_exited()) {
       waiter_.wait_for_input();
       has_request = read_request(buffer);
       waiter_.enable_wakeups();
     }
     return has_request;
-  }
-
-  // Polling saves time and CPU with several callers, but only costs CPU with one. See
-  // journal/mount-call-costs.md.
-  bool has_active_request() {
-    const std::lock_guard lock(mutex_);
-    return idle_count_ < thread_count_;
   }
 
   bool poll_for_request(fuse_buf& buffer) {

@@ -21,6 +21,7 @@ class BusyPollerTest : public testing::Test, public Clock {
       return --required_poll_count == 0;
     });
   }
+  void advance_time(Nanoseconds duration_ns) { now_ns_ += duration_ns; }
 
  private:
   Nanoseconds now_ns_ = 0;
@@ -37,6 +38,21 @@ TEST_F(BusyPollerTest, KeepsPollingAfterIsolatedTimeouts) {
 TEST_F(BusyPollerTest, StopsPollingAfterPreemption) {
   ASSERT_TRUE(poll_for_event(2, 4 * kMillisecond));
   for (int call = 0; call < 50; ++call) ASSERT_FALSE(poll_for_event(2));
+}
+
+TEST_F(BusyPollerTest, PollsOnlyWhileMostTimeIsBetweenFrequentCalls) {
+  const auto count_successes = [&](int call_count) {
+    advance_time(5 * kMillisecond);
+    int success_count = 0;
+    for (int call = 0; call < call_count; ++call) {
+      success_count += poll_for_event(2);
+      advance_time(100 * kMicrosecond);
+    }
+    return success_count;
+  };
+  for (int burst = 0; burst < 10; ++burst) EXPECT_EQ(count_successes(20), 0);
+  count_successes(200);
+  for (int burst = 0; burst < 10; ++burst) EXPECT_EQ(count_successes(200), 200);
 }
 
 TEST_F(BusyPollerTest, BacksOffWhilePollsTimeOutAndResumesAfterwards) {

@@ -39,8 +39,8 @@ Each of these programs has one call outstanding, and each call that changes some
 | 0.1: the servers check permissions, and a `close` publishes the size | The first column. It gave [wrong answers](mount-permissions.md). |
 | The kernel checks permissions, and a `utimes` or `chmod` carries the [settlement](mount-contents.md) (chosen) | Saves `tar` and `cp` a commit. It costs `rsync` requests, because a getattr within a call [cannot be told](mount-lookups.md) from the start of another. |
 | A new file keeps its writer through a `chmod` before the first write (chosen) | Three commits instead of five for that sequence. |
-| Poll while calls are frequent | Replaced. With one caller it took 2.4 times the CPU time, and saved at most 8% of the time. |
-| Poll only while another request is in progress (chosen, 51ad0ff) | A single caller causes no polling. The table above shows no gain, probably because 0.1 backs off on a busy host. |
+| Poll while calls are frequent (chosen) | A caller that pauses over 2 ms between calls causes no polling. |
+| Poll only while another request is in progress (51ad0ff, reverted) | Chosen on the overloaded machine, where polling for one caller took 2.4 times the CPU time and saved at most 8% of the time. That was the wrong machine: polling backs off there. On an idle one, [unsealed reads](sealed-trees.md#results) then took 1.2 to 1.9 times as long as in 0.1. |
 | Return from `chmod`, `chown` and `utimes` before their commit | Not built. Another mount could read an outdated attribute, and a crash could lose a change that had returned. |
 
 ## Very small files in the inode

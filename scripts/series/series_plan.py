@@ -22,6 +22,7 @@ class Candidate:
     client_settings: str = ""
     replay_options: str = ""
     mounts: int = 0  # On each client machine. With 0, the replay uses the library.
+    mount_options: str = ""  # Of `canopy mount`.
     environment: dict[str, str] = field(default_factory=dict)
 
 

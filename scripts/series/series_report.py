@@ -7,6 +7,8 @@ from call_tracer import Record
 from fault_phases import merge_fault_phases
 
 OUTLIER_FACTOR = 3
+BUSY_CPU_STATES = ("user", "nice", "system", "irq", "softirq")
+TICK_US = 10_000  # The unit of /proc/stat.
 
 
 def format_table(rows: list[Record]) -> str:
@@ -30,6 +32,11 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
     costs = first_part.get("servers", {})
     events = machines[-1]["failovers"]
     packet_count = sum(machine.get("packet_count", 0) for machine in machines)
+    client_tick_count = sum(
+        machine["counters"].get(f"cpu.{state}", 0)
+        for machine in machines[server_machine_count:-1]
+        for state in BUSY_CPU_STATES
+    )
     return {
         "onset": worst.get("onset_p999_ms"),
         "relief": worst.get("relative_relief_ms"),
@@ -45,6 +52,7 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
         "packets": packet_count / run["operations"] or None,
         "cpu_us": costs.get("cpu_us_per_op"),
         "before_cpu_us": first_part.get("before_bursts", {}).get("cpu_us_per_op"),
+        "client_cpu_us": client_tick_count * TICK_US / run["operations"],
         "failovers": sum(": failover from server " in line for line in events),
         "false_failovers": sum(": false failover" in line for line in events),
         "slow_servers": sum(": slow, because" in line for line in events),

@@ -150,6 +150,7 @@ class SeriesRun:
             os.mkdir(self.mount_points[-1])
             command = [self.candidate.program, "--config", str(self.client_configuration), "mount"]
             command += [self.mount_points[-1], "--foreground", "--data-directory", str(objects)]
+            command += shlex.split(self.candidate.mount_options)
             self.start_process(f"mount-{index}", command)
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         for index, mount_point in enumerate(self.mount_points):

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
+#include "io/cpu_affinity.h"
 #include "io/files.h"
 #include "io/tls_context.h"
 
@@ -20,6 +21,7 @@ struct MountArguments {
   std::string subtree = "/";
   uint32_t session_timeout_s = 30;
   std::string passthrough = "on";
+  std::string polling = "on";
   std::string acl = "restrict";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
@@ -40,6 +42,11 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       .add_option("--passthrough", arguments.passthrough,
                   "Let the kernel read and map a local data directory; an expired lock then stops "
                   "only writes")
+      ->check(CLI::IsMember({"on", "off"}))
+      ->capture_default_str();
+  command
+      .add_option("--polling", arguments.polling,
+                  "While calls are frequent, spend CPU time on busy polling to shorten them")
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
   command
@@ -114,7 +121,8 @@ void run_mount_command(MountArguments arguments) {
                                    std::move(fuse_options),
                                    arguments.subtree,
                                    arguments.passthrough == "on",
-                                   arguments.acl == "full"};
+                                   arguments.acl == "full",
+                                   arguments.polling == "on" && get_core_count() > 1};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   try {
     fuse::run_mount(configuration, options, [&] {

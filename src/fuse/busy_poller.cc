@@ -17,8 +17,10 @@ constexpr Nanoseconds kMaxCreditNs = 10 * kMillisecond;
 
 }  // namespace
 
-bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done) {
-  const bool is_frequent = record_call(clock_.get_monotonic_ns());
+bool BusyPoller::poll_until(absl::FunctionRef<bool()> is_done,
+                            absl::FunctionRef<void()> prepare_polling) {
+  const bool is_frequent = timeout_ns_ > 0 && record_call(clock_.get_monotonic_ns());
+  if (is_frequent && skip_count_ == 0) prepare_polling();
   if (is_done()) return true;
   if (!is_frequent) return false;
   if (skip_count_ > 0) {

@@ -13,10 +13,13 @@ namespace canopy::fuse {
 // slow network, and to the maximum when other threads need the core. Not thread-safe.
 class BusyPoller {
  public:
+  // A `timeout_ns` of 0 disables polling.
   BusyPoller(const Clock& clock, Nanoseconds timeout_ns) : clock_(clock), timeout_ns_(timeout_ns) {}
 
   // Calls `is_done` at least once, and returns its last result.
-  bool poll_until(absl::FunctionRef<bool()> is_done);
+  // Unless one attempt is the limit, `prepare_polling` precedes the first.
+  bool poll_until(
+      absl::FunctionRef<bool()> is_done, absl::FunctionRef<void()> prepare_polling = [] {});
 
  private:
   // Returns whether calls have been frequent.

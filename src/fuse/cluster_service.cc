@@ -16,9 +16,10 @@ bool is_ready(const PendingResponse& pending) {
 }  // namespace
 
 ClusterService::ClusterService(const ClientConfiguration& configuration,
-                               const TlsContext& tls_context, Nanoseconds connect_timeout_ns)
+                               const TlsContext& tls_context, Nanoseconds connect_timeout_ns,
+                               bool allows_polling)
     : runtime_(configuration, tls_context, kRequestTimeout),
-      poller_(runtime_.get_clock(), kBusyPollTimeoutNs) {
+      poller_(runtime_.get_clock(), allows_polling ? kBusyPollTimeoutNs : 0) {
   runtime_.get_core().set_lock_handler(std::bind_front(&LockWaitTable::notify_wait, &lock_waits));
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });

@@ -17,7 +17,7 @@ class ClusterService : public MetadataService {
  public:
   // Returns once the cluster map has arrived. Throws UnavailableError or ConfigurationError.
   ClusterService(const ClientConfiguration& configuration, const TlsContext& tls_context,
-                 Nanoseconds connect_timeout_ns);
+                 Nanoseconds connect_timeout_ns, bool allows_polling);
   ~ClusterService() override;
 
   PendingResponse start_request(Request request) override;

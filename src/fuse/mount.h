@@ -18,6 +18,7 @@ struct MountOptions {
   // request per path component, even where no ACL exists. Turn it on for trees with ACLs. See
   // journal/posix-acls.md.
   bool has_full_acls = false;
+  bool allows_polling = true;  // Busy polling; see journal/mount-latency.md.
 };
 
 // Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may

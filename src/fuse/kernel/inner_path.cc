@@ -38,8 +38,10 @@ FileDescriptor open_start_directory(pid_t thread, const PathArgument& argument) 
   return FileDescriptor(open(make_start_link(thread, argument).c_str(), O_PATH | O_CLOEXEC));
 }
 
+// `name` may have several components, of which only the last can be a symlink.
 FileDescriptor open_cached_name(const FileDescriptor& directory, const std::string& name) {
-  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
+                     .resolve = RESOLVE_CACHED | RESOLVE_NO_SYMLINKS};
   return FileDescriptor(
       static_cast<int>(syscall(SYS_openat2, directory.get(), name.c_str(), &how, sizeof how)));
 }
@@ -65,7 +67,8 @@ dev_t read_mount_device(const char* mount_point) {
 }
 
 std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argument,
-                                         bool follows_final_symlink, dev_t device) {
+                                         bool follows_final_symlink, dev_t device,
+                                         std::string_view mount_point) {
   std::string path = argument.path;
   if (path.empty()) return std::nullopt;
   struct statx attributes {};
@@ -78,6 +81,15 @@ std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argum
   }
   FileDescriptor parent;
   FileDescriptor current = open_start_directory(thread, argument);
+  // Most absolute paths start with the mount point, which one call resolves.
+  if (mount_point.size() > 1 && path.starts_with(mount_point) && path[mount_point.size()] == '/' &&
+      path.find_first_not_of('/', mount_point.size()) != std::string::npos) {
+    const FileDescriptor root = open_cached_name(current, std::string(mount_point.substr(1)));
+    if (root.is_open() && read_cached_attributes(root.get(), "", attributes) == 0 &&
+        get_device(attributes) == device) {
+      return InnerPath{attributes.stx_ino, path.substr(mount_point.size())};
+    }
+  }
   int symlink_count = 0;
   while (current.is_open() && read_cached_attributes(current.get(), "", attributes) == 0) {
     const bool is_final = path.find_first_not_of('/') == std::string::npos;

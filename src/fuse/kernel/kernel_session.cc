@@ -73,7 +73,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device);
   on_mounted();
-  run_worker_pool(session, watchdog);
+  run_worker_pool(session, watchdog, options.allows_polling);
 }
 
 }  // namespace canopy::fuse

@@ -13,8 +13,9 @@ constexpr int kMaxPartCount = 8;  // Of a path with symlinks or "..".
 
 std::optional<InnerPath> resolve_path(const KernelRequest& request, const SystemCall& call,
                                       const PathArgument& argument) {
+  const KernelConnection& connection = get_connection(request.native);
   return find_inner_path(request.get_thread(), argument, call.follows_final_symlink,
-                         get_connection(request.native).device);
+                         connection.device, connection.mount_point);
 }
 
 // Removes leading "." components and slashes from `path`, and returns its first component.

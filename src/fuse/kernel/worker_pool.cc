@@ -12,6 +12,7 @@
 
 #include "fuse/busy_poller.h"
 #include "fuse/input_waiter.h"
+#include "io/cpu_affinity.h"
 #include "io/files.h"
 #include "io/system_clock.h"
 
@@ -28,7 +29,7 @@ constexpr std::chrono::milliseconds kExitPollInterval{250};
 constexpr std::chrono::seconds kHandlerExitTimeout{2};
 
 // How many threads may poll at once: one per eight cores, up to four.
-size_t get_poller_count() { return std::clamp(std::thread::hardware_concurrency() / 8, 1U, 4U); }
+size_t get_poller_count() { return std::clamp(get_core_count() / 8, 1U, 4U); }
 
 bool is_connected(int device) {
   pollfd error_event{.fd = device};
@@ -37,8 +38,10 @@ bool is_connected(int device) {
 
 class WorkerPool {
  public:
-  explicit WorkerPool(fuse_session* session)
-      : session_(session), waiter_(fuse_session_fd(session)) {
+  WorkerPool(fuse_session* session, bool allows_polling)
+      : session_(session),
+        waiter_(fuse_session_fd(session)),
+        pollers_(allows_polling ? get_poller_count() : 0, BusyPoller(clock_, kBusyPollTimeoutNs)) {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
   }
 
@@ -117,17 +120,23 @@ class WorkerPool {
   bool poll_for_request(fuse_buf& buffer) {
     BusyPoller* poller = acquire_poller();
     if (poller == nullptr) return false;
-    const bool has_request = poller->poll_until([&] { return read_request(buffer); });
+    bool has_disabled_wakeups = false;
+    const auto disable_wakeups = [&] {
+      const std::lock_guard lock(poller_mutex_);
+      has_disabled_wakeups = true;
+      if (polling_thread_count_++ == 0) waiter_.disable_wakeups();
+    };
+    const bool has_request =
+        poller->poll_until([&] { return read_request(buffer); }, disable_wakeups);
     const std::lock_guard lock(poller_mutex_);
     idle_pollers_.push_back(poller);
-    if (idle_pollers_.size() == pollers_.size()) waiter_.enable_wakeups();
+    if (has_disabled_wakeups && --polling_thread_count_ == 0) waiter_.enable_wakeups();
     return has_request;
   }
 
   BusyPoller* acquire_poller() {
     const std::lock_guard lock(poller_mutex_);
     if (idle_pollers_.empty()) return nullptr;
-    waiter_.disable_wakeups();
     BusyPoller* poller = idle_pollers_.back();
     idle_pollers_.pop_back();
     return poller;
@@ -147,9 +156,10 @@ class WorkerPool {
   InputWaiter waiter_;
   std::atomic<int> error_ = 0;
 
-  std::vector<BusyPoller> pollers_{get_poller_count(), BusyPoller(clock_, kBusyPollTimeoutNs)};
-  std::mutex poller_mutex_;
+  std::vector<BusyPoller> pollers_;
+  std::mutex poller_mutex_;  // Guards the next two members.
   std::vector<BusyPoller*> idle_pollers_;
+  size_t polling_thread_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable thread_ended_;
@@ -159,9 +169,10 @@ class WorkerPool {
 
 }  // namespace
 
-void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog) {
+void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog,
+                     bool allows_polling) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session).serve_until_exit(watchdog);
+  WorkerPool(session, allows_polling).serve_until_exit(watchdog);
 }
 
 }  // namespace canopy::fuse

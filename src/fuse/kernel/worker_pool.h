@@ -9,8 +9,10 @@ namespace canopy::fuse {
 
 // Serves `session` until it exits. Throws std::system_error.
 //
-// Unlike in fuse_session_loop_mt, a thread that has replied polls for the next request, and the
-// kernel wakes no other thread meanwhile. So one thread serves all requests of a system call.
-void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog);
+// Unlike in fuse_session_loop_mt, with `allows_polling` a thread that has replied polls for the
+// next request, and the kernel wakes no other thread meanwhile. So one thread serves all requests
+// of a system call.
+void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog,
+                     bool allows_polling);
 
 }  // namespace canopy::fuse

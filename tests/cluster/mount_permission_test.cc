@@ -1,6 +1,7 @@
 // A mount permits what a local file system permits, whatever /proc tells it about the caller.
 #include <sys/fsuid.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include "cluster/mount_fixture.h"
@@ -125,6 +126,21 @@ TEST_P(MountPermissionTest, UsesTheCapabilitiesAndAllGroupsOfTheCaller) {
     try $member --inh-caps +dac_read_search --ambient-caps +dac_read_search ls home
     try $member --inh-caps +dac_read_search --ambient-caps +dac_read_search rm -f home/file
     try $member --inh-caps +chown --ambient-caps +chown chown 4003 home)");
+}
+
+// A read-only mount ends a mkdir after its lookup, where a check of the write permission would follow.
+TEST_P(MountPermissionTest, RepeatedCallSeesRevokedSearchPermission) {
+  run_script(second, "mkdir parent; chown 4001:4001 parent");
+  const FileDescriptor parent = open_file(add_mount("read-only", {"-o", "ro"}) / "parent", O_PATH);
+  const auto make_directory = [&] {
+    return call_as_user([&] { return syscall(SYS_mkdirat, parent.get(), "new", 0755L, 0L, 0L, 0L); });
+  };
+  for (int round = 0; round < 20; ++round) {
+    fs::permissions(second / "parent", fs::perms::owner_all);
+    ASSERT_EQ(make_directory(), EROFS);
+    fs::permissions(second / "parent", fs::perms::group_all);
+    ASSERT_EQ(make_directory(), EACCES);
+  }
 }
 
 // The kernel checks an fchmod against the owner that it has cached.

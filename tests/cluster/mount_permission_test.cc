@@ -128,12 +128,14 @@ TEST_P(MountPermissionTest, UsesTheCapabilitiesAndAllGroupsOfTheCaller) {
     try $member --inh-caps +chown --ambient-caps +chown chown 4003 home)");
 }
 
-// A read-only mount ends a mkdir after its lookup, where a check of the write permission would follow.
+// A read-only mount ends a mkdir after its lookup, where a check of the write permission would
+// follow.
 TEST_P(MountPermissionTest, RepeatedCallSeesRevokedSearchPermission) {
   run_script(second, "mkdir parent; chown 4001:4001 parent");
   const FileDescriptor parent = open_file(add_mount("read-only", {"-o", "ro"}) / "parent", O_PATH);
   const auto make_directory = [&] {
-    return call_as_user([&] { return syscall(SYS_mkdirat, parent.get(), "new", 0755L, 0L, 0L, 0L); });
+    return call_as_user(
+        [&] { return syscall(SYS_mkdirat, parent.get(), "new", 0755L, 0L, 0L, 0L); });
   };
   for (int round = 0; round < 20; ++round) {
     fs::permissions(second / "parent", fs::perms::owner_all);

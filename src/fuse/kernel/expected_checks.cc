@@ -37,7 +37,8 @@ ExpectedChecks::ExpectedChecks(const SystemCall& call, std::span<const InnerPath
   change_ = call.name_change;
   last_name_ = paths.back();
   const bool is_rename_in_entry = paths.size() == 2 && paths[1].directory == paths[0].directory;
-  remaining_count_ = is_rename_in_entry || (change_ == NameChange::kCreate && is_name_absent) ? 1 : 0;
+  remaining_count_ =
+      is_rename_in_entry || (change_ == NameChange::kCreate && is_name_absent) ? 1 : 0;
   final_check_count_ = is_rename_in_entry ? 2 : 1;
   deadline_ns_ = now_ns + kMaxCheckDelayNs;
 }
@@ -65,7 +66,8 @@ void ExpectedChecks::record_lookup(uint64_t directory, const std::string& name, 
     }
   };
   const bool is_last = directory == last_name_.directory && name == last_name_.path;
-  remaining_count_ = is_last && is_change_next() && !has_accepted_final_check_ ? final_check_count_ : 0;
+  remaining_count_ =
+      is_last && is_change_next() && !has_accepted_final_check_ ? final_check_count_ : 0;
   deadline_ns_ = now_ns + kMaxCheckDelayNs;
   has_seen_lookup_ = true;
 }

@@ -87,7 +87,8 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
     stat_attributes_ = {};
   }
   // The second path of a rename, or the target of a symlink, may start at the entry too.
-  if (is_entry && may_start_call && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
+  if (is_entry && may_start_call &&
+      (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
     pending_paths_.assign(paths.begin(), paths.end());
   const bool is_new_call = !is_same_call && !paths.empty() && !paths_.empty();
   checked_directory_ = inode_number;
@@ -165,11 +166,17 @@ void PathPrefetch::expect_checks(const KernelRequest& request) {
   const auto entry = attributes_.find(paths_.front().directory);
   if (entry == attributes_.end() || lookups_.size() != 1) return;
   const fuse_ctx& caller = *fuse_req_ctx(request.native);
-  expected_checks_ = {*call_, paths_, entry->second, lookups_.front().result.get_status().error == ENOENT,
-                      caller.uid, caller.gid, read_system_clock(CLOCK_MONOTONIC)};
+  expected_checks_ = {*call_,
+                      paths_,
+                      entry->second,
+                      lookups_.front().result.get_status().error == ENOENT,
+                      caller.uid,
+                      caller.gid,
+                      read_system_clock(CLOCK_MONOTONIC)};
 }
 
-Status PathPrefetch::recheck_search_permission(KernelRequest& request, const Attributes& checked) const {
+Status PathPrefetch::recheck_search_permission(KernelRequest& request,
+                                               const Attributes& checked) const {
   const Attributes& current = attributes_.at(checked.inode_number);
   if (get_acl_digest(current) != 0) return check_acl_access(request, current, X_OK);
   if (current.mode == checked.mode && current.uid == checked.uid && current.gid == checked.gid)

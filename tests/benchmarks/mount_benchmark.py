@@ -102,7 +102,7 @@ def measure_action(mount: Mount | None, name: str, action: Callable[[], object],
     duration_us = (time.perf_counter() - start_time) * 1e6
     counters = mount.read_counters() if mount else []
     values = [duration_us, *(new - old for new, old in zip(counters, initial_counters))]
-    print(f"{name:20}" + "".join(f"{value / item_count:9.1f}" for value in values), flush=True)
+    print(f"{name:20}" + "".join(f" {value / item_count:8.1f}" for value in values), flush=True)
 
 
 def stat_at_intervals() -> None:

@@ -7,12 +7,13 @@
 
 namespace canopy::fuse {
 
-void FileWriter::adopt_registration(const Registration& registration, const Credentials& user) {
+void FileWriter::adopt_registration(const Registration& registration, const Credentials& user,
+                                    uint32_t mode) {
   const std::lock_guard lock(mutex_);
   // Another thread may have found the file and written it already.
   if (possible_registrations_.empty() && change_count_ == 0) {
     registration_ = registration;
-    is_privileged_ = is_root(user);
+    if (is_creator_registered(mode)) registered_users_ = {user};
     is_file_new_ = true;
   }
   possible_registrations_.push_back(registration);
@@ -35,7 +36,9 @@ Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
     RETURN_IF_ERROR(calls_.execute_call(call_lock, caller, call).get_status());
     lock.lock();
     registration_ = registration;
-    is_privileged_ = (is_privileged_ || !is_renewal) && (user == nullptr || is_root(*user));
+    if (!is_renewal) registered_users_.clear();
+    if (user != nullptr && std::ranges::count(registered_users_, *user) == 0)
+      registered_users_.push_back(*user);
   }
 }
 
@@ -43,7 +46,8 @@ bool FileWriter::is_registration_sufficient(SessionId session, const Credentials
   if (!registration_ || registration_->session != session) return false;
   if (user == nullptr || is_root(*user)) return true;
   const Attributes attributes = get_attributes();
-  return !is_privileged_ && compute_unprivileged_mode(*user, attributes) == attributes.mode;
+  return std::ranges::count(registered_users_, *user) > 0 &&
+         compute_unprivileged_mode(*user, attributes) == attributes.mode;
 }
 
 Attributes FileWriter::get_attributes() const {
@@ -77,7 +81,13 @@ void FileWriter::record_write(const Credentials* user, uint64_t content_version)
   if (!last_write_) last_write_.emplace();
   last_write_->time_ns = std::max(last_write_->time_ns, time_ns);
   last_write_->content_version = std::max(last_write_->content_version, content_version);
-  if (user != nullptr && !is_root(*user)) last_write_->user = *user;
+  if (user == nullptr || is_root(*user)) return;
+  std::optional<Credentials>& common_user = last_write_->user;
+  if (!common_user) {
+    common_user = *user;
+  } else if (*common_user != *user) {
+    common_user = intersect_groups(*common_user, *user);
+  }
 }
 
 Status FileWriter::register_mappable(Caller& caller) {

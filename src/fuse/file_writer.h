@@ -24,8 +24,8 @@ class FileWriter {
   FileWriter(FileCalls& calls, FileObject& object, CachedPages& pages, uint64_t open_id)
       : calls_(calls), object_(object), pages_(pages), open_id_(open_id) {}
 
-  // Takes over the registration that the file's kCreate by `user` has made.
-  void adopt_registration(const Registration& registration, const Credentials& user);
+  // Takes over the registration that the file's kCreate by `user` with `mode` has made.
+  void adopt_registration(const Registration& registration, const Credentials& user, uint32_t mode);
   // Waits for a valid lease, and registers unless that has been done under its session. With a
   // `user`, also removes the privileges that a write by that user removes.
   Status register_writer(Caller& caller, const Credentials* user);
@@ -74,7 +74,7 @@ class FileWriter {
   std::mutex mutex_;  // Guards the members below. Never held during a request.
   std::optional<Registration> registration_;  // Set while it permits writes.
   std::vector<Registration> possible_registrations_;
-  bool is_privileged_ = true;  // Writer::is_privileged of `registration_`.
+  std::vector<Credentials> registered_users_;  // Those that the Writer of `registration_` covers.
   bool is_mappable_ = false;
   bool has_been_mappable_ = false;
   bool has_released_ = false;

@@ -54,10 +54,12 @@ CANOPY_EXTENSIBLE_FIELDS(FileLock, registration, owner, type, first_offset, last
 struct Writer {
   Registration registration;
   bool is_privileged = true;  // Whether only root has written through it.
+  // Otherwise, groups of which each other user who has written through it is a member.
+  std::vector<uint32_t> common_groups;
 
   bool operator==(const Writer&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged)
+CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups)
 
 struct ObjectState {
   uint64_t size = 0;

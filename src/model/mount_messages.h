@@ -101,11 +101,15 @@ struct RegisterWriter {
 };
 CANOPY_EXTENSIBLE_FIELDS(RegisterWriter, registration, user)
 
+// Whether the Writer that a kCreate with `mode` adds counts its caller as a user who has written.
+// Otherwise the first write needs a RegisterWriter, and no earlier settlement removes bits for it.
+constexpr bool is_creator_registered(uint32_t mode) { return (mode & (S_ISUID | S_ISGID)) == 0; }
+
 struct LastWrite {
   Nanoseconds time_ns = 0;
   uint64_t content_version = 0;  // The latest that the mount knew before the write.
-  std::optional<Credentials>
-      user;  // One who has written since the last settlement and is not root.
+  // If users other than root have written since the last settlement, has their common groups.
+  std::optional<Credentials> user;
 };
 CANOPY_EXTENSIBLE_FIELDS(LastWrite, time_ns, content_version, user)
 

@@ -8,6 +8,8 @@
 namespace canopy {
 namespace {
 
+constexpr uint32_t kNobody = 65534;
+
 bool remove_privileges(Inode& inode, uint32_t new_mode) {
   const bool had_capabilities = std::erase_if(inode.xattrs, [](const Xattr& xattr) {
                                   return xattr.name == "security.capability";
@@ -60,6 +62,18 @@ bool may_change_owner(const Credentials& user, const Inode& inode, uint32_t uid,
 bool is_in_group(const Credentials& user, uint32_t gid) {
   return user.gid == gid ||
          std::find(user.groups.begin(), user.groups.end(), gid) != user.groups.end();
+}
+
+Credentials make_group_member(std::vector<uint32_t> groups) {
+  return {.uid = kNobody, .gid = kUnchangedId, .groups = std::move(groups)};
+}
+
+Credentials intersect_groups(const Credentials& left, const Credentials& right) {
+  std::vector<uint32_t> groups = left.groups;
+  if (left.gid != kUnchangedId && std::ranges::count(groups, left.gid) == 0)
+    groups.push_back(left.gid);
+  std::erase_if(groups, [&](uint32_t gid) { return !is_in_group(right, gid); });
+  return make_group_member(std::move(groups));
 }
 
 bool may_keep_setgid(const Credentials& user, const Attributes& attributes) {
@@ -121,7 +135,6 @@ Status check_may_delete(const Credentials& user, const Inode& directory, const I
 }
 
 void squash_root(Credentials& user) {
-  constexpr uint32_t kNobody = 65534;
   if (user.uid == 0) user.uid = kNobody;
   if (user.gid == 0) user.gid = kNobody;
   std::replace(user.groups.begin(), user.groups.end(), 0U, kNobody);

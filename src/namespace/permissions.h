@@ -17,6 +17,10 @@ inline bool has_owner_rights(const Credentials& user, const Inode& inode) {
 // Whether `user` may give the ids `uid` and `gid` to `inode`.
 bool may_change_owner(const Credentials& user, const Inode& inode, uint32_t uid, uint32_t gid);
 bool is_in_group(const Credentials& user, uint32_t gid);
+// Returns a user other than root whose only groups are `groups`.
+Credentials make_group_member(std::vector<uint32_t> groups);
+// Returns a user other than root who is in the groups that contain both `left` and `right`.
+Credentials intersect_groups(const Credentials& left, const Credentials& right);
 inline bool is_executable_setgid(uint32_t mode) {
   return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
 }

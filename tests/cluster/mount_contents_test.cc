@@ -1,5 +1,6 @@
 // The contract for contents, size and mtime across two mounts, with and without passthrough.
 #include <sys/file.h>
+#include <sys/fsuid.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -217,6 +218,36 @@ TEST_F(MountObjectTest, WriteThroughInheritedDescriptorRemovesSetIdBits) {
       setpriv --reuid 1000 --regid 1000 --clear-groups echo user >&3; stat -c %a {0}/file)",
                                           second.native())),
             "6755\n755\n");
+}
+
+TEST_F(MountObjectTest, WritesOfGroupMemberKeepSetgidBitWithoutGroupExecute) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can write as another user";
+  fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
+  EXPECT_EQ(run_script(first, fmt::format(R"(
+      run_as_member() {{ setpriv --reuid 1000 --regid 1000 --groups 5000 "$@"; }}
+      chmod 777 .
+      run_as_member sh -c 'exec 3> file; chgrp 5000 {0}/file; chmod 2644 {0}/file
+        truncate -s 1 {0}/file; stat -c %a {0}/file
+        echo text >&3; stat -c %a {0}/file'
+      exec 3>> file
+      run_as_member echo inherited >&3; stat -c %a {0}/file)",
+                                          second.native())),
+            "2644\n2644\n2644\n");
+}
+
+TEST_F(MountObjectTest, CreatorThatHasNotWrittenDoesNotRemoveSetIdBits) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can write as another user";
+  fs::permissions(first, fs::perms::all);
+  const FileDescriptor root = open_file(first, O_PATH);
+  setfsuid(1000);
+  const FileDescriptor file(openat(root.get(), "file", O_CREAT | O_WRONLY, 04700));
+  setfsuid(0);
+  ASSERT_EQ(truncate((second / "file").c_str(), 1), 0);
+  EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 04700);
+  setfsuid(1000);
+  EXPECT_EQ(write(file.get(), "a", 1), 1);
+  setfsuid(0);
+  EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 0700);
 }
 
 TEST_F(MountObjectTest, ChownWithoutIdsRemovesSetIdBits) {

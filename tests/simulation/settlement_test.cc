@@ -1,4 +1,6 @@
 // Scripted tests of the authority over a file's size and mtime.
+#include <numeric>
+
 #include "io/files.h"
 #include "simulation/mount_fixture.h"
 
@@ -210,6 +212,89 @@ TEST_F(SettlementTest, WriteRemovesOnlyPrivilegesThatPrecedeIt) {
   write_as({});
   EXPECT_EQ(settle_and_fetch_mode(), 06777);
   EXPECT_EQ(require_success(make_request(Operation::kListXattr, "/a/f")).value, "");
+}
+
+// The file /a/f has a set-group-ID bit that only a write from outside its group removes.
+class SetgidSettlementTest : public SettlementTest {
+ protected:
+  static constexpr uint32_t kGroup = 5000;
+  static constexpr uint32_t kMode = 02666;
+
+  void SetUp() override {
+    SettlementTest::SetUp();
+    close_file(first, create_written_file("/a/f", "text"));
+    require_success({.operation = Operation::kSetattr,
+                     .location = {{}, "/a/f"},
+                     .flags = kSetGid,
+                     .gid = kGroup});
+    first_file = require_value(first.open_file(make_request(Operation::kStat, "/a/f")));
+    second_file = require_value(second.open_file(make_request(Operation::kStat, "/a/f")));
+  }
+  void set_mode(SimulatedMount& mount) {
+    set_attributes(mount, "/a/f",
+                   {.operation = Operation::kSetattr, .flags = kSetMode, .mode = kMode});
+  }
+  void write_on_first(const Credentials& user) {
+    ASSERT_EQ(first.write_text(*first_file, "text", 0, user).error, 0);
+  }
+  // Keeps the registration of `first` across a chmod.
+  void register_first(const Credentials& user) {
+    write_on_first(user);
+    first_file->writer.keep_registration(first);
+  }
+  static uint32_t read_mode(SimulatedMount& mount) {
+    return require_value(mount.stat_file("/a/f")).mode & ALLPERMS;
+  }
+
+  const Credentials member{1001, 1001, {4000, kGroup}};
+  const Credentials primary_member{1002, kGroup};
+  OpenFilePointer first_file;
+  OpenFilePointer second_file;
+};
+
+TEST_F(SetgidSettlementTest, StatOnAnotherMountKeepsBitAfterWritesOfMembers) {
+  set_mode(first);
+  write_on_first(member);
+  write_on_first(primary_member);
+  EXPECT_EQ(read_mode(second), kMode);
+  EXPECT_EQ(read_mode(first), kMode);
+}
+
+TEST_F(SetgidSettlementTest, TruncationKeepsBitWhileMemberIsWriterOnAnotherMount) {
+  register_first(member);
+  set_mode(second);
+  ASSERT_EQ(second_file->set_size(second, primary_member, 0).error, 0);
+  ASSERT_EQ(second_file->writer.settle_writes(second, WriterRelease::kFirstTime).error, 0);
+  EXPECT_EQ(read_mode(second), kMode);
+}
+
+TEST_F(SetgidSettlementTest, StatOnAnotherMountRemovesBitAfterWriteOfSecondUser) {
+  register_first(member);
+  set_mode(second);
+  write_on_first(kUser);
+  EXPECT_EQ(read_mode(second), 0666);
+}
+
+TEST_F(SetgidSettlementTest, WriteOfMemberDoesNotHideEarlierWriteOfAnotherUser) {
+  register_first(member);
+  write_on_first(kUser);
+  ASSERT_EQ(first_file->writer.settle_writes(first, WriterRelease::kNever).error, 0);
+  set_mode(second);
+  write_on_first(kUser);
+  write_on_first(member);
+  EXPECT_EQ(read_mode(first), 0666);
+}
+
+TEST_F(SetgidSettlementTest, KeepsBitWithManyWritersInTheGroup) {
+  Credentials user = member;
+  user.groups.resize(kMaxGroupCount);
+  std::iota(user.groups.begin(), user.groups.end(), kGroup);
+  set_mode(first);
+  const Response file = require_success(make_request(Operation::kStat, "/a/f"));
+  for (uint64_t open_id = 1; open_id <= 20; ++open_id)
+    require_success(make_mount_request(file.handle, RegisterWriter{{1, open_id}, user}));
+  write_on_first(member);
+  EXPECT_EQ(read_mode(first), kMode);
 }
 
 TEST_F(SettlementTest, ClientKeyCannotChangeSizeOrMtimeOfRootsFile) {

@@ -54,7 +54,7 @@ Result<OpenFilePointer> SimulatedMount::create_empty_file(const std::string& pat
   request.flags |= kWithContents;
   request.value = encode(writer);
   ASSIGN_OR_RETURN(file, open_file(std::move(request)));
-  file->writer.adopt_registration(writer, {});
+  file->writer.adopt_registration(writer, {}, /*mode=*/0);
   return file;
 }
 

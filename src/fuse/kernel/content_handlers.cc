@@ -129,9 +129,13 @@ Status handle_lseek(KernelRequest& request, uint64_t inode_number, off_t offset,
 
 }  // namespace
 
-Credentials get_writer(const KernelRequest& request, const FileDescription& description) {
+Credentials get_writer(KernelRequest& request, const FileDescription& description) {
   const fuse_ctx& context = *fuse_req_ctx(request.native);
   if (context.uid == description.unsquashed_uid) return description.user;
+  // Reading the groups from /proc is slow, and only this bit depends on them.
+  const InodeTable& inodes = request.file_system.inodes;
+  if ((inodes.find_attributes(description.file->get_inode_number()).mode & S_ISGID) != 0)
+    return request.get_user();
   Credentials user{context.uid, context.gid};
   if (request.file_system.squashes_root) squash_root(user);
   return user;

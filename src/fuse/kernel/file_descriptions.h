@@ -21,6 +21,6 @@ inline FileDescription& get_file_description(const fuse_file_info* info) {
 }
 
 // The user who changes the file through `description`, which another user may have opened.
-Credentials get_writer(const KernelRequest& request, const FileDescription& description);
+Credentials get_writer(KernelRequest& request, const FileDescription& description);
 
 }  // namespace canopy::fuse

@@ -97,7 +97,8 @@ Status prepare_sealed_reading(KernelRequest& request, OpenFile& file, const Seal
 
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
 Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
-                                   bool is_new, std::optional<Registration> writer = {}) {
+                                   bool is_new, std::optional<Registration> writer = {},
+                                   mode_t creation_mode = 0) {
   if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
   KernelConnection& connection = get_connection(request.native);
   const bool wants_passthrough =
@@ -117,7 +118,7 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
       description.bypasses_cache = description.backing_id != 0;
       return Status{};
     }
-    if (writer) file.writer.adopt_registration(*writer, description.user);
+    if (writer) file.writer.adopt_registration(*writer, description.user, creation_mode);
     RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
     return select_data_path(request, file, flags, is_new, wants_passthrough, description);
   };
@@ -194,7 +195,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
   file_system.inodes.update_inode(inode.attributes.inode_number, inode);
   request.node = entry.ino;
   Result<OpenReply> reply = open_description(request, inode.attributes.inode_number, info->flags,
-                                             response.created, writer);
+                                             response.created, writer, mode);
   if (reply.get_status().is_ok()) return send_create_reply(request, entry, reply.get_value());
   request.remove_references(entry.ino, 1);
   return reply.get_status();

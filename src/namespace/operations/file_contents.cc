@@ -6,11 +6,18 @@
 namespace canopy {
 namespace {
 
-// Stands for a writer that is only known not to be root.
-Credentials make_unprivileged_user() {
-  Credentials user;
-  squash_root(user);
-  return user;
+// Further writers of a file record only the file's own group, which bounds the size of its inode.
+constexpr size_t kMaxWriterCountWithAllGroups = 8;
+
+// Records that `user` may write through `writer`, which is one of the writers of `inode`.
+void add_writing_user(const Inode& inode, const Credentials& user, Writer& writer) {
+  if (is_root(user)) return;
+  const Credentials previous =
+      writer.is_privileged ? user : make_group_member(std::move(writer.common_groups));
+  writer.is_privileged = false;
+  writer.common_groups = intersect_groups(previous, user).groups;
+  if (inode.file_state->writers.size() > kMaxWriterCountWithAllGroups)
+    std::erase_if(writer.common_groups, [&](uint32_t gid) { return gid != inode.attributes.gid; });
 }
 
 Credentials get_writing_user(const OperationContext& context,
@@ -59,11 +66,13 @@ void apply_writes(const OperationContext& context, const SettleContents& call,
   } else {
     set_write_time(context.execution, inode, last_write.time_ns, last_write.time_ns);
   }
-  const bool has_unknown_user =
-      !is_only_writer && !std::ranges::all_of(state.writers, &Writer::is_privileged);
-  remove_privileges_on_write(
-      has_unknown_user ? make_unprivileged_user() : get_writing_user(context, last_write.user),
-      inode);
+  remove_privileges_on_write(get_writing_user(context, last_write.user), inode);
+  if (is_only_writer) return;
+  // The object does not show which of the writers has changed it.
+  for (const Writer& writer : state.writers) {
+    if (!writer.is_privileged)
+      remove_privileges_on_write(make_group_member(writer.common_groups), inode);
+  }
 }
 
 // Returns false, and leaves `inode` unchanged, if the object must be read again.
@@ -132,7 +141,9 @@ Status attach_contents(const OperationContext& context, Inode& inode) {
   FileState& state = inode.file_state.emplace();
   if (context.request.value.empty()) return {};
   ASSIGN_OR_RETURN(registration, decode_argument<Registration>(context));
-  state.writers.push_back({registration, is_root(context.user)});
+  state.writers.push_back({registration});
+  if (is_creator_registered(context.request.mode))
+    add_writing_user(inode, context.user, state.writers.back());
   inode.describe_contents();
   return {};
 }
@@ -164,7 +175,7 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   node.inode.describe_contents();
   if (!call.user) return write_file(context, node);
   const Credentials user = get_writing_user(context, call.user);
-  writer->is_privileged &= is_root(user);
+  add_writing_user(node.inode, user, *writer);
   if (!remove_privileges_on_write(user, node.inode)) return write_file(context, node);
   update_node(context.execution, node);
   describe_node(node, context.response);

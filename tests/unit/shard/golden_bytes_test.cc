@@ -323,6 +323,7 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                 .last_offset = 5,
                                                 .pid = 6});
   expect_bytes("0402000001", Writer{.registration = {}, .is_privileged = true});
+  expect_bytes("06020000000107", Writer{.is_privileged = false, .common_groups = {7}});
   expect_bytes("03010203", ObjectState{.size = 1, .block_count = 2, .mtime_ns = 3});
   expect_bytes("220101020000011102000000000000ffffffffffffffff7f0001040200000101060708",
                FileState{.content_version = 1,

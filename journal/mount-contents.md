@@ -43,6 +43,24 @@ A `utimes` there waits 10 ms if another mount is a writer, so that a later write
 The writer's time is its host's wall clock. Sending the write's age instead needs no clock, but a delayed request would reorder two files.
 Each session renewal corrects a host clock that is over 10 ms off.
 
+## Set-ID bits
+
+A mount that knows of a set-ID bit removes it before it writes. But a registered writer does not learn of another mount's `chmod`, so each settlement of a write removes the bits too.
+If the settlement comes from another mount, or the file has two writers, the user is unknown. The server took a user without groups, and so cleared a set-group-ID bit without group execute permission
+after a member's write. [A random test](posix-acls.md#a-set-group-id-bit-that-ext4-keeps) met this as a race; a write on one mount and a `stat` on another showed it every time.
+
+| Option | Outcome |
+| --- | --- |
+| Keep that bit when the user is unknown | Not built. It would survive a write from outside the group. |
+| A `Writer` records whether its users are in the file's group | Not built. Wrong after create, `chgrp`, `chmod`, write, which is the usual way to get such a file. |
+| Ask the cluster before each write | Not built. Exact, but a round trip per `write`. |
+| A `Writer` records the groups that all its users share (chosen) | One more commit for each further user who writes through one registration. The create of a user other than root logs that user's groups. From the ninth writer on, only the file's group is kept, which bounds the inode. |
+
+Three more faults of that kind were fixed with it. The mount reported only its last user, so a member's write hid an earlier one from outside the group. A write through another user's descriptor had no groups.
+And the creator of a file with a set-ID mode counted as having written.
+
+What remains errs toward removal: a bit that was set after a writer had registered is removed by anyone's write, if a write by one of that writer's users would remove it.
+
 ## The data path
 
 | Option | Outcome |

@@ -57,7 +57,7 @@ judges the random simulations, in which a quarter of the request generators draw
 - The first version read the caller's system call from `/proc`, to give `fgetxattr` a current ACL. The kernel answers that call from its own
   cache, so this gained nothing and was removed.
 
-## An unfixed difference from ext4
+## A set-group-ID bit that ext4 keeps
 
-With `CANOPY_ACL_SEED_COUNT=150`, `RandomCallsAgreeWithLocalFileSystem` failed at seed 90 in two of four configurations. The owner, a supplementary member of the file's group, truncated a file
-without an ACL, and that cleared a set-group-ID bit without group execute permission. The suspects are the user without groups in `apply_writes`, and incomplete groups from `/proc`. Neither is confirmed.
+With `CANOPY_ACL_SEED_COUNT=150`, `RandomCallsAgreeWithLocalFileSystem` failed at seed 90: a truncation by a member of the file's group cleared a set-group-ID bit without group execute permission.
+Neither ACLs nor `/proc` were the cause. The file's creator was still a [writer](mount-contents.md#set-id-bits), because an empty file is settled after its `close` has returned. That seed failed in 14 of 20 runs before the fix, and in 0 of 20 after it.

@@ -38,6 +38,7 @@ class FileWriter {
   bool is_mappable();
   // Whether this instance has adopted the registration of a kCreate.
   bool is_file_new();
+  Result<bool> has_unsettled_writes();
   // Whether the inode in the InodeTable has no other writer, and includes this one's writes.
   Result<bool> is_inode_current();
   // The version in the InodeTable, or std::nullopt if that inode may have another writer.
@@ -62,7 +63,6 @@ class FileWriter {
   void record_write(const Credentials* user, uint64_t content_version);
   bool has_changed_object();
   bool may_be_registered();
-  Result<bool> has_unsettled_writes();
   Result<Settlement> execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
                                         WriterRelease release, Request request);
 

@@ -1,5 +1,7 @@
 #include "fuse/open_file_table.h"
 
+#include <thread>
+
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -7,6 +9,18 @@ namespace {
 
 // Per settle_abandoned_files. Each can cost a request to the session table.
 constexpr size_t kMaxWrittenFileCount = 64;
+// The kernel sends a release before the closing thread drops its reference to the object. A file
+// that passes for mapped costs a settlement for each stat, until the next settle_open_files.
+constexpr int kReleaseProbeCount = 8;
+constexpr std::chrono::microseconds kFirstProbeInterval{20};
+
+bool stays_writable_elsewhere(FileObject& object, int probe_count) {
+  for (auto interval = kFirstProbeInterval; object.is_writable_elsewhere(); interval *= 2) {
+    if (--probe_count == 0) return true;
+    std::this_thread::sleep_for(interval);
+  }
+  return false;
+}
 
 // Returns nullptr if every entry of the inode is lost.
 auto* find_usable_entry(auto& entries, uint64_t inode_number) {
@@ -51,13 +65,14 @@ Status OpenFileTable::close_file(Caller& caller, const std::shared_ptr<OpenFile>
   const bool is_last = --entry->second.open_count == 0;
   if (is_last) entries_.erase(entry);
   lock.unlock();
-  if (is_last) return release_file(caller, file);
+  if (is_last) return release_file(caller, file, kReleaseProbeCount);
   if (file->writable_description_count > 0 || file->writer.is_mappable()) return {};
   return file->writer.settle_writes(caller, WriterRelease::kAlways);
 }
 
-Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFile>& file) {
-  if (file->writer.is_mappable() && file->object.is_writable_elsewhere()) {
+Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFile>& file,
+                                   int probe_count) {
+  if (file->writer.is_mappable() && stays_writable_elsewhere(file->object, probe_count)) {
     const std::lock_guard lock(mutex_);
     if (mapped_files_.try_emplace(file->get_inode_number(), file).second) return {};
   }
@@ -102,14 +117,27 @@ Result<Attributes> OpenFileTable::report_size(PageCache& cache, uint64_t inode_n
 
 Result<Attributes> OpenFileTable::report_attributes(Caller& caller, PageCache& cache,
                                                     uint64_t inode_number) {
-  return read_attributes(cache, inode_number, [&](OpenFile& file) -> Result<Attributes> {
-    Result<Settlement> result = file.writer.settle_object(caller, WriterRelease::kFirstTime);
-    ASSIGN_OR_RETURN(settlement, file.is_lost() && !result.get_status().is_ok()
-                                     ? Status{ESTALE}
-                                     : std::move(result));
-    record_writers(inode_number, std::move(settlement.writers));
-    return settlement.attributes;
-  });
+  return read_attributes(cache, inode_number,
+                         [&](OpenFile& file) { return settle_for_report(caller, file); });
+}
+
+Result<std::optional<Attributes>> OpenFileTable::settle_own_writes(Caller& caller, PageCache& cache,
+                                                                   uint64_t inode_number) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_number);
+  ASSIGN_OR_RETURN(is_unsettled, file ? file->writer.has_unsettled_writes() : false);
+  if (!is_unsettled) return std::optional<Attributes>();
+  ASSIGN_OR_RETURN(attributes, settle_for_report(caller, *file));
+  ASSIGN_OR_RETURN(size, file->pages.report_size(cache, attributes.size));
+  attributes.size = size;
+  return std::optional(attributes);
+}
+
+Result<Attributes> OpenFileTable::settle_for_report(Caller& caller, OpenFile& file) {
+  Result<Settlement> result = file.writer.settle_object(caller, WriterRelease::kFirstTime);
+  ASSIGN_OR_RETURN(settlement, file.is_lost() && !result.get_status().is_ok() ? Status{ESTALE}
+                                                                              : std::move(result));
+  record_writers(file.get_inode_number(), std::move(settlement.writers));
+  return settlement.attributes;
 }
 
 void OpenFileTable::record_writers(uint64_t inode_number, std::vector<Registration> writers) {
@@ -174,7 +202,7 @@ Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
   const auto mapped_files = std::exchange(mapped_files_, {});
   lock.unlock();
   for (const auto& [inode_number, file] : mapped_files)
-    record_status(*file, release_file(caller, file));
+    record_status(*file, release_file(caller, file, /*probe_count=*/1));
   for (const auto& file : list_files()) {
     FileWriter& writer = file->writer;
     record_status(*file,

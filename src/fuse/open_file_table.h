@@ -27,13 +27,17 @@ class OpenFileTable {
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
 
-  // The next three are for any regular file in the InodeTable.
+  // The next four are for any regular file in the InodeTable.
 
   // The attributes in that table, with the current size, for which it prepares `cache`.
   Result<Attributes> report_size(PageCache& cache, uint64_t inode_number);
   // The same with all attributes. Settles any writes, so that no mount reports another mtime for
   // them.
   Result<Attributes> report_attributes(Caller& caller, PageCache& cache, uint64_t inode_number);
+  // Settles this mount's writes, which also fetches the current attributes. Returns std::nullopt,
+  // without a request, if it has no unsettled write.
+  Result<std::optional<Attributes>> settle_own_writes(Caller& caller, PageCache& cache,
+                                                      uint64_t inode_number);
   // See FileWriter::set_attributes.
   Status set_attributes(Caller& caller, uint64_t inode_number, Request request);
 
@@ -60,7 +64,8 @@ class OpenFileTable {
   Result<Attributes> read_attributes(
       PageCache& cache, uint64_t inode_number,
       absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled);
-  Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
+  Result<Attributes> settle_for_report(Caller& caller, OpenFile& file);
+  Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file, int probe_count);
   void record_writers(uint64_t inode_number, std::vector<Registration> writers);
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
 

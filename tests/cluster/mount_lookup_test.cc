@@ -139,6 +139,16 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
     }
     EXPECT_EQ(unlink((directory / "new").c_str()), 0);
   });
+  expect_cost("create, write, fstat and unlink", 5, [&] {
+    {
+      const FileDescriptor created = open_file(directory / "new", O_WRONLY | O_CREAT);
+      write_text(created, "data");
+      struct stat attributes {};
+      EXPECT_EQ(fstat(created.get(), &attributes), 0);
+      EXPECT_EQ(attributes.st_size, 4);
+    }
+    EXPECT_EQ(unlink((directory / "new").c_str()), 0);
+  });
   const FileDescriptor readable = open_file(file, O_RDONLY);
   expect_cost("ACL", 0, [&] {
     EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)),

@@ -17,13 +17,18 @@ bool is_unsupported_xattr(std::string_view name) {
   return (name.starts_with("system.") && !is_acl_xattr(name)) || name == kSelinuxXattr;
 }
 
+Result<Attributes> fetch_settled_attributes(KernelRequest& request, uint64_t inode_number) {
+  OpenFileTable& files = request.file_system.files;
+  ASSIGN_OR_RETURN(settled, files.settle_own_writes(request, request, inode_number));
+  if (settled) return *settled;
+  ASSIGN_OR_RETURN(attributes, request.fetch_attributes(inode_number));
+  // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
+  if (S_ISDIR(attributes.mode)) return attributes;
+  return files.report_attributes(request, request, inode_number);
+}
+
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
-  Result<Attributes> attributes = request.fetch_attributes(inode_number);
-  if (attributes.get_status().is_ok()) {
-    // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
-    if (S_ISDIR(attributes.get_value().mode)) return attributes;
-    attributes = request.file_system.files.report_attributes(request, request, inode_number);
-  }
+  Result<Attributes> attributes = fetch_settled_attributes(request, inode_number);
   if (attributes.get_status().error != ESTALE) return attributes;
   ASSIGN_OR_RETURN(removed, request.file_system.files.report_size(request, inode_number));
   removed.link_count = 0;

@@ -73,7 +73,8 @@ class Mount:
 
 
 @contextlib.contextmanager
-def start_mount(program: Path, scratch_directory: Path) -> Iterator[Mount]:
+def start_mount(program: Path, scratch_directory: Path,
+                mount_options: str = "rw") -> Iterator[Mount]:
     """Mounts a new cluster on `scratch_directory`/mount, and sets $CANOPY_CONFIG."""
     cluster, mount_point, data = (scratch_directory / name for name in ("cluster", "mount", "data"))
     mount_point.mkdir()
@@ -83,7 +84,8 @@ def start_mount(program: Path, scratch_directory: Path) -> Iterator[Mount]:
         cleanup.callback(lambda: subprocess.check_output([program, "cluster", "down", cluster]))
         subprocess.check_output([program, "cluster", "up", cluster])
         process = cleanup.enter_context(subprocess.Popen(
-            [program, "mount", mount_point, "--foreground", "--data-directory", data],
+            [program, "mount", mount_point, "--foreground", "--data-directory", data,
+             "-o", mount_options],
             stderr=subprocess.DEVNULL))
         cleanup.callback(process.terminate)
         while not mount_point.is_mount():
@@ -158,12 +160,14 @@ def main() -> None:
     parser.add_argument("target", type=lambda path: Path(path).resolve(),
                         help="the canopy program, or a directory, which keeps a new subdirectory")
     parser.add_argument("--files", type=int, default=500, help="size of the programs' tree")
+    parser.add_argument("--mount-options", default="rw", help="as in `canopy mount -o`")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
         scratch_directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         directory, mount = options.target, None
         if not directory.is_dir():
-            mount = cleanup.enter_context(start_mount(options.target, scratch_directory))
+            mount = cleanup.enter_context(
+                start_mount(options.target, scratch_directory, options.mount_options))
             directory = scratch_directory / "mount"
         cleanup.enter_context(contextlib.chdir(tempfile.mkdtemp(dir=directory)))
         print(f"{'':20}{'time, us':>9}{'requests':>9}{'commits':>9}{'CPU, us':>9}")

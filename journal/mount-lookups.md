@@ -58,8 +58,24 @@ Requests to the cluster per call, counted by the server over 200 calls. Paths ha
 | `rename` | 3 | 4 | 21 | 43 |
 | `renameat` | 3 | 6 | 3 | 7 |
 
-The additional requests are getattrs of the entry in the middle of a call, such as the check of the write permission. They cannot be told from the start of an identical call.
-The kernel also sends twice as many requests to the mount per component; that time was not measured.
+The additional requests are getattrs of the entry in the middle of a call, such as the check of the write permission. They look like the start of an identical call.
+The kernel also sends twice as many requests to the mount per component.
+
+## Repeated checks of the entry
+
+Wrong guess: that those getattrs cannot be saved. For a single name, the kernel's sequence is fixed once the mode permits the change, so `ExpectedChecks` answers them from the call's first fetch.
+`mkdirat` and `unlinkat` are back at 2 requests, `renameat` at 3, and the `openat` of a new file at 2 instead of 3.
+
+| Risk | Rule |
+| --- | --- |
+| Outdated attributes refuse a call. | They are reused only if they permit the change by the caller's uid or primary group alone, without an ACL. |
+| They permit a change. | The servers compare them with the inode, as for [every change](mount-permissions.md#the-approval). |
+| A loop of `mkdir` that gets EEXIST looks like one call. | A check is expected only after the lookup result that leads to the change. |
+| A read-only mount or a security module ends the call there anyway. | An identical call then sends a lookup instead of the change. That lookup goes to the cluster and checks the search permission again. |
+| In that case the kernel briefly holds old attributes, which a concurrent call's check [could use](mount-permissions.md#what-the-kernel-decides-alone). | Not prevented. A check is expected for only 100 ms. |
+
+Rejected on paper: an attribute timeout of one tick for the inner directories of a path, which would halve the kernel's requests. A process that works in such a directory, or below it, could read
+outdated attributes, and the mount cannot know that there is none. Omitting `/proc` for a getattr that follows its directory's lookup fails if a mount point covers that directory.
 
 ## Listings
 

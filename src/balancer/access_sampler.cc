@@ -33,6 +33,7 @@ std::vector<std::string_view> AccessSampler::list_unsorted_samples(uint64_t begi
   std::vector<std::string_view> slots(std::min<uint64_t>(available_count, kMaxListSize));
   for (size_t index = 0; index < slots.size(); ++index) {
     slots[index] = samples_[(first + index * available_count / slots.size()) % kCapacity].slot;
+    __builtin_prefetch(slots[index].data());
   }
   return slots;
 }
@@ -42,14 +43,6 @@ std::vector<std::string_view> AccessSampler::list_samples(uint64_t begin_access,
   std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
   std::ranges::sort(slots);
   return slots;
-}
-
-double AccessSampler::compute_share(const KeyRange& range, uint64_t begin_access,
-                                    uint64_t end_access) const {
-  const std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
-  const double count =
-      std::ranges::count_if(slots, [&](std::string_view slot) { return range.contains(slot); });
-  return count / std::max<size_t>(slots.size(), 1);
 }
 
 SampleSpan find_samples(SampleSpan samples, std::string_view begin, std::string_view end) {

@@ -1,6 +1,7 @@
 // A random sample of the most recently accessed slots.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <random>
@@ -38,9 +39,14 @@ class AccessSampler {
   // order. The views are valid until the next record_access.
   std::vector<std::string_view> list_samples(
       uint64_t begin_access, uint64_t end_access = std::numeric_limits<uint64_t>::max()) const;
-  // The fraction of those samples that lie in `range`; 0 if there is none.
-  double compute_share(const KeyRange& range, uint64_t begin_access,
-                       uint64_t end_access = std::numeric_limits<uint64_t>::max()) const;
+  // The fraction of those samples that lie in `keys`, a KeyRange or a RangeSet; 0 if there is none.
+  double compute_share(const auto& keys, uint64_t begin_access,
+                       uint64_t end_access = std::numeric_limits<uint64_t>::max()) const {
+    const std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
+    const double count =
+        std::ranges::count_if(slots, [&](std::string_view slot) { return keys.contains(slot); });
+    return count / std::max<size_t>(slots.size(), 1);
+  }
   // The first access that the retained samples represent.
   uint64_t get_oldest_access() const {
     return sample_count_ <= kCapacity ? 0 : samples_[sample_count_ % kCapacity].access_index;

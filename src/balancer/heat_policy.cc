@@ -17,6 +17,7 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
   if (context_.find_short_window().begin.time_ns < last_split_ns_ || !detector_.is_rate_high())
     return {};
   schedule_evaluation(now_ns + 2 * context_.settings.short_window_ns);
+  if (is_load_pinned()) return {};
   const std::optional<HotSpot> hot_spot = detector_.find_hot_spot();
   if (!hot_spot) return {};
   hot_spot_ = *hot_spot;
@@ -51,6 +52,13 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   schedule_evaluation(now_ns);
 }
 
+// An evaluation sorts thousands of samples, which a pinned hot spot would pay for without end.
+bool HeatPolicy::is_load_pinned() const {
+  const RangeSet pinned(context_.holds.list_pinned_ranges());
+  return context_.sampler.compute_share(pinned, context_.find_short_window().begin.access_count) >
+         1 - kRateTolerance;
+}
+
 size_t HeatPolicy::get_max_importer_count() const {
   const size_t count = context_.settings.max_importer_count;
   return hot_spot_.urgency == Urgency::kImbalance ? (count + 1) / 2 : count;
@@ -76,7 +84,7 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   if (sample_rate * samples.size() <= hot_spot_.threshold_rate) return {};
   const std::vector<SampledRange> candidates = list_movable_ranges(samples, now_ns);
   if (absl::c_all_of(candidates, [](const SampledRange& part) { return part.samples.empty(); })) {
-    return {};  // The rest takes a millisecond, which a pinned hot spot would pay for ever.
+    return {};  // The rest takes a millisecond, which a held hot spot would pay repeatedly.
   }
   const double demand_rate = hot_spot_.demand_rate * samples.size() / total_count;
   const std::vector<ImporterShare> shares = compute_shares(std::move(importers), demand_rate);

@@ -30,6 +30,8 @@ class HeatPolicy : public ExportPolicy {
     double retained_rate = 0;       // The measured rate that stays after the exports.
   };
 
+  // Whether so much of the recent load is pinned that no plan could move enough of it.
+  bool is_load_pinned() const;
   size_t get_max_importer_count() const;
   Plan make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const;
   // Levels `demand_rate` over this shard and as few of `importers` as bring it near the mean.

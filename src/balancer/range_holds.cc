@@ -43,6 +43,11 @@ std::vector<KeyRange> RangeSet::subtract_from(KeyRange range) const {
   return parts;
 }
 
+bool RangeSet::contains(std::string_view key) const {
+  const auto range = find_first_ending_after(key);
+  return range != ranges_.end() && range->begin <= key;
+}
+
 bool RangeSet::overlaps_range(const KeyRange& range) const {
   const auto member = find_first_ending_after(range.begin);
   return member != ranges_.end() && member->begin < range.end;
@@ -84,16 +89,21 @@ bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) co
   });
 }
 
-RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {
+std::vector<KeyRange> RangeHolds::list_pinned_ranges() const {
   std::vector<KeyRange> ranges;
-  for (const Hold& hold : holds_) {
-    if (is_binding(hold, urgency, now_ns)) ranges.push_back(hold.range);
-  }
-  for (const Export& migration : host_.get_exports()) ranges.push_back(migration.range);
   state_.scan_table(Table::kPin, "", [&](std::string_view /*key*/, std::string_view value) {
     ranges.push_back(decode<Pin>(value).range);
     return true;
   });
+  return ranges;
+}
+
+RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {
+  std::vector<KeyRange> ranges = list_pinned_ranges();
+  for (const Hold& hold : holds_) {
+    if (is_binding(hold, urgency, now_ns)) ranges.push_back(hold.range);
+  }
+  for (const Export& migration : host_.get_exports()) ranges.push_back(migration.range);
   return RangeSet(std::move(ranges));
 }
 

@@ -26,6 +26,7 @@ class RangeSet {
   // The parts of `range` that are not in this set, in order.
   std::vector<KeyRange> subtract_from(KeyRange range) const;
   bool overlaps_range(const KeyRange& range) const;
+  bool contains(std::string_view key) const;
 
  private:
   std::vector<KeyRange>::const_iterator find_first_ending_after(std::string_view key) const;
@@ -42,6 +43,7 @@ class RangeHolds {
   void add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns);
   // Whether a part of `range` has arrived by heat within BalancerSettings::long_window_ns.
   bool has_recent_import(const KeyRange& range, Nanoseconds now_ns) const;
+  std::vector<KeyRange> list_pinned_ranges() const;
   // The keys that are pinned, being exported, or held against `urgency`.
   RangeSet collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const;
 

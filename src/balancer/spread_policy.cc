@@ -68,18 +68,18 @@ void SpreadPolicy::spread_burst(Nanoseconds now_ns) {
   if (window_.write_count < kMinBurstShare * access_count) return;
   std::vector<std::string_view> slots(window_.slots.begin(), window_.slots.end());
   absl::c_sort(slots);
-  const auto placement = find_burst_directory(slots);
-  if (!placement) return;
-  const KeyRange range = get_prefix_range(*placement);
+  const std::string_view placement = find_burst_directory(slots);
+  const KeyRange range = get_prefix_range(placement);
   // An importer runs the requests that waited for its handoff all at once.
   if (context_.holds.has_recent_import(range, now_ns)) return;
+  if (!check_share_increase(placement, now_ns)) return;
   std::vector<size_t> depths;  // Of the directories that are written to.
-  const auto placements = list_enclosing_placements(*placement);
+  const auto placements = list_enclosing_placements(placement);
   for (const std::string_view slot : find_samples(slots, range.begin, range.end)) {
     depths.push_back(list_enclosing_placements(slot).size() - placements.size());
   }
   absl::c_sort(depths);
-  if (spread_pieces(*placement, depths[depths.size() / 2], list_hot_inodes(), MoveReason::kBurst,
+  if (spread_pieces(placement, depths[depths.size() / 2], list_hot_inodes(), MoveReason::kBurst,
                     now_ns) &&
       placements.size() > 1) {
     // The forecast costs a packet per shard, so it waits until the burst has left.
@@ -88,8 +88,7 @@ void SpreadPolicy::spread_burst(Nanoseconds now_ns) {
   }
 }
 
-std::optional<std::string_view> SpreadPolicy::find_burst_directory(SampleSpan slots) const {
-  // The deepest directory with two thirds of the writes.
+std::string_view SpreadPolicy::find_burst_directory(SampleSpan slots) {
   const size_t majority_count = (2 * slots.size() + 2) / 3;
   std::string_view placement;
   for (size_t index = 0; index + majority_count <= slots.size(); ++index) {
@@ -97,10 +96,15 @@ std::optional<std::string_view> SpreadPolicy::find_burst_directory(SampleSpan sl
         find_common_placement(slots[index], slots[index + majority_count - 1]);
     if (common.size() > placement.size()) placement = common;
   }
+  return placement;
+}
+
+bool SpreadPolicy::check_share_increase(std::string_view placement, Nanoseconds now_ns) {
+  if (now_ns < steady_until_ns_ && placement == steady_placement_) return false;
   const KeyRange range = get_prefix_range(placement);
   const AccessSampler& sampler = context_.sampler;
   const double share = sampler.compute_share(range, window_.first_access);
-  if (share < kMinBurstShare) return std::nullopt;
+  if (share < kMinBurstShare) return false;
 
   // An idle shard counts as one with BalancerSettings::min_hot_rate in other directories.
   const BalancerSettings& settings = context_.settings;
@@ -110,8 +114,11 @@ std::optional<std::string_view> SpreadPolicy::find_burst_directory(SampleSpan sl
   const double earlier_share =
       earlier_count * sampler.compute_share(range, earlier_access, window_.first_access) /
       std::max(earlier_count, settings.min_hot_rate * settings.long_window_ns / kSecond);
-  if (share < kMinShareIncrease * earlier_share) return std::nullopt;
-  return placement;
+  if (kMinShareIncrease * earlier_share > 1) {
+    steady_placement_ = placement;
+    steady_until_ns_ = now_ns + settings.evaluation_interval_ns;
+  }
+  return share >= kMinShareIncrease * earlier_share;
 }
 
 std::vector<KeyRange> SpreadPolicy::list_hot_inodes() const {

@@ -42,8 +42,10 @@ class SpreadPolicy {
 
   void record_new_directory(std::string_view parent, std::string_view placement);
   void spread_burst(Nanoseconds now_ns);
-  // The placement of the directory whose burst `slots`, those of `window_`, show.
-  std::optional<std::string_view> find_burst_directory(SampleSpan slots) const;
+  // The placement of the deepest directory with two thirds of `slots`.
+  static std::string_view find_burst_directory(SampleSpan slots);
+  // Whether the directory has a much larger share of the accesses in `window_` than before.
+  bool check_share_increase(std::string_view placement, Nanoseconds now_ns);
   // The slots of the inodes that many writes of `window_` link to.
   std::vector<KeyRange> list_hot_inodes() const;
   // Divides the directory of `slot` if it is large and in use.
@@ -66,6 +68,10 @@ class SpreadPolicy {
   std::optional<BurstForecast> unsent_forecast_;
   Nanoseconds forecast_ns_ = 0;  // When to send it.
   Nanoseconds next_size_check_ns_ = 0;
+  // A directory whose share of the long window is too large to rise by the factor of a burst.
+  // Remembering it saves reading a thousand samples in each window.
+  std::string steady_placement_;
+  Nanoseconds steady_until_ns_ = 0;
 };
 
 }  // namespace canopy

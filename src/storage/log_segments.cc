@@ -40,12 +40,14 @@ uint64_t LogSegments::get_file_bytes() const {
 
 void LogSegments::write_frame(DiskFrameBuilder& builder) {
   LogSegment& segment = layout_.used.back();
-  const std::string name = get_name(segment);
+  if (!written_file_ || written_file_->number != segment.number) {
+    written_file_ = {segment.number, get_name(segment),
+                     directory_.get_file_seed(DataFileKind::kSegment, segment.number)};
+  }
   const uint64_t file_offset = layout_.end - segment.start;
-  std::string frame = builder.take_frame(
-      directory_.get_file_seed(DataFileKind::kSegment, segment.number), file_offset, layout_.end);
+  std::string frame = builder.take_frame(written_file_->seed, file_offset, layout_.end);
   const uint64_t frame_size = frame.size();
-  disk_.write_durably(DiskQueue::kLog, name, file_offset, std::move(frame));
+  disk_.write_durably(DiskQueue::kLog, written_file_->name, file_offset, std::move(frame));
   if (segment.file_size == 0) disk_.sync_directory(DiskQueue::kLog);
   segment.file_size = std::max(segment.file_size, file_offset + frame_size);
   layout_.end += frame_size;

@@ -52,6 +52,13 @@ class LogSegments {
   // Renames the file `name` to the next segment number, and makes it a spare once that is durable.
   void publish_spare(const std::string& name, LogSegment segment);
 
+  // What every frame of one segment shares. Computing it for each would take 0.5% of the CPU time.
+  struct SegmentFile {
+    uint64_t number = 0;
+    std::string name;
+    uint64_t seed = 0;
+  };
+
   const StorageDirectory& directory_;
   Disk& disk_;
   LogLayout layout_;
@@ -60,6 +67,7 @@ class LogSegments {
   uint64_t last_number_ = 0;
   size_t pending_spare_count_ = 0;  // Includes `paused_spare_`.
   std::optional<LogSegment> paused_spare_;
+  std::optional<SegmentFile> written_file_;  // Of the last frame.
 };
 
 }  // namespace canopy

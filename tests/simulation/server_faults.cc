@@ -22,7 +22,8 @@ const std::map<std::string, ServerFault>& list_server_faults() {
       {"repeated-pauses", ServerFault::kRepeatedPauses},
       {"slow-cpu", ServerFault::kSlowCpu},
       {"slow-disk", ServerFault::kSlowDisk},
-      {"slow-network", ServerFault::kSlowNetwork}};
+      {"slow-network", ServerFault::kSlowNetwork},
+      {"broken-link", ServerFault::kBrokenLink}};
   return kFaults;
 }
 
@@ -56,6 +57,10 @@ std::function<void()> inject_server_fault(SimulatedCluster& cluster, ServerId se
     case ServerFault::kSlowNetwork:
       host.get_network().set_extra_delay(20 * kMillisecond);
       return [&host] { host.get_network().set_extra_delay(0); };
+    case ServerFault::kBrokenLink:
+      cluster.get_network().block_link(make_server_node((server + 1) % cluster.get_server_count()),
+                                       node);
+      return [&cluster] { cluster.get_network().heal_partitions(); };
   }
   throw SimulationFailure("unknown ServerFault");
 }

@@ -13,6 +13,7 @@ enum class ServerFault : uint8_t {
   kSlowCpu,         // Each cost in CpuSettings is five times as high.
   kSlowDisk,        // Each sync takes 100 ms longer.
   kSlowNetwork,     // Each packet that it sends takes 20 ms longer.
+  kBrokenLink,      // It receives no packet from the next server.
 };
 
 inline constexpr std::array kSlowServerFaults = {ServerFault::kRepeatedPauses,

@@ -115,7 +115,14 @@ std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
       continue;
     }
     send_ns.reset();
-    if (network_.is_stalled(node, kAcknowledgementTimeoutNs)) mark_broken(server);
+    const bool is_stalled = network_.is_stalled(node, kAcknowledgementTimeoutNs);
+    const bool was_stalled = std::exchange(links_[server].was_stalled, is_stalled);
+    if (is_stalled && was_stalled) {
+      mark_broken(server);
+    } else if (is_stalled) {
+      send_ns = now_ns;
+      next_check_ns = std::min(next_check_ns, now_ns + kAcknowledgementTimeoutNs);
+    }
   }
   next_check_ns_ = next_check_ns;
   std::vector<ServerId> servers = std::exchange(rerouted_servers_, {});

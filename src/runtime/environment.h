@@ -67,7 +67,8 @@ class Network {
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
   // Whether a connection of class kClient is still being opened, or holds data although the peer's
   // machine has acknowledged nothing for `duration_ns`. The machine of a paused or overloaded
-  // process still acknowledges. Call it `duration_ns` after a `send`.
+  // process still acknowledges. A send after an idle period also makes it true for one round trip,
+  // so only two such results, `duration_ns` apart, show a broken link.
   virtual bool is_stalled(NodeId /*node*/, Nanoseconds /*duration_ns*/) const { return false; }
   // In a client, the shortest round trip while it connected to `server`; 0 if it is not connected.
   virtual Nanoseconds get_min_round_trip_ns(NodeId /*server*/) const { return 0; }

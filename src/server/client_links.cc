@@ -29,10 +29,14 @@ void ClientLinks::set_relay(NodeId client, ServerId relay) {
   entry.last_use_ns = now_ns;
 }
 
+Nanoseconds ClientLinks::compute_check_deadline_ns() const {
+  return static_cast<Nanoseconds>(
+      round_up(clock_.get_monotonic_ns() + kAcknowledgementTimeoutNs, kCheckIntervalNs));
+}
+
 void ClientLinks::record_direct_reply(const ClientRoute& route) {
   if (checks_.size() == kMaxCheckCount) return;
-  const auto deadline_ns = static_cast<Nanoseconds>(
-      round_up(clock_.get_monotonic_ns() + kAcknowledgementTimeoutNs, kCheckIntervalNs));
+  const Nanoseconds deadline_ns = compute_check_deadline_ns();
   for (auto check = checks_.rbegin(); check != checks_.rend() && check->deadline_ns == deadline_ns;
        ++check) {
     if (check->route.client == route.client) return;
@@ -47,6 +51,10 @@ std::vector<ClientRoute> ClientLinks::take_stalled_routes() {
   for (; get_next_check_ns() <= now_ns; checks_.pop_front()) {
     const ClientRoute& route = checks_.front().route;
     if (find_relay(route.client) || !network_.is_stalled(route.client, kAcknowledgementTimeoutNs)) {
+      continue;
+    }
+    if (!checks_.front().was_stalled) {
+      checks_.push_back({route, compute_check_deadline_ns(), true});
       continue;
     }
     set_relay(route.client, route.entry_server);

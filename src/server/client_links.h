@@ -44,7 +44,10 @@ class ClientLinks {
   struct Check {
     ClientRoute route;
     Nanoseconds deadline_ns = 0;
+    bool was_stalled = false;  // At the previous check.
   };
+
+  Nanoseconds compute_check_deadline_ns() const;
 
   const Clock& clock_;
   const Network& network_;

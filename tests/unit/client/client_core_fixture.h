@@ -100,6 +100,7 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
   Nanoseconds now_ns = kSecond;
   ClusterMap map;
   std::set<uint64_t> connected_servers;
+  std::set<uint64_t> stalled_servers;
   std::vector<uint64_t> opened_servers;
   std::vector<NodeId> subscriptions;
   std::deque<SentRequest> requests;
@@ -117,6 +118,9 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
   void open_connection(NodeId node, TrafficClass) override { opened_servers.push_back(node.index); }
   bool is_connected(NodeId node, TrafficClass) const override {
     return connected_servers.contains(node.index);
+  }
+  bool is_stalled(NodeId node, Nanoseconds) const override {
+    return stalled_servers.contains(node.index);
   }
   size_t get_queued_bytes(NodeId, TrafficClass) const override { return 0; }
   void set_clients_paused(bool) override {}

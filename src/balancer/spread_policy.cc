@@ -24,6 +24,20 @@ constexpr double kImporterFraction = 0.75;
 constexpr uint32_t kForecastJobCount = 8;
 // An active directory is divided into pieces of this many times `small_record_count`.
 constexpr uint64_t kDirectoryPieceFactor = 2;
+// A burst moves more than two such pieces only from the owner of this fraction of its directory.
+constexpr double kMinOwnedFraction = 0.75;
+
+// The fraction of the name hashes of the directory `placement` that the shard owns.
+double compute_owned_fraction(const BalancerContext& context, std::string_view placement) {
+  const KeyRange range = get_prefix_range(placement);
+  uint64_t slot_count = 0;
+  context.host.get_range_map().visit_shard_rows(
+      context.shard, range.begin, range.end, [&](const RangeRowView& row) {
+        slot_count += find_first_slot(placement, row.end) - find_first_slot(placement, row.begin);
+        return true;
+      });
+  return static_cast<double>(slot_count) / kSlotCount;
+}
 
 }  // namespace
 
@@ -73,6 +87,14 @@ void SpreadPolicy::spread_burst(Nanoseconds now_ns) {
   // An importer runs the requests that waited for its handoff all at once.
   if (context_.holds.has_recent_import(range, now_ns)) return;
   if (!check_share_increase(placement, now_ns)) return;
+  // Each owner of a divided directory sees the burst, and they would only exchange their entries.
+  // HeatPolicy measures whether one of them has too large a part.
+  if (context_.count_records(range) >
+          2 * kDirectoryPieceFactor * context_.settings.small_record_count &&
+      compute_owned_fraction(context_, placement) < kMinOwnedFraction) {
+    mark_trace_point("balancer.burst_in_divided_directory");
+    return;
+  }
   std::vector<size_t> depths;  // Of the directories that are written to.
   const auto placements = list_enclosing_placements(placement);
   for (const std::string_view slot : find_samples(slots, range.begin, range.end)) {

@@ -302,5 +302,23 @@ TEST(LoadGossipTest, MessagesPerShardAreBoundedInLargeCluster) {
   EXPECT_LE(idle.turn_count, 3 * 5 * kLargeShardCount);
 }
 
+class DividedDirectoryTest : public HeatPolicyTest {};
+
+TEST_P(DividedDirectoryTest, BurstMovesNothingInADirectoryThatIsSpreadBySize) {
+  settings.max_range_record_count = 4000;
+  start_cluster(6000);
+  for (int index = 0; index < 160'000; ++index)
+    cluster->create_entry(fmt::format("/home0/job/old{}", index));
+  run_for(3000, {});
+  ASSERT_EQ(list_job_owners().size(), kShardCount);
+  Traffic creates = make_flat_burst(2 * kCapacity);
+  creates.kind = TrafficKind::kDistinctWriters;
+  const auto onset = run_for(100, {creates});
+  EXPECT_EQ(onset.moved_record_count, 0);
+  EXPECT_LE(onset.max_latency_ns, 5 * kMillisecond);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DividedDirectoryTest, testing::Range(0, 2));
+
 }  // namespace
 }  // namespace canopy

@@ -47,3 +47,34 @@ Spreading by size stays, and nobody would choose the other, so it has no switch.
 Two limits remain. The smaller directory has the worse tail, with one write of 524 ms; that run had no move, and
 its cause was not found. And the size limit rises to 1/32 of a shard, about a million files at 31 million per server. A
 directory just below it is in the "cursor only" column: fine at 50,000 creates/s, and over a second above one server's capacity.
+
+## The burst split undid the spreading by size
+
+On an idle machine, `flat-populated` had an onset p99.9 of 90 to 124 ms and 123 to 158 moves, against 7 to 17 ms and 18 to 30 moves in 0.1.
+The first guess was that one owner moved the million files at the burst's start. But the directory was already spread by size, and each owner that got
+32 writes in 4 ms took them for a burst of its own. The guard against that allowed a part that overlaps at most two of the new pieces, and
+spreading by size leaves each shard several scattered rows. So the owners exchanged their entries, at the priority of a hot move, for no gain.
+
+Now a shard with over 4,096 entries of the directory splits at a burst only if it owns three quarters of the name hashes. The heat policy, which measures, handles the rest.
+Simulated with 16 servers and the profile `data-center`; one run each, with the onset p99.9 of each burst in ms:
+
+| Workload | Before | Moves | After | Moves |
+| --- | --- | --- | --- | --- |
+| `flat-populated` | 3.5, 3.5, 30 | 13 | 3.5, 3.5, 3.5 | 10 |
+| the same, profile `tunneled` | 49, 48, 47 | 68 | 42, 46, 30 | 12 |
+| `populated-tree` | 30, 51, 74 | 198 | 2.6, 2.4, 2.4 | 17 |
+| `creates`, 350,000/s | 3.8, 4.1 | 202 | 3.7, 3.6 | 189 |
+
+The longest write of `creates` rose from 9 to 20 ms, in a burst with one split by heat. The rule never applies in `task-directories`, `hard-links` and `write-rename`,
+whose figures were identical, also with the profile `tunneled`. On 8 real servers with 300,000 files per directory and 25,000 creates/s, each of six bursts
+had 14 to 28 moves before, 0 or 1 after, and 0 to 21 in 0.1. That machine was overloaded, so its latencies say nothing.
+
+### The other additional moves
+
+`creates@350000` and `full-load` also had more moves than in 0.1, and longer tails, on one saturated machine. The simulator shows the moves, but not the tails.
+
+- In `creates`, 123 of the 202 moves halve a subdirectory that has grown to 4,096 entries. **Omitting that for the pieces of a burst was worse**: the rows then reach the size limit, and the
+  run had 223 moves, twice the forwards, onsets of 10.6 and 5.2 ms and a longest write of 22 ms. It was not kept.
+- In `full-load`, 144 of 161 moves are the three splits of an almost empty directory among 48 importers. The onsets are 2.8 ms and the longest write is 4.3 ms.
+
+The suspected cause of both tails is the [CPU time per operation](cpu-regression.md), which was 15 to 20% higher in those runs. That was not tested.

@@ -115,8 +115,9 @@ std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
       continue;
     }
     send_ns.reset();
-    const bool is_stalled = network_.is_stalled(node, kAcknowledgementTimeoutNs);
-    const bool was_stalled = std::exchange(links_[server].was_stalled, is_stalled);
+    const bool was_stalled = links_[server].was_stalled;
+    const bool is_stalled = network_.is_stalled(node, get_stall_duration_ns(was_stalled));
+    links_[server].was_stalled = is_stalled;
     if (is_stalled && was_stalled) {
       mark_broken(server);
     } else if (is_stalled) {

@@ -8,6 +8,10 @@ namespace canopy {
 
 // For Network::is_stalled. Above the 40 ms by which Linux delays an acknowledgement.
 inline constexpr Nanoseconds kAcknowledgementTimeoutNs = 100 * kMillisecond;
+// A second check requires that nothing was acknowledged since the first one found data waiting.
+constexpr Nanoseconds get_stall_duration_ns(bool was_stalled) {
+  return (was_stalled ? 2 : 1) * kAcknowledgementTimeoutNs;
+}
 // A status reports a link once it has needed a relay for this long.
 inline constexpr Nanoseconds kMinReportedRelayNs = kSecond;
 

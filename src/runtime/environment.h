@@ -68,7 +68,7 @@ class Network {
   // Whether a connection of class kClient is still being opened, or holds data although the peer's
   // machine has acknowledged nothing for `duration_ns`. The machine of a paused or overloaded
   // process still acknowledges. A send after an idle period also makes it true for one round trip,
-  // so only two such results, `duration_ns` apart, show a broken link.
+  // so a caller confirms it `duration_ns` later, with twice that duration.
   virtual bool is_stalled(NodeId /*node*/, Nanoseconds /*duration_ns*/) const { return false; }
   // In a client, the shortest round trip while it connected to `server`; 0 if it is not connected.
   virtual Nanoseconds get_min_round_trip_ns(NodeId /*server*/) const { return 0; }

@@ -19,10 +19,10 @@ constexpr Nanoseconds kCheckIntervalNs = 10 * kMillisecond;
 std::optional<ServerId> ClientLinks::find_relay(NodeId client) const {
   if (relays_.empty()) return std::nullopt;
   const auto entry = relays_.find(client);
-  return entry == relays_.end() ? std::nullopt : std::optional(entry->second.server);
+  return entry == relays_.end() ? std::nullopt : entry->second.server;
 }
 
-void ClientLinks::set_relay(NodeId client, ServerId relay) {
+void ClientLinks::set_relay(NodeId client, std::optional<ServerId> relay) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   Relay& entry = relays_.try_emplace(client, Relay{.first_use_ns = now_ns}).first->second;
   entry.server = relay;
@@ -49,15 +49,16 @@ std::vector<ClientRoute> ClientLinks::take_stalled_routes() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   std::vector<ClientRoute> routes;
   for (; get_next_check_ns() <= now_ns; checks_.pop_front()) {
-    const ClientRoute& route = checks_.front().route;
-    if (find_relay(route.client) || !network_.is_stalled(route.client, kAcknowledgementTimeoutNs)) {
+    const auto [route, deadline_ns, was_stalled] = checks_.front();
+    if (is_unreachable(route.client) ||
+        !network_.is_stalled(route.client, get_stall_duration_ns(was_stalled))) {
       continue;
     }
-    if (!checks_.front().was_stalled) {
+    if (!was_stalled) {
       checks_.push_back({route, compute_check_deadline_ns(), true});
       continue;
     }
-    set_relay(route.client, route.entry_server);
+    set_relay(route.client, std::nullopt);
     routes.push_back(route);
   }
   if (now_ns >= next_expiry_scan_ns_) {

@@ -17,16 +17,19 @@ class ClientLinks {
  public:
   ClientLinks(const Clock& clock, const Network& network) : clock_(clock), network_(network) {}
 
+  bool is_unreachable(NodeId client) const { return !relays_.empty() && relays_.contains(client); }
+  // The server through which the client's last request came, if any.
   std::optional<ServerId> find_relay(NodeId client) const;
-  // Lasts until the client's next direct request, or for a few seconds.
-  void set_relay(NodeId client, ServerId relay);
+  // Lasts until the client's next direct request, or for a few seconds. Without `relay`, each reply
+  // returns through its own entry server: a backup gets no request that would replace a failed one.
+  void set_relay(NodeId client, std::optional<ServerId> relay);
   void record_direct_request(NodeId client) {
     if (!relays_.empty()) relays_.erase(client);
   }
   // The client has sent nothing for this reply to this server, so it cannot notice a broken link.
   void record_direct_reply(const ClientRoute& route);
 
-  // Returns the routes whose replies were not acknowledged. Their entry servers are now relays.
+  // Returns the routes whose replies were not acknowledged. Their clients are now unreachable.
   std::vector<ClientRoute> take_stalled_routes();
   // Monotonic.
   Nanoseconds get_next_check_ns() const {
@@ -37,7 +40,7 @@ class ClientLinks {
 
  private:
   struct Relay {
-    ServerId server = 0;
+    std::optional<ServerId> server;
     Nanoseconds first_use_ns = 0;
     Nanoseconds last_use_ns = 0;
   };

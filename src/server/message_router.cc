@@ -21,6 +21,7 @@ void MessageRouter::send_to_client(const ClientRoute& route, std::string_view me
                                    bool prefers_relay) {
   const std::optional<ServerId> relay = client_links_.find_relay(route.client);
   const bool is_entry_server = route.entry_server == process_.server;
+  prefers_relay = prefers_relay || client_links_.is_unreachable(route.client);
   if (!relay && (is_entry_server || (!prefers_relay && process_.network.is_connected(
                                                            route.client, TrafficClass::kClient)))) {
     process_.network.send(route.client, TrafficClass::kClient, message);

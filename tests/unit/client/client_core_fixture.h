@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "client/client_core.h"
@@ -100,7 +101,7 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
   Nanoseconds now_ns = kSecond;
   ClusterMap map;
   std::set<uint64_t> connected_servers;
-  std::set<uint64_t> stalled_servers;
+  std::map<uint64_t, Nanoseconds> last_acknowledgements_ns;  // Of servers with data waiting.
   std::vector<uint64_t> opened_servers;
   std::vector<NodeId> subscriptions;
   std::deque<SentRequest> requests;
@@ -119,8 +120,9 @@ class ClientCoreTest : public testing::Test, private Clock, private Network {
   bool is_connected(NodeId node, TrafficClass) const override {
     return connected_servers.contains(node.index);
   }
-  bool is_stalled(NodeId node, Nanoseconds) const override {
-    return stalled_servers.contains(node.index);
+  bool is_stalled(NodeId node, Nanoseconds duration_ns) const override {
+    const auto entry = last_acknowledgements_ns.find(node.index);
+    return entry != last_acknowledgements_ns.end() && now_ns - entry->second >= duration_ns;
   }
   size_t get_queued_bytes(NodeId, TrafficClass) const override { return 0; }
   void set_clients_paused(bool) override {}

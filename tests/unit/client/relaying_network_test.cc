@@ -12,8 +12,8 @@ class RelayingNetworkTest : public ClientCoreTest {
   RelayingNetworkTest() {
     warm_cache({kOwner, 1});
     submit_create("/a");
-    stalled_servers.insert(kOwner);
-    advance_time(kAcknowledgementTimeoutNs * 3 / 2);
+    last_acknowledgements_ns[kOwner] = now_ns;
+    advance_time(kAcknowledgementTimeoutNs);
   }
 
   // Returns whether the request went directly to its owner.
@@ -25,8 +25,8 @@ class RelayingNetworkTest : public ClientCoreTest {
 };
 
 // A backup answers reads, so a client may hear nothing from a primary although it keeps sending.
-TEST_F(RelayingNetworkTest, KeepsTheDirectLinkAfterOneStalledCheck) {
-  stalled_servers.clear();
+TEST_F(RelayingNetworkTest, KeepsTheDirectLinkIfTheWaitingDataIsAcknowledged) {
+  last_acknowledgements_ns[kOwner] = now_ns;
   advance_time(kAcknowledgementTimeoutNs);
   EXPECT_TRUE(submit_next_create());
 }

@@ -69,6 +69,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 - [Quotas: measure instead of count](quotas.md)
+- [Undelete: leave the records where they are](trash.md)
 - [Sealed trees: caching in mounts without making writers wait](sealed-trees.md)
 - [Sessions and locks of 20,000 mounts](many-mounts.md)
 

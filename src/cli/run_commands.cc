@@ -102,6 +102,9 @@ void run_server(const ServerConfiguration& configuration) {
   const uint64_t memory_limit_bytes =
       std::min(configuration.memory_limit_bytes, read_available_memory() / 3 * 2);
   ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());
+  // With three replicas and their indexes, the trash takes about a tenth of the memory limit.
+  settings.shard.file_system.trash_limit_bytes =
+      configuration.trash_limit_bytes.value_or(memory_limit_bytes / 32);
   settings.measure_capacity = [&] {
     Capacity capacity = disk_monitor.get_capacity();
     capacity.memory = {measure_heap_bytes(), memory_limit_bytes};

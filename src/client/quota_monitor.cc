@@ -84,7 +84,8 @@ void QuotaMonitor::advance_root(Root& root, size_t max_outstanding_count) {
 void QuotaMonitor::start_scan(Root& root, const Response& status) {
   if (status.error == ESTALE) {
     root.phase = Phase::kReporting;
-    root.pending = start_request(make_mount_request(root.handle, RemoveQuota{}));
+    root.pending =
+        start_request(make_mount_request(root.handle, RemoveQuota{.requires_stale_handle = true}));
     return;
   }
   if (status.error != 0 || (status.attributes.quota_flags & kIsQuotaRoot) == 0)

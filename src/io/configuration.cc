@@ -46,8 +46,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
-             "relay_reads", "read_lease_ms", "sender_threads", "memory_limit_mib", "disk_limit_mib",
-             "metrics_address", "tls"});
+             "relay_reads", "read_lease_ms", "sender_threads", "memory_limit_mib",
+             "trash_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -74,6 +74,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   if (table.has_key("sender_threads")) {
     result.sender_thread_count = table.read_integer("sender_threads", 0, 64);
   }
+  if (table.has_key("trash_limit_mib"))
+    result.trash_limit_bytes = read_limit_bytes(table, "trash_limit_mib");
   result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");
   result.disk_limit_bytes = read_limit_bytes(table, "disk_limit_mib");
   if (table.has_key("metrics_address"))

@@ -66,10 +66,12 @@ struct ShardCounters {
   uint64_t export_count = 0;  // Finished migrations.
   uint64_t exported_record_count = 0;
   uint64_t imported_record_count = 0;
+  uint64_t trash_eviction_count = 0;  // Removed names that the byte limit has erased early.
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardCounters, operation_count, mutation_count, cross_shard_count,
                          forward_count, restart_count, grant_fetch_count, revocation_count,
-                         export_count, exported_record_count, imported_record_count)
+                         export_count, exported_record_count, imported_record_count,
+                         trash_eviction_count)
 
 struct GetShardStatus {};  // Returns ShardStatus.
 

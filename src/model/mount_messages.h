@@ -9,6 +9,7 @@
 #include "model/import_messages.h"
 #include "model/quota_messages.h"
 #include "model/record.h"
+#include "model/trash_messages.h"
 #include "model/tree_seal_messages.h"
 
 namespace canopy {
@@ -177,7 +178,7 @@ struct LockResult {
 };
 CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
 
-// Fails with EBUSY if the inode has a link or a registration.
+// Fails with EBUSY if the inode has a link, a Retention or a registration.
 struct EraseOrphan {};
 
 // Scans a bounded number of separate inodes. A call on get_first_orphan_cursor() or on the previous
@@ -213,7 +214,10 @@ using MountCall = NumberedVariant<
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
     Alternative<35, ImportEntries>, Alternative<40, SetQuota>, Alternative<41, RemoveQuota>,
-    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>>;
+    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
+    Alternative<50, SetTrashPolicy>, Alternative<51, InheritTrashPolicy>,
+    Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
+    Alternative<55, PurgeTrashEntry>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

@@ -38,7 +38,11 @@ CANOPY_EXTENSIBLE_FIELDS(SetQuota, inode_limit, byte_limit)
 
 // On a handle, which may be stale. Returns the attributes and the handle unless it is. Fails with
 // ENODATA for another directory, and with EROFS in a sealed tree.
-struct RemoveQuota {};
+struct RemoveQuota {
+  // Fails with ECANCELED unless the handle is stale. A removed root can return from the trash.
+  bool requires_stale_handle = false;
+};
+CANOPY_EXTENSIBLE_FIELDS(RemoveQuota, requires_stale_handle)
 
 // Stores the result of a scan. Fails with ECANCELED for another UsageMeasurement::version.
 struct ReportUsage {

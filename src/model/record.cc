@@ -10,6 +10,8 @@ namespace {
 constexpr uint8_t kReferenceTag = 0x40;
 constexpr uint8_t kForwardingTag = 0x41;
 constexpr uint8_t kSessionTag = 0x42;
+constexpr uint8_t kTrashEntryTag = 0x43;
+constexpr uint8_t kRemovedInodeTag = 0x44;  // An inode follows.
 
 // Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
 // tags.
@@ -23,7 +25,9 @@ enum InodeField : uint16_t {
   kHasSeal = 128,
   kHasAcls = 256,
   kHasQuotaFlags = 512,
-  kAllInodeFields = 63 | kHasSeal | kHasQuotaFlags | kHasAcls
+  kHasTrashPolicy = 1024,
+  kHasRetention = 2048,
+  kAllInodeFields = 63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention
 };
 
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
@@ -47,10 +51,24 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
   if (inode.is_quota_root()) read_all(inode.quota);
+  if ((fields & kHasTrashPolicy) != 0) read_all(inode.trash_policy);
+  if ((fields & kHasRetention) != 0) read_all(inode.retention.emplace());
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   decoder.require_known_fields();  // The next write of the inode would drop them.
   return record;
+}
+
+Record decode_trash_record(uint32_t tag, Decoder& decoder) {
+  if (tag == kRemovedInodeTag) {
+    const auto fields = decoder.read<uint32_t>();
+    if (!is_inode_tag(fields) || (fields & kHasRetention) == 0)
+      throw DecodeError("a removed inode has the invalid tag " + std::to_string(fields));
+    return RemovedInode{std::get<Inode>(decode_inode(fields, decoder))};
+  }
+  auto entry = decoder.read<TrashEntry>();
+  if (!is_record_key(entry.address.key)) throw DecodeError("a trash entry has an invalid address");
+  return entry;
 }
 
 struct HandleFields {
@@ -103,7 +121,9 @@ std::string encode_record(const Inode& inode) {
       (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
       (attributes.quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
       (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
-      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint);
+      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint) |
+      (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
+      (inode.retention ? kHasRetention : 0);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -116,6 +136,11 @@ std::string encode_record(const Inode& inode) {
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
   if (attributes.quota_flags != 0) append_encoded(value, attributes.quota_flags);
   if (inode.is_quota_root()) append_encoded(value, inode.quota);
+  if (inode.trash_policy.is_enabled()) append_encoded(value, inode.trash_policy);
+  if (inode.retention) {
+    append_encoded(value, *inode.retention);
+    if (attributes.link_count == 0 && !inode.file_state) value.insert(0, 1, kRemovedInodeTag);
+  }
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);
@@ -129,6 +154,13 @@ std::string encode_record(const Forwarding& forwarding) {
 }
 
 std::string encode_record(const SessionRecord& record) { return encode(kSessionTag, record); }
+
+std::string encode_record(const TrashEntry& entry) { return encode(kTrashEntryTag, entry); }
+
+Inode* find_any_inode(Record& record) {
+  auto* removed = std::get_if<RemovedInode>(&record);
+  return removed != nullptr ? &removed->inode : std::get_if<Inode>(&record);
+}
 
 bool is_reference(std::string_view value) { return value.starts_with(kReferenceTag); }
 
@@ -150,6 +182,7 @@ Record decode_record(std::string_view value) {
   if (tag == kReferenceTag) return decoder.read<Reference>();
   if (tag == kForwardingTag) return decoder.read<Forwarding>();
   if (tag == kSessionTag) return decoder.read<SessionRecord>();
+  if (tag == kTrashEntryTag || tag == kRemovedInodeTag) return decode_trash_record(tag, decoder);
   throw DecodeError("unknown record tag " + std::to_string(tag));
 }
 

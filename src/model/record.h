@@ -18,6 +18,7 @@
 #include "canopy/types.h"
 #include "model/file_state.h"
 #include "model/quota.h"
+#include "model/trash.h"
 #include "model/tree_seal.h"
 
 namespace canopy {
@@ -62,12 +63,17 @@ struct Inode {
   TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;
+  TrashPolicy trash_policy;  // Directories only.
+  std::optional<Retention> retention;
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
   bool is_quota_root() const { return (attributes.quota_flags & kIsQuotaRoot) != 0; }
+  bool is_trash_top() const { return trash_policy.tree == attributes.inode_number; }
   bool is_sealed() const { return attributes.sealed_tree != 0; }
   bool has_seal_fields() const { return is_sealed() || seal.contains_tree(); }
   bool is_orphan() const { return file_state && attributes.link_count == 0; }
+  // Whether nothing needs the record any more.
+  bool is_unused() const { return attributes.link_count == 0 && !file_state && !retention; }
   // Derives the last three attributes from `file_state`, which must be set.
   void describe_contents();
 };
@@ -93,9 +99,35 @@ struct SessionRecord {
 };
 CANOPY_FIELDS(SessionRecord, payload)
 
-using Record = std::variant<Inode, Reference, Forwarding, SessionRecord>;
+// A removed name, at an inode key in its slot.
+struct TrashEntry {
+  uint64_t directory = 0;  // The inode number; a later directory may reuse the placement.
+  std::string name;
+  Removal removal;
+  InodeAddress address;
+  // Of the inode at the removal.
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint64_t size = 0;
+  std::string placement;
+};
+CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement)
+
+// How an inode decodes that only its Retention keeps. Unlike an orphan, it has no valid handle.
+struct RemovedInode {
+  Inode inode;
+};
+
+using Record = std::variant<Inode, Reference, Forwarding, SessionRecord, TrashEntry, RemovedInode>;
+
+// The inode of an Inode or a RemovedInode; otherwise null.
+Inode* find_any_inode(Record& record);
 
 std::string encode_record(const Inode& inode);
+std::string encode_record(const TrashEntry& entry);
+inline std::string encode_record(const RemovedInode& removed) {
+  return encode_record(removed.inode);
+}
 std::string encode_record(const Reference& reference);
 std::string encode_record(const Forwarding& forwarding);
 std::string encode_record(const SessionRecord& record);

@@ -7,6 +7,8 @@
 namespace canopy {
 namespace {
 
+constexpr int kMaxSlicesPerTurn = 8;
+
 Status execute_operation(OperationContext& context) {
   switch (context.request.operation) {
     case Operation::kStat:
@@ -55,12 +57,13 @@ Status execute_operation(OperationContext& context) {
 }  // namespace
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
-                     OwnedRecords& records, const GrantIssuer& grant_issuer)
+                     OwnedRecords& records, GrantIssuer& grant_issuer)
     : transport_(transport),
       settings_(settings),
       records_(records),
       grant_issuer_(grant_issuer),
-      inode_sweeper_(transport.context.store, Table::kInode) {
+      inode_sweeper_(transport.context.store, Table::kInode),
+      trash_collector_(transport, records, grant_issuer, settings.trash_limit_bytes) {
   create_missing_root();
 }
 
@@ -95,29 +98,39 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
       execution, PathResolver(request, execution, path_cache_, confinement.get()),
       response,  lock_waiters_};
   RETURN_IF_ERROR(execute_operation(context));
+  if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
   if (confinement) confinement->extend_target_handle(response);
   return {};
 }
 
 Nanoseconds Namespace::expire_state(Nanoseconds now_ns) {
-  return std::min(expire_forwarding_records(now_ns), lock_waiters_.finish_turn(now_ns));
+  return std::min(sweep_inode_table(now_ns), lock_waiters_.finish_turn(now_ns));
 }
 
-Nanoseconds Namespace::expire_forwarding_records(Nanoseconds now_ns) {
+Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
   const Nanoseconds retention_ns = settings_.forwarding_retention_ns;
-  return inode_sweeper_.sweep_table(
-      now_ns, retention_ns / 4, [&](std::string_view key, std::string_view value) {
-        const Record record = decode_record(value);
-        const auto* forwarding = std::get_if<Forwarding>(&record);
-        if (forwarding == nullptr ||
-            forwarding->logical_time_ms + retention_ns / kMillisecond >=
-                transport_.clocks.get_logical_time_ms() ||
-            records_.find_lock_holder(key) || grant_issuer_.has_sharers(key)) {
-          return false;
-        }
-        mark_trace_point("namespace.expired_forwarding");
-        return true;
-      });
+  const auto is_garbage = [&](std::string_view key, std::string_view value) {
+    Record record = decode_record(value);
+    const auto* forwarding = std::get_if<Forwarding>(&record);
+    if (forwarding == nullptr) {
+      trash_collector_.visit_record(key, value.size(), record);
+      return false;
+    }
+    if (forwarding->logical_time_ms + retention_ns / kMillisecond >=
+            transport_.clocks.get_logical_time_ms() ||
+        records_.find_lock_holder(key) || grant_issuer_.has_sharers(key)) {
+      return false;
+    }
+    mark_trace_point("namespace.expired_forwarding");
+    return true;
+  };
+  for (int slice_count = 0; slice_count < kMaxSlicesPerTurn; ++slice_count) {
+    if (trash_collector_.is_slice_due()) inode_sweeper_.cancel_pause();
+    if (!inode_sweeper_.is_slice_due(now_ns)) break;
+    inode_sweeper_.sweep_table(now_ns, retention_ns / 4, is_garbage);
+    trash_collector_.finish_slice(!inode_sweeper_.is_pass_running());
+  }
+  return inode_sweeper_.get_next_slice_ns();
 }
 
 }  // namespace canopy

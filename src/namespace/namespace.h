@@ -4,6 +4,7 @@
 #include "namespace/lock_waiters.h"
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
+#include "namespace/trash_collector.h"
 #include "transaction/execution.h"
 #include "transaction/grant_issuer.h"
 #include "transaction/table_sweeper.h"
@@ -14,19 +15,19 @@ class Namespace {
  public:
   // Creates the root directory in a new cluster.
   Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
-            const GrantIssuer& grant_issuer);
+            GrantIssuer& grant_issuer);
 
   // Writes the root directory of a new cluster, if this shard owns its key and has none.
   void create_missing_root();
   // The OperationFunction for every request.
   Status execute_request(const Request& request, Execution& execution, Response& response);
-  // Drops expired lock waiters, and a bounded number of expired forwarding records. Returns the
-  // time of the next call.
+  // Drops expired lock waiters, and a bounded number of expired forwarding and trash records.
+  // Returns the time of the next call.
   Nanoseconds expire_state(Nanoseconds now_ns);
   const PathCache& get_path_cache() const { return path_cache_; }
 
  private:
-  Nanoseconds expire_forwarding_records(Nanoseconds now_ns);
+  Nanoseconds sweep_inode_table(Nanoseconds now_ns);
 
   ShardTransport& transport_;
   const NamespaceSettings& settings_;
@@ -35,6 +36,7 @@ class Namespace {
   PathCache path_cache_;
   TableSweeper inode_sweeper_;
   LockWaiters lock_waiters_{transport_.context};
+  TrashCollector trash_collector_;
 };
 
 }  // namespace canopy

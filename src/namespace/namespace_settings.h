@@ -9,6 +9,7 @@ struct NamespaceSettings {
   uint32_t root_uid = 0;  // Owner of "/" in a new cluster.
   uint32_t root_gid = 0;
   Nanoseconds forwarding_retention_ns = 120 * kSecond;
+  uint64_t trash_limit_bytes = 1 << 30;  // Of the keys and values in one shard.
 };
 
 }  // namespace canopy

@@ -41,7 +41,8 @@ Status drop_link(Execution& execution, Node& node) {
     node.key = make_inode_key(node.key, node.get_inode_number());
     RETURN_IF_ERROR(execution.read_record(node.key).get_status());
   }
-  if (--node.inode.attributes.link_count == 0 && !node.inode.file_state) {
+  --node.inode.attributes.link_count;
+  if (node.inode.is_unused()) {
     execution.write_record(node.key, {});
   } else {
     update_node(execution, node);

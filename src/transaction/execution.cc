@@ -118,6 +118,43 @@ Result<std::string> Execution::scan_inode_table(
   return end;
 }
 
+Result<std::string> Execution::scan_directory_inodes(
+    const KeyRange& range, size_t limit,
+    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+  if (!transport_.ownership.owns_key(range.begin))
+    return block_execution({Blocker::Kind::kRemoteRecord, range.begin});
+  const StateStore& state = transport_.context.get_state();
+  const std::string_view placement = get_placement(range.begin);
+  std::string end(std::min<std::string_view>(
+      range.end, transport_.ownership.get_map().find_row(range.begin).end));
+  size_t byte_count = 0;
+  for (std::string next = range.begin; next < end;) {
+    const KeyRange part{std::exchange(next, end), end};
+    state.scan_range(Table::kInode, part.begin, part.end,
+                     [&](std::string_view key, std::string_view value) {
+                       if (limit-- == 0 || byte_count >= kMaxScannedBytes) {
+                         end = key;
+                         return false;
+                       }
+                       if (get_placement(key) != placement) {
+                         next = get_prefix_range(key.substr(0, placement.size() + kStepSize)).end;
+                         return false;
+                       }
+                       byte_count += kWorkBytesPerRead + value.size();
+                       visit(key, value);
+                       return true;
+                     });
+  }
+  transport_.context.budget.add_work(byte_count);
+  std::string locked_key;
+  state.scan_range(Table::kLock, range.begin, end, [&](std::string_view key, std::string_view) {
+    if (get_placement(key) == placement && get_record_table(key) == Table::kInode) locked_key = key;
+    return locked_key.empty();
+  });
+  if (!locked_key.empty()) return read_local_record(locked_key).get_status();
+  return end;
+}
+
 bool Execution::is_slot_vacant(std::string_view key) const {
   const KeyRange slot = get_prefix_range(round_down_to_boundary(key));
   bool is_vacant = transport_.ownership.owns_range(slot);

@@ -76,6 +76,11 @@ class Execution {
   Result<std::string> scan_inode_table(
       std::string_view begin, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+  // The same for the keys in `range` that have the placement of `range.begin`, so without those of
+  // subdirectories. Waits for their locks, because a lock may stand for an acknowledged write.
+  Result<std::string> scan_directory_inodes(
+      const KeyRange& range, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
   // Counts a step that reads no record against the client's limit on long path walks.
   void count_read() { ++read_count_; }
   // Whether the slot of `key` is local and holds no record and no lock.

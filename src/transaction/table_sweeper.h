@@ -32,6 +32,12 @@ class TableSweeper {
     return next_slice_ns_;
   }
 
+  // Makes the next slice due.
+  void cancel_pause() { next_slice_ns_ = 0; }
+  bool is_slice_due(Nanoseconds now_ns) const { return now_ns >= next_slice_ns_; }
+  bool is_pass_running() const { return !cursor_.empty(); }
+  Nanoseconds get_next_slice_ns() const { return next_slice_ns_; }
+
  private:
   static constexpr size_t kSliceRecordCount = 512;
   static constexpr size_t kSliceBytes = 256 << 10;

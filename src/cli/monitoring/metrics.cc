@@ -110,6 +110,8 @@ void add_shard_counters(MetricSet& metrics, const ShardCounters& counters) {
                       "Transactions that released their locks to start again.");
   metrics.add_counter("canopy_grant_fetches_total", counters.grant_fetch_count, "Grants fetched.");
   metrics.add_counter("canopy_revocations_total", counters.revocation_count, "Grants revoked.");
+  metrics.add_counter("canopy_trash_evictions_total", counters.trash_eviction_count,
+                      "Removed names erased before their expiry, because the trash was full.");
   metrics.add_counter("canopy_moves_total", counters.export_count, "Exports finished.");
   metrics.add_counter("canopy_exported_records_total", counters.exported_record_count,
                       "Records moved to other shards.");

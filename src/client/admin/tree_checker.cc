@@ -57,6 +57,22 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record)
         {std::string(key), reference->address.inode_number, reference->file_type});
   } else if (is_entry) {
     throw DecodeError("an entry holds a forwarding record");
+  } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
+    inodes_.push_back({removed->inode.attributes.inode_number, directory_index});
+    add_removed_inode(key, removed->inode);
+  } else if (const auto* entry = std::get_if<TrashEntry>(&record);
+             entry != nullptr && parts.hash != hash_name(entry->name)) {
+    add_problem(ProblemKind::kMisplacedRecord, key,
+                "the key does not hold the removed name's hash");
+  }
+}
+
+void TreeChecker::add_removed_inode(std::string_view key, const Inode& inode) {
+  const Attributes& attributes = inode.attributes;
+  if (inode.is_directory()) trash_.add_removed_directory(inode);
+  if (key != make_inode_key(key, attributes.inode_number)) {
+    add_problem(ProblemKind::kMisplacedRecord, key,
+                fmt::format("the key does not hold the inode number {}", attributes.inode_number));
   }
 }
 
@@ -72,7 +88,10 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
     add_problem(ProblemKind::kInvalidAcl, key, "an ACL is invalid, or does not match acl_summary");
   std::optional<uint32_t> directory_index;
   if (inode.is_directory()) directory_index = directories_.add_directory(key, inode);
-  if (directory_index) seals_.add_directory(*directory_index, inode);
+  if (directory_index) {
+    seals_.add_directory(*directory_index, inode);
+    trash_.add_directory(*directory_index, inode);
+  }
   const uint64_t inherited_mark = inode.seal.is_top() ? 0 : attributes.sealed_tree;
   if (is_inline) {
     seals_.add_entry(key, inherited_mark, /*is_hard_link=*/false);
@@ -149,6 +168,7 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
     add_problem(ProblemKind::kUnregisteredQuota, key, "the quota registry omits this quota root");
   directories_.check_structure();
   seals_.check_trees();
+  warnings_ = trash_.check_directories();
   check_duplicates();
   for (auto& [key, problem] : record_problems_) {
     const bool is_entry = is_record_key(key) && get_record_table(key) == Table::kEntry;

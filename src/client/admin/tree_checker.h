@@ -11,6 +11,7 @@
 #include "client/admin/directory_graph.h"
 #include "client/admin/fsck_problem.h"
 #include "client/admin/quota_checker.h"
+#include "client/admin/trash_checker.h"
 #include "client/admin/tree_seal_checker.h"
 #include "model/table.h"
 
@@ -36,6 +37,8 @@ class TreeChecker {
   void add_record(Table table, std::string_view key, std::string_view value);
   // Call once, after the last record.
   std::vector<FsckProblem> find_problems();
+  // Follows find_problems.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
   const TreeCounts& get_counts() const { return counts_; }
   // One path of the inode at `key`. Follows find_problems.
   std::string format_inode_path(const std::string& key);
@@ -64,6 +67,7 @@ class TreeChecker {
 
   void add_decoded_record(std::string_view key, const Record& record);
   void add_inode(std::string_view key, const Inode& inode);
+  void add_removed_inode(std::string_view key, const Inode& inode);
   void check_links(const std::string& inode_key, const LinkTarget& target);
   void check_duplicates();
   // `find_problems` prefixes the description with the record's path.
@@ -74,6 +78,8 @@ class TreeChecker {
   DirectoryGraph directories_{problems_};
   TreeSealChecker seals_{directories_};
   QuotaChecker quotas_;
+  TrashChecker trash_{directories_};
+  std::vector<std::string> warnings_;
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
   TreeCounts counts_;

@@ -30,6 +30,7 @@ class TreeRepairPlanner {
     erase_older_copies();
     resolve_references();
     create_missing_directories();
+    erase_removed_directories_in_use();
     for (auto& [key, node] : nodes_) repair_links(node);
     register_quota_roots();
     break_cycles();
@@ -53,8 +54,8 @@ class TreeRepairPlanner {
   void find_duplicate_numbers(absl::FunctionRef<void(NamespaceVisitor)> scan) {
     std::vector<uint64_t> numbers;
     scan([&](Table table, std::string_view key, std::string_view value) {
-      const std::optional<Record> record = try_decode_record(table, key, value);
-      if (const auto* inode = record ? std::get_if<Inode>(&*record) : nullptr) {
+      std::optional<Record> record = try_decode_record(table, key, value);
+      if (const Inode* inode = record ? find_any_inode(*record) : nullptr) {
         numbers.push_back(inode->attributes.inode_number);
         time_ns_ = std::max(time_ns_, inode->attributes.ctime_ns);
       }
@@ -83,6 +84,8 @@ class TreeRepairPlanner {
     } else if (std::holds_alternative<SessionRecord>(record)) {
       // The session table may be lost, and then issues the ids of the holders again.
       if (is_holder_key(key)) repair_.writes[std::string(key)].clear();
+    } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
+      add_removed_inode(std::string(key), removed->inode);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
       has_seals_ |= inode->has_seal_fields();
       const auto copies = duplicates_.find(inode->attributes.inode_number);
@@ -102,6 +105,27 @@ class TreeRepairPlanner {
     }
     if (registry.size() > quotas_.get_registry().size())
       repair_.writes[make_quota_registry_key()] = encode_payload_record(registry);
+  }
+
+  void add_removed_inode(const std::string& key, const Inode& inode) {
+    const uint64_t number = inode.attributes.inode_number;
+    if (duplicates_.contains(number)) {
+      report_problem(ProblemKind::kDuplicateInode,
+                     fmt::format("inode {}: removed a copy from the trash", number));
+      erase_record(key);
+    } else if (inode.is_directory()) {
+      removed_directories_[key] = inode.placement;
+    }
+  }
+
+  void erase_removed_directories_in_use() {
+    for (const auto& [key, placement] : removed_directories_) {
+      if (!directories_.contains(placement) || nodes_.contains(key)) continue;
+      report_problem(ProblemKind::kWrongPlacement,
+                     fmt::format("directory inode {}: removed its predecessor from the trash",
+                                 directories_[placement]->get_number()));
+      erase_record(key);
+    }
   }
 
   Node& add_node(const std::string& key, Inode inode) {
@@ -134,7 +158,7 @@ class TreeRepairPlanner {
         return std::tie(nodes_[left].inode.attributes.ctime_ns, left) <
                std::tie(nodes_[right].inode.attributes.ctime_ns, right);
       });
-      keys.pop_back();
+      if (!keys.empty()) keys.pop_back();
       for (const std::string& key : keys) {
         report_problem(
             ProblemKind::kDuplicateInode,
@@ -314,9 +338,10 @@ class TreeRepairPlanner {
   bool has_seals_ = false;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.
   std::map<std::string, Node> nodes_;  // By key: directories, separate inodes and duplicates.
-  std::map<std::string, Node*> directories_;      // By placement.
-  std::map<std::string, uint64_t> entry_counts_;  // By placement.
-  std::map<std::string, Reference> references_;   // By entry key.
+  std::map<std::string, Node*> directories_;                // By placement.
+  std::map<std::string, uint64_t> entry_counts_;            // By placement.
+  std::map<std::string, Reference> references_;             // By entry key.
+  std::map<std::string, std::string> removed_directories_;  // Placements by key.
   std::set<std::string> used_root_names_;
   const Node* lost_and_found_ = nullptr;
   uint64_t last_number_ = 0;

@@ -95,8 +95,12 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
 
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
-  request.add_checked_node(request.nodes.find_named_node({request.node, name}));
-  return send_status(request, request.execute_at(directory, {kOperation, {{}, name}}).get_status());
+  const KernelNodeId node = request.nodes.find_named_node({request.node, name});
+  request.add_checked_node(node);
+  RETURN_IF_ERROR(request.execute_at(directory, {kOperation, {{}, name}}).get_status());
+  // The kernel marks the node as dead, but the directory may return from the trash.
+  if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
+  return send_status(request, {});
 }
 
 Status handle_rename(KernelRequest& request, uint64_t directory, const char* name,

@@ -70,6 +70,7 @@ Status add_named_inode(OperationContext& context, uint32_t mode) {
 
 void initialize_directory(Execution& execution, const Node& directory, Node& node) {
   inherit_quota_flag(node.inode, directory.inode);
+  node.inode.trash_policy = directory.inode.trash_policy;
   node.inode.placement = choose_placement(execution, node);
   node.inode.parent = directory.get_address();
   node.inode.mtime_set_ns = execution.get_time_ns();

@@ -25,6 +25,12 @@ Status execute_call(OperationContext& context, const SetTreeSealState& call);
 Status execute_call(OperationContext& context, const UpdateSealMark& call);
 Status execute_call(OperationContext& context, const HoldSealedTree& call);
 Status execute_call(OperationContext& context, const ReleaseSealedTree& call);
+Status execute_call(OperationContext& context, const SetTrashPolicy& call);
+Status execute_call(OperationContext& context, const InheritTrashPolicy& call);
+Status execute_call(OperationContext& context, const GetTrashPolicy& call);
+Status execute_call(OperationContext& context, const ListTrash& call);
+Status execute_call(OperationContext& context, const RestoreTrashEntry& call);
+Status execute_call(OperationContext& context, const PurgeTrashEntry& call);
 
 // Decodes Request::value. Fails with EINVAL or kUnsupportedRequest.
 template <typename T>

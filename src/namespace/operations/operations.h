@@ -16,6 +16,7 @@ struct OperationContext {
   PathResolver resolver;
   Response& response;
   LockWaiters& lock_waiters;
+  uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
   // Call before writing `inode` with a new name, so that a confined key's handles follow it.

@@ -19,7 +19,7 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
     if (inode == nullptr || !inode->file_state) return;
     InodeAddress address{inode->attributes.inode_number, std::string(key)};
     FileState& state = *inode->file_state;
-    if (inode->is_orphan()) {
+    if (inode->is_orphan() && !inode->retention) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
       page.orphans.push_back({std::move(address), std::move(state.registrations)});
     } else if (!state.writers.empty()) {
@@ -35,7 +35,9 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
 
 Status execute_call(OperationContext& context, const EraseOrphan& /*call*/) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!node.inode.is_orphan() || !node.inode.file_state->registrations.empty()) return {EBUSY};
+  if (!node.inode.is_orphan() || node.inode.retention ||
+      !node.inode.file_state->registrations.empty())
+    return {EBUSY};
   mark_trace_point("session.erased_orphan");
   context.execution.write_record(node.key, {});
   describe_node(node, context.response);

@@ -104,6 +104,24 @@ Status check_enclosing_quotas(Execution& execution, const Node& directory, const
   return {EDQUOT};
 }
 
+Status register_quota_root(Execution& execution, Node& root) {
+  const std::string measurement_key = make_measurement_key(root.get_inode_number());
+  ASSIGN_OR_RETURN(registry,
+                   read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));
+  ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(execution, measurement_key));
+  const bool is_registered = erase_root(registry, root.get_inode_number());
+  registry.push_back(root.get_address());
+  std::string registry_value = encode_payload_record(registry);
+  if (!is_registered && registry_value.size() > kMaxQuotaRegistryBytes) return {ENOSPC};
+
+  root.inode.quota.apply_usage(measurement.usage);
+  root.inode.attributes.quota_flags |= kIsQuotaRoot;
+  measurement.version = execution.allocate_inode_number();
+  execution.write_record(make_quota_registry_key(), std::move(registry_value));
+  write_mount_record(execution, measurement_key, measurement);
+  return {};
+}
+
 Status execute_quota_query(OperationContext& context) {
   ASSIGN_OR_RETURN(query, decode_argument<QuotaQuery>(context));
   ASSIGN_OR_RETURN(directory, resolve_directory(context));
@@ -117,29 +135,16 @@ Status execute_call(OperationContext& context, const SetQuota& call) {
   RETURN_IF_ERROR(require_root(context));
   ASSIGN_OR_RETURN(root, resolve_directory(context));
   RETURN_IF_ERROR(check_unsealed(root.inode));
-  const std::string measurement_key = make_measurement_key(root.get_inode_number());
-  ASSIGN_OR_RETURN(registry,
-                   read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));
-  ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(execution, measurement_key));
-  const bool is_registered = erase_root(registry, root.get_inode_number());
-  registry.push_back(root.get_address());
-  std::string registry_value = encode_payload_record(registry);
-  if (!is_registered && registry_value.size() > kMaxQuotaRegistryBytes) return {ENOSPC};
-
   Quota& quota = root.inode.quota;
   quota.inode_limit = call.inode_limit.value_or(quota.inode_limit);
   quota.byte_limit = call.byte_limit.value_or(quota.byte_limit);
-  quota.apply_usage(measurement.usage);
-  root.inode.attributes.quota_flags |= kIsQuotaRoot;
-  measurement.version = execution.allocate_inode_number();
+  RETURN_IF_ERROR(register_quota_root(execution, root));
   update_node(execution, root);
-  execution.write_record(make_quota_registry_key(), std::move(registry_value));
-  write_mount_record(execution, measurement_key, measurement);
   describe_node(root, context.response);
   return {};
 }
 
-Status execute_call(OperationContext& context, const RemoveQuota& /*call*/) {
+Status execute_call(OperationContext& context, const RemoveQuota& call) {
   Execution& execution = context.execution;
   RETURN_IF_ERROR(require_root(context));
   const std::optional<InodeAddress> address = decode_handle(context.request.location.base);
@@ -148,6 +153,7 @@ Status execute_call(OperationContext& context, const RemoveQuota& /*call*/) {
   const bool is_stale = root.get_status().error == ESTALE;
   if (!is_stale) {
     RETURN_IF_ERROR(root.get_status());
+    if (call.requires_stale_handle) return {ECANCELED};
     if (!root.get_value().inode.is_quota_root()) return {ENODATA};
     RETURN_IF_ERROR(check_unsealed(root.get_value().inode));
   }

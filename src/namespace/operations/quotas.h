@@ -12,6 +12,10 @@ Status execute_call(OperationContext& context, const ReportUsage& call);
 Status execute_call(OperationContext& context, const InheritQuotaFlag& call);
 Status execute_quota_query(OperationContext& context);  // kStat with kWithUsage.
 
+// Makes `root` a quota root with the limits in its inode, which the caller must then write. Fails
+// with ENOSPC if the registry is full.
+Status register_quota_root(Execution& execution, Node& root);
+
 Status check_enclosing_quotas(Execution& execution, const Node& directory, const Node* source);
 
 // Whether `directory` may get another name. Fails with EDQUOT. A rename passes its `source`

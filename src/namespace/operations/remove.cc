@@ -1,5 +1,6 @@
 // unlink and rmdir.
 #include "namespace/operations/operations.h"
+#include "namespace/operations/trash.h"
 
 namespace canopy {
 namespace {
@@ -18,6 +19,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
     return {node.inode.is_directory() ? EISDIR : ENOTDIR};
   RETURN_IF_ERROR(
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
+  RETURN_IF_ERROR(apply_trash_policy(context, *parent.directory, entry, node));
   if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
   RETURN_IF_ERROR(drop_link(execution, node));
   write_entry(execution, *parent.directory, entry.key, {});

@@ -1,5 +1,6 @@
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
+#include "namespace/operations/trash.h"
 
 namespace canopy {
 namespace {
@@ -94,10 +95,15 @@ Status exchange_nodes(Execution& execution, const Side& source, const Side& dest
   return {};
 }
 
-Status replace_destination(Execution& execution, Side& source, Side& destination) {
-  if (destination.is_directory())
-    RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
-  if (destination.node) RETURN_IF_ERROR(drop_link(execution, *destination.node));
+Status replace_destination(OperationContext& context, Side& source, Side& destination) {
+  Execution& execution = context.execution;
+  if (destination.node) {
+    RETURN_IF_ERROR(apply_trash_policy(context, destination.get_directory(), destination.entry,
+                                       *destination.node));
+    if (destination.is_directory())
+      RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
+    RETURN_IF_ERROR(drop_link(execution, *destination.node));
+  }
   if (source.is_directory()) execution.report_renamed_directory(source.node->inode.placement);
   move_node(execution, std::move(*source.node), destination);
   write_entry(execution, source.get_directory(), source.entry.key, {});
@@ -150,8 +156,11 @@ Status execute_rename(OperationContext& context) {
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
   RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
-  if (is_exchange)
+  RETURN_IF_ERROR(check_trash_boundary(source.node->inode, destination.get_directory().inode));
+  if (is_exchange) {
     RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
+    RETURN_IF_ERROR(check_trash_boundary(destination.node->inode, source.get_directory().inode));
+  }
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||
        (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {
@@ -160,7 +169,7 @@ Status execute_rename(OperationContext& context) {
 
   RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
   context.update_entry_hint(source.node->inode, destination.get_directory(), destination.entry.key);
-  if (!is_exchange) return replace_destination(execution, source, destination);
+  if (!is_exchange) return replace_destination(context, source, destination);
   context.update_entry_hint(destination.node->inode, source.get_directory(), source.entry.key);
   return exchange_nodes(execution, source, destination);
 }

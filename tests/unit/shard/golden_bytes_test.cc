@@ -181,6 +181,7 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                        .export_count = 8,
                                                        .exported_record_count = 9,
                                                        .imported_record_count = 10});
+  expect_bytes("0b0000000000000000000001", ShardCounters{.trash_eviction_count = 1});
   expect_bytes("0400000203", MoveRange{.range = {}, .importer = 2, .move_id = 3});
   expect_bytes("020000", CancelMoves{.range = {}});
   expect_bytes("03016102", SpreadDirectory{.placement = "a", .depth = 2});
@@ -790,6 +791,7 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("03010203", Usage{.inode_count = 1, .directory_count = 2, .byte_count = 3});
   expect_bytes("0401020100", Quota{1, 2, true, false});
   expect_bytes("06030000000002", UsageMeasurement{.version = 2});
+  expect_bytes("0101", RemoveQuota{.requires_stale_handle = true});
   expect_bytes("03010500", SetQuota{.inode_limit = 5});
   expect_bytes("050103000000", ReportUsage{.expected_version = 1});
   expect_bytes("0e012f040102000006030000000000", QuotaStatus{.path = "/", .quota = {1, 2}});
@@ -802,6 +804,36 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
             .quota = {1, 2}});
   expect_bytes("01808020", std::vector{kWithUsage});
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
+}
+
+TEST(GoldenBytesTest, Trash) {
+  const auto policy = TrashPolicy{.tree = 1, .retention_seconds = 2};
+  const auto removal = Removal{.time_ns = 3, .uid = 4, .policy = policy};
+  const auto retention = Retention{.removal = removal, .entry_count = 5, .first_time_ns = 6};
+  const InodeAddress address{7, get_root_inode_key()};
+  const auto entry = TrashEntry{8, "a", removal, address, 9, 10, 11, "b"};
+  const auto listed = ListedTrashEntry{"a", entry};
+  expect_record_bytes("43220801610503040201020712000000000000000000010000000000000001090a0b0162",
+                      entry);
+  Inode inode{.attributes = {1, S_IFDIR, 1}, .trash_policy = policy};
+  expect_record_bytes("800801808001010000000002010200000000", inode);
+  inode.attributes.link_count = 0;
+  inode.retention = retention;
+  expect_record_bytes("44801801808001000000000002010208050304020102050600000000",
+                      RemovedInode{inode});
+  expect_bytes("0101", SetTrashPolicy{.retention_seconds = 1});
+  expect_bytes("1607120000000000000000000100000000000000010161",
+               ListTrash{.directory = address, .name = "a"});
+  expect_bytes(
+      "2901250161220801610503040201020712000000000000000000010000000000000001090a0b01620162",
+      TrashPage{.entries = {listed}, .next_cursor = "b"});
+  expect_bytes("1607120000000000000000000100000000000000010161",
+               RestoreTrashEntry{.directory = address, .key = "a"});
+  expect_bytes("1607120000000000000000000100000000000000010161",
+               PurgeTrashEntry{.directory = address, .key = "a"});
+  expect_bytes("06323334353637",
+               list_numbers<MountCall, SetTrashPolicy, InheritTrashPolicy, GetTrashPolicy,
+                            ListTrash, RestoreTrashEntry, PurgeTrashEntry>());
 }
 
 TEST(GoldenBytesTest, SealedTrees) {

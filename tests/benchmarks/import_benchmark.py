@@ -14,17 +14,19 @@ from pathlib import Path
 TOP_DIRECTORY_COUNT = 100
 
 
-def create_top_directory(path: Path, arguments: argparse.Namespace) -> int:
-    """Returns the number of entries created."""
-    leaf_count: int = arguments.entries // TOP_DIRECTORY_COUNT // arguments.directory_size
+def count_leaves(arguments: argparse.Namespace) -> int:
+    """Returns the number of directories in each top directory."""
+    return int(arguments.entries // TOP_DIRECTORY_COUNT // arguments.directory_size)
+
+
+def create_top_directory(path: Path, arguments: argparse.Namespace) -> None:
     contents = b"x" * arguments.file_size
-    for leaf_index in range(leaf_count):
+    for leaf_index in range(count_leaves(arguments)):
         leaf = path / f"sample-{leaf_index:06}"
         leaf.mkdir(parents=True)
         for file_index in range(arguments.directory_size - 1):
             with open(f"{leaf}/reads-{file_index:06}.bam", "wb", buffering=0) as file:
                 file.write(contents)
-    return int(1 + leaf_count * arguments.directory_size)
 
 
 def run_timed_command(command: list[str], input_text: str = "") -> tuple[str, str]:
@@ -72,16 +74,22 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=8)
     parser.add_argument("--threads", type=int, default=16, help="also the processes of find")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--keep", type=Path, metavar="DIRECTORY",
+                        help="keep the source there, or reuse that of a run with the same sizes")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, multiprocessing.Pool(16) as pool:
-        source = Path(directory) / "source"
+        source = (arguments.keep or Path(directory)).resolve() / "source"
         paths = [source / f"project-{index}" for index in range(TOP_DIRECTORY_COUNT)]
-        entry_count = sum(pool.starmap(create_top_directory, [(path, arguments) for path in paths]))
-        os.sync()
+        if not source.exists():
+            pool.starmap(create_top_directory, [(path, arguments) for path in paths])
+            os.sync()
+        entry_count = TOP_DIRECTORY_COUNT * (1 + count_leaves(arguments) * arguments.directory_size)
+        time_find(source, arguments.threads)  # Fills the kernel's caches.
         for _ in range(arguments.runs):
             print(f"{entry_count} entries: find {time_find(source, arguments.threads)}, "
                   f"import {time_import(source, entry_count, arguments)}", flush=True)
-        pool.map(shutil.rmtree, paths)
+        if not arguments.keep:
+            pool.map(shutil.rmtree, paths)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,40 @@
+# Undelete: leave the records where they are
+
+## Problem
+
+In a trial as a new site, the contents of a file were gone about 20 s after its unlink, so not even a backup could bring it back. A trash must not slow a
+burst, must survive moves and failovers, and must not let a job that churns fill the servers' memory.
+
+## Where a removed file goes
+
+Only the last option was built, so the others have no measurements.
+
+| Option | Why not, or why |
+| --- | --- |
+| Rename it into a `.trash` directory | Every unlink becomes a transaction with the owner of that directory, and a tree must be rebuilt from paths. `rmdir`, quotas and listings would all see it. |
+| Only delay the deletion of objects | Enough for backups, but a user would need a restore of the whole cluster to get one file. |
+| A log of removals per shard | It would not follow a move, and backup, fsck and salvage would each need a new table. |
+| **An entry in the name's slot, and a retention in the inode** | The unlink of an inline file stays on one shard. Both are records of the inode table, so moves, failovers and backups need no code. |
+
+The price is that no index leads to the trash: `list` visits each directory below its path. The entry and the inode of a hard link can be on different shards,
+so each expires by itself, and a restore checks the inode. The unlink of such a name takes one more hop, because the key of its entry is read after the inode.
+
+## How a removal learns the policy
+
+A request by handle resolves no ancestors. Quotas [walk up](quotas.md) while a flag is set, and a scan repairs the flags below a renamed directory. A trash has
+no such scan, and a late repair would lose files. So each directory holds a copy of the policy, and a rename that would have to change a subtree fails with EXDEV.
+`enable` sets a directory before it lists it, after which no directory with another policy can enter it.
+
+## Bounded memory
+
+The sweep of forwarding records already visits the inode table. Each pass samples the trash, and the next one evicts the excess; removals pay for further slices,
+so the sweep outruns any job. Evicting the oldest removals of the whole shard would let one job erase everybody's trash in seconds, so the limit is shared
+max-min among the pairs of a tree and a user. Refusing the unlink instead would leave a full cluster no way to free memory. No state of this is stored.
+
+## Found in review and by the tests
+
+- The kernel marks a directory's inode as dead at `rmdir`. The mount would have given that node to the restored directory while a descriptor kept it, so it now supersedes the node.
+- The quota monitor unregisters a removed quota root. A restore now registers it again, and the monitor's request fails if it arrives after the restore.
+- Expiry first used the hybrid clock, which an idle shard had to advance and log for it. It uses the median wall clock.
+- Writing the entry after the emptiness check of `rmdir` looked cleaner, and never ended for a directory that spans shards: no read may follow a probe.
+- A sweep during the restore of a backup was a suspect. It erases only what has expired or exceeds the limit, and the restore compares no counts.

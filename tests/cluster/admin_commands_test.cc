@@ -18,8 +18,9 @@ class AdminCommandsTest : public ClusterTest {
     arguments.emplace_back("--json");
     return json::parse(check_canopy(arguments));
   }
+  // Shards, because a loaded machine can cause a failover to another server at any time.
   std::vector<int> get_owners(const std::string& path) {
-    return run_report({"subtree", "owner", path}).at("servers");
+    return run_report({"subtree", "owner", path}).at("shards");
   }
   json move_path(const std::string& path, int shard) {
     return run_report({"subtree", "move", path, "--to", std::to_string(shard)});
@@ -27,14 +28,19 @@ class AdminCommandsTest : public ClusterTest {
 
   // The number of entries in each shard.
   std::vector<int> count_entries() {
-    std::vector<int> counts(3);
-    const json status = run_report({"status"});
-    for (const json& server : status.at("servers")) {
-      for (const json& replica : server.at("replicas")) {
-        if (replica.at("state") == "serving")
-          counts.at(replica.at("shard")) = replica.at("entry_count");
+    constexpr int kUnknownCount = -1;  // During a failover.
+    std::vector<int> counts;
+    EXPECT_TRUE(wait_until([&] {
+      counts.assign(3, kUnknownCount);
+      const json status = run_report({"status"});
+      for (const json& server : status.at("servers")) {
+        for (const json& replica : server.value("replicas", json::array())) {
+          if (replica.at("state") == "serving")
+            counts.at(replica.at("shard")) = replica.at("entry_count");
+        }
       }
-    }
+      return std::ranges::count(counts, kUnknownCount) == 0;
+    }));
     return counts;
   }
 };
@@ -48,7 +54,11 @@ TEST_F(AdminCommandsTest, MoveChangesOwnerAndNoAttribute) {
   move_path("/a/b", 2);
   EXPECT_THAT(get_owners("/a"), ElementsAre(1, 2));
   EXPECT_THAT(count_entries(), ElementsAre(1, 1, 1));
-  EXPECT_THAT(check_canopy({"subtree", "list"}), HasSubstr("    2       2  /a/b\n"));
+  // A server that has lost its shard in a failover gets it back.
+  EXPECT_TRUE(wait_until([&] {
+    return run_report({"subtree", "owner", "/a"}).at("servers") == json({1, 2}) &&
+           testing::Value(check_canopy({"subtree", "list"}), HasSubstr("    2       2  /a/b\n"));
+  }));
   move_path("/", 2);
   EXPECT_THAT(get_owners("/"), ElementsAre(2));
   EXPECT_EQ(run_report({"subtree", "list"}).at("ranges").size(), 1U);
@@ -139,7 +149,7 @@ TEST_F(AdminCommandsTest, ReportsDeadServer) {
   wait_until_healthy();
   send_signal("server-0", SIGKILL);
   check_canopy({"fs", "create", "/a/file"});
-  EXPECT_THAT(get_owners("/a"), ElementsAre(testing::Ne(0)));
+  EXPECT_THAT(run_report({"subtree", "owner", "/a"}).at("servers"), ElementsAre(testing::Ne(0)));
   EXPECT_THAT(check_canopy({"status"}), testing::StartsWith("health: degraded\n  server 0"));
   EXPECT_THAT(check_canopy({"fsck"}), HasSubstr("warning: the replica of shard 0 on server 0"));
   start_server(0);

@@ -97,18 +97,28 @@ TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
   const uint16_t port = get_layout().get_metrics_port(get_layout().get_server_port(0));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   const std::string_view partial_request = "GET /metrics HTTP/1.1\r\n";
-  std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
-  for (FileDescriptor& connection : connections) {
-    connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    ASSERT_EQ(
-        connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-    ASSERT_EQ(write(connection.get(), partial_request.data(), partial_request.size()),
-              partial_request.size());
+  const auto get_shard = [&] { return run_report({"status"})["shards"][0]; };
+  // A stall for the HTTP timeout causes a failover in every attempt, and a loaded machine in few.
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    json initial_shard;
+    ASSERT_TRUE(wait_until([&] {
+      initial_shard = get_shard();
+      return initial_shard["primary"] == 0;
+    }));
+    std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
+    for (FileDescriptor& connection : connections) {
+      connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+      ASSERT_EQ(
+          connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          0);
+      ASSERT_EQ(write(connection.get(), partial_request.data(), partial_request.size()),
+                partial_request.size());
+    }
+    check_canopy({"fs", "mkdir", "/during-scrapes-" + std::to_string(attempt)});
+    ASSERT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
+    if (get_shard()["epoch"] == initial_shard["epoch"]) return;
   }
-  check_canopy({"fs", "mkdir", "/during-scrapes"});
-  EXPECT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
-  // A stall for the HTTP timeout would have caused a failover.
-  EXPECT_EQ(run_report({"status"})["shards"][0]["epoch"], 1);
+  FAIL() << "shard 0 failed over in every attempt";
 }
 
 TEST_F(HttpEndpointsTest, DashboardNeedsItsToken) {

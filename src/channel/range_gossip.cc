@@ -11,6 +11,7 @@ constexpr Nanoseconds kMinBroadcastIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kBroadcastIntervalPerShardNs = 150 * kMicrosecond;
 constexpr Nanoseconds kRepairIntervalNs = 500 * kMillisecond;
 constexpr size_t kRepairRowCount = 256;
+constexpr size_t kRepairKeyBytes = 16 << 10;  // A repair page is sent even on a congested link.
 constexpr size_t kMaxPendingBroadcastCount = 256;
 
 }  // namespace
@@ -38,9 +39,14 @@ void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
 }
 
 void RangeGossip::handle_ack(ShardId sender, const RangeHintsAck& ack) {
-  const auto neighbor = neighbors_.find(sender);
-  if (neighbor == neighbors_.end() || ack.epoch != context_.epoch) return;
-  neighbor->second.pending.erase(ack.sequence);
+  const auto entry = neighbors_.find(sender);
+  if (entry == neighbors_.end() || ack.epoch != context_.epoch) return;
+  Neighbor& neighbor = entry->second;
+  neighbor.max_acknowledged_sequence = std::max(neighbor.max_acknowledged_sequence, ack.sequence);
+  if (neighbor.pending.erase(ack.sequence) > 0 || neighbor.pending.empty()) return;
+  // This answers a query.
+  PendingHints& oldest = neighbor.pending.begin()->second;
+  if (neighbor.needs_transmission(oldest)) oldest.timer.deadline_ns = 0;
 }
 
 void RangeGossip::handle_epoch_change(ShardId shard) {
@@ -136,7 +142,7 @@ void RangeGossip::broadcast_changes() {
     }
     if (rows.empty()) continue;
     PendingHints& pending = neighbor.pending[++last_sequence_];
-    pending = {{}, std::move(rows), start_retransmit_timer(context_)};
+    pending = {{}, std::move(rows), start_retransmit_timer(context_), last_sequence_};
     const RangeHints hints = make_hints(pending, last_sequence_, subtree_size);
     if (are_committed) {
       messenger_.send_without_commit(shard, hints);
@@ -148,14 +154,21 @@ void RangeGossip::broadcast_changes() {
 }
 
 // Only the oldest message is sent, so an unavailable neighbor costs one message per interval, and
-// its acknowledgements pace the rest.
+// its acknowledgements pace the rest. A message that may still be queued on a slow link is not
+// repeated: an empty one queries whether it was lost.
 Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
   Nanoseconds next_deadline_ns = kNoDeadline;
   for (auto& [shard, neighbor] : neighbors_) {
     if (neighbor.pending.empty()) continue;
     auto& [sequence, oldest] = *neighbor.pending.begin();
     if (oldest.timer.deadline_ns <= now_ns) {
-      messenger_.send_message(shard, make_hints(oldest, sequence, neighbor.offset));
+      if (neighbor.needs_transmission(oldest)) {
+        messenger_.send_message(shard, make_hints(oldest, sequence, neighbor.offset));
+        oldest.sent_sequence = last_sequence_;
+      } else {
+        messenger_.send_message(shard,
+                                RangeHints{.epoch = context_.epoch, .sequence = ++last_sequence_});
+      }
       oldest.timer.record_send(context_);
     }
     next_deadline_ns = std::min(next_deadline_ns, oldest.timer.deadline_ns);
@@ -165,9 +178,11 @@ Nanoseconds RangeGossip::send_overdue_hints(Nanoseconds now_ns) {
 
 void RangeGossip::send_repair_page() {
   RangeHints hints{.subtree_size = repair_offset_};
+  size_t key_bytes = 0;
   ownership_.get_map().visit_rows(repair_cursor_, kKeySpaceEnd, [&](const RangeRowView& row) {
     hints.rows.push_back(row);
-    return hints.rows.size() < kRepairRowCount;
+    key_bytes += row.begin.size() + row.end.size();
+    return hints.rows.size() < kRepairRowCount && key_bytes < kRepairKeyBytes;
   });
   messenger_.send_message(get_neighbor(repair_offset_), hints);
   repair_cursor_ = hints.rows.back().end;

@@ -59,12 +59,20 @@ class RangeGossip {
     KeyRange page;  // Of the whole map; empty in a broadcast.
     std::vector<RangeRow> broadcast_rows;
     RetransmitTimer timer;
+    // `last_sequence_` at its last transmission, or 0. The acknowledgement of a later message
+    // proves that it was lost.
+    uint64_t sent_sequence = 0;
   };
 
   struct Neighbor {
     uint32_t offset = 0;
     std::map<uint64_t, PendingHints> pending;  // Unacknowledged, by sequence number.
     size_t max_pending_count = 0;              // Beyond this, the whole map replaces `pending`.
+    uint64_t max_acknowledged_sequence = 0;
+
+    bool needs_transmission(const PendingHints& hints) const {
+      return hints.sent_sequence == 0 || hints.sent_sequence < max_acknowledged_sequence;
+    }
   };
 
   void reset_neighbors();

@@ -69,7 +69,8 @@ bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
 
 void RedoChannels::handle_query(ShardId sender, const ChannelQuery& query) {
   const uint64_t received = load_sequences(sender).received;
-  messenger_.send_message(sender, ChannelAck{received, received < query.sent_sequence});
+  messenger_.send_message(
+      sender, ChannelAck{received, received < query.sent_sequence, query.retransmission_count});
 }
 
 void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
@@ -88,7 +89,8 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
     outbox.has_acknowledged_records = true;
     outbox.timer = start_retransmit_timer(context_);
   }
-  if (!ack.has_gap || !std::exchange(outbox.has_queried_since_retransmission, false)) return;
+  if (!ack.has_gap || ack.retransmission_count != outbox.retransmission_count) return;
+  ++outbox.retransmission_count;
   mark_trace_point("channel.retransmitted");
   for (size_t index = 1; index <= outbox.batch_sizes.size(); ++index) {
     const uint64_t sequence = outbox.acknowledged_sequence + index;
@@ -135,9 +137,9 @@ Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
       }
     }
     if (is_due) {
-      messenger_.send_message(
-          destination, ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size()});
-      outbox.has_queried_since_retransmission = true;
+      messenger_.send_message(destination,
+                              ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size(),
+                                           outbox.retransmission_count});
       outbox.timer.record_send(context_);
     }
     next_deadline_ns = std::min(next_deadline_ns, outbox.timer.deadline_ns);

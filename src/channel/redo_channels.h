@@ -23,15 +23,17 @@ CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages)
 struct ChannelQuery {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelQuery;
   uint64_t sent_sequence = 0;
+  uint32_t retransmission_count = 0;  // Of the outbox, before this query.
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelQuery, sent_sequence)
+CANOPY_EXTENSIBLE_FIELDS(ChannelQuery, sent_sequence, retransmission_count)
 
 struct ChannelAck {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelAck;
   uint64_t received_sequence = 0;
   bool has_gap = false;
+  uint32_t retransmission_count = 0;  // Of the query that has found the gap.
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelAck, received_sequence, has_gap)
+CANOPY_EXTENSIBLE_FIELDS(ChannelAck, received_sequence, has_gap, retransmission_count)
 
 // The value of Table::kChannel.
 struct ChannelSequences {
@@ -79,8 +81,8 @@ class RedoChannels {
     std::deque<size_t> batch_sizes;  // Of the unacknowledged batches.
     size_t byte_count = 0;
     RetransmitTimer timer;
-    // A slow receiver reports one gap in answer to many queries, which must not each retransmit it.
-    bool has_queried_since_retransmission = false;
+    // A gap counts only if its query followed the last retransmission, which may still be queued.
+    uint32_t retransmission_count = 0;
   };
 
   ChannelSequences load_sequences(ShardId peer) const;

@@ -33,6 +33,13 @@ struct RetransmitTimer {
   }
 };
 
+// A late answer to a grant request or a probe is usually queued on a slow link, which one copy per
+// retransmission would keep congested forever. So a retransmission has a `withhold_token`, and the
+// responder returns only that token in place of a large answer. The token follows the earlier
+// answer, so a requester that still lacks that answer has lost it. It then asks without a token,
+// and uses a new one from then on. See journal/overload.md.
+inline constexpr size_t kMaxRepeatedAnswerBytes = 1 << 10;
+
 // Returns the timer of a message that has just been sent for the first time.
 inline RetransmitTimer start_retransmit_timer(const ShardContext& context) {
   RetransmitTimer timer;

@@ -64,6 +64,8 @@ void Gatherer::handle_reply(ProbeReply reply) {
     scheduler_.notify_blocker(gather.wait, *blocker);
     return;
   }
+  if (const auto* withheld = std::get_if<WithheldSegment>(&reply.content))
+    return handle_withheld_segment(reply.ticket, gather, *withheld);
   auto& segment = std::get<Segment>(reply.content);
   const auto successor = std::partition_point(
       gather.segments.begin(), gather.segments.end(),
@@ -81,6 +83,14 @@ void Gatherer::handle_reply(ProbeReply reply) {
   scheduler_.notify_reply(gather.wait);
   if (!gather.reader) finish_shared_gather(gather.query);
   sent_gathers_.erase(found);
+}
+
+void Gatherer::handle_withheld_segment(const Ticket& ticket, Gather& gather,
+                                       const WithheldSegment& withheld) {
+  const bool has_arrived = std::ranges::any_of(gather.segments, [&](const Segment& segment) {
+    return segment.first_hash <= withheld.first_hash && withheld.first_hash <= segment.last_hash;
+  });
+  if (!has_arrived && withheld.withhold_token == gather.withhold_token) send_probes(ticket, gather);
 }
 
 void Gatherer::handle_epoch_change() {
@@ -111,7 +121,7 @@ void Gatherer::retransmit_probes(Nanoseconds now_ns) {
       // Resumed sooner, a task that wait-die has restarted would lock again before the older one
       // runs.
       mark_trace_point("probe.retransmitted");
-      send_probes(ticket, *gather);
+      send_probes(ticket, *gather, /*is_retransmission=*/true);
     } else {
       mark_trace_point("probe.abandoned");
       scheduler_.notify_reply(gather->wait);  // A task that released its locks may still wait here.
@@ -122,13 +132,15 @@ void Gatherer::retransmit_probes(Nanoseconds now_ns) {
 }
 
 // All transmissions share `ticket`, so a round trip that exceeds the timeout still completes.
-void Gatherer::send_probes(const Ticket& ticket, Gather& gather) {
+void Gatherer::send_probes(const Ticket& ticket, Gather& gather, bool is_retransmission) {
+  if (!is_retransmission) ++gather.withhold_token;
   gather.timer.record_send(transport_.context);
   next_deadline_ns_ = std::min(next_deadline_ns_, gather.timer.deadline_ns);
 
   const Query& query = gather.query;
   Probe probe{transport_.context.shard, ticket, gather.reader.value_or(TransactionId{}), query,
               gather.pause};
+  if (is_retransmission) probe.withhold_token = gather.withhold_token;
   // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
   uint64_t first_hash = query.first_hash;
   for (const Segment& segment : gather.segments) {

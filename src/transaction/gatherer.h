@@ -21,6 +21,7 @@ struct Gather {
   uint64_t covered_hash_count = 0;  // Wraps to 0 when `segments` cover the directory.
   RetransmitTimer timer;
   RemoteWait wait;
+  uint32_t withhold_token = 0;  // For its retransmissions.
 };
 
 class Gatherer {
@@ -49,7 +50,9 @@ class Gatherer {
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);
   void retransmit_probes(Nanoseconds now_ns);
-  void send_probes(const Ticket& ticket, Gather& gather);
+  void handle_withheld_segment(const Ticket& ticket, Gather& gather,
+                               const WithheldSegment& withheld);
+  void send_probes(const Ticket& ticket, Gather& gather, bool is_retransmission = false);
   // Sends `probe` to each owner of the name hashes [first_hash, last_hash].
   void probe_hashes(Probe& probe, uint64_t first_hash, uint64_t last_hash);
 

@@ -47,6 +47,11 @@ void GrantCache::handle_reply(const GrantReply& reply) {
     scheduler_.notify_blocker(found->second.wait, *reply.blocker);
     return;
   }
+  if (reply.withhold_token != 0) {
+    if (reply.withhold_token == found->second.withhold_token)
+      send_request(reply.key, found->second);
+    return;
+  }
   if (reply.value) {
     mark_trace_point("grant.cached");
     store_grant(reply.key, *reply.value);
@@ -120,7 +125,7 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks)
       return entry.second.timer.has_max_interval() && !entry.second.wait.has_waiters();
     });
     for (auto& [key, fetch] : fetches_) {
-      if (fetch.timer.deadline_ns <= now_ns) send_request(key, fetch);
+      if (fetch.timer.deadline_ns <= now_ns) send_request(key, fetch, /*is_retransmission=*/true);
       next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
     }
   }
@@ -132,7 +137,9 @@ void GrantCache::store_grant(std::string_view key, std::string_view value) {
   grants_by_key_.emplace(grants_.back().key, std::prev(grants_.end()));
 }
 
-void GrantCache::send_request(std::string_view key, Fetch& fetch) {
+void GrantCache::send_request(std::string_view key, Fetch& fetch, bool is_retransmission) {
+  if (!is_retransmission) ++fetch.withhold_token;
+  fetch.request.withhold_token = is_retransmission ? fetch.withhold_token : 0;
   transport_.router.send_to_key(key, fetch.request);
   fetch.timer.record_send(transport_.context);
   next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);

@@ -56,13 +56,14 @@ class GrantCache {
     GrantRequest request;
     RetransmitTimer timer;
     RemoteWait wait;
+    uint32_t withhold_token = 0;  // For its retransmissions.
   };
 
   Ticket issue_ticket() { return {transport_.context.epoch, ++ticket_count_}; }
   void handle_offer(const GrantReply& offer);
   void release_grant(const Revocation& revocation);
   void store_grant(std::string_view key, std::string_view value);
-  void send_request(std::string_view key, Fetch& fetch);
+  void send_request(std::string_view key, Fetch& fetch, bool is_retransmission = false);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

@@ -15,10 +15,15 @@ void GrantIssuer::handle_request(std::string_view key, const GrantRequest& reque
   GrantReply reply{request.ticket, key, std::nullopt, records_.find_lock_holder(key)};
   if (reply.blocker) {
     mark_trace_point("grant.blocked");
-    scheduler_.block_query(key,
-                           {GrantRequest::kType, request.sharer, request.ticket, std::string(key)},
-                           encode(request));
-  } else if (const auto value = records_.find_value(key); !value.empty() || !request.is_prefetch) {
+    // Without the token: the scheduler keeps one transmission, which must be answered.
+    scheduler_.block_query(
+        key, {GrantRequest::kType, request.sharer, request.ticket, std::string(key)},
+        encode(GrantRequest{request.sharer, request.ticket, request.is_prefetch}));
+  } else if (const auto value = records_.find_value(key);
+             request.withhold_token != 0 && value.size() > kMaxRepeatedAnswerBytes) {
+    mark_trace_point("grant.withheld");
+    reply.withhold_token = request.withhold_token;
+  } else if (!value.empty() || !request.is_prefetch) {
     mark_trace_point("grant.issued");
     add_sharer(key, {request.sharer, request.ticket});
     reply.value = value;

@@ -10,9 +10,10 @@ struct GrantRequest {
   static constexpr KeyedType kType = KeyedType::kGrantRequest;
   ShardId sharer = 0;
   Ticket ticket;
-  bool is_prefetch = false;  // The key is a guess: decline if the record is absent.
+  bool is_prefetch = false;     // The key is a guess: decline if the record is absent.
+  uint32_t withhold_token = 0;  // See kMaxRepeatedAnswerBytes.
 };
-CANOPY_EXTENSIBLE_FIELDS(GrantRequest, sharer, ticket, is_prefetch)
+CANOPY_EXTENSIBLE_FIELDS(GrantRequest, sharer, ticket, is_prefetch, withhold_token)
 
 struct GrantReply {
   static constexpr PeerMessageType kType = PeerMessageType::kGrantReply;
@@ -23,8 +24,9 @@ struct GrantReply {
   // The receiver has not requested this grant. The issuer has chosen the ticket, so the receiver
   // may use the grant only if it has sent no release that covers the ticket.
   bool is_offer = false;
+  uint32_t withhold_token = 0;  // Of the request, if the value is withheld.
 };
-CANOPY_EXTENSIBLE_FIELDS(GrantReply, ticket, key, value, blocker, is_offer)
+CANOPY_EXTENSIBLE_FIELDS(GrantReply, ticket, key, value, blocker, is_offer, withhold_token)
 
 // A hint to request a grant of `key`, which the receiver is likely to need soon.
 struct GrantPrefetch {

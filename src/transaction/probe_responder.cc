@@ -1,5 +1,6 @@
 #include "transaction/probe_responder.h"
 
+#include "channel/retransmit_timer.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -28,8 +29,7 @@ void ProbeResponder::handle_probe(Probe probe) {
     return records_.find_lock_holder(lock.key) != lock.holder;
   });
   if (probe.awaited_locks->empty()) {
-    transport_.messenger.send_message(probe.requester,
-                                      ProbeReply{probe.ticket, std::move(segment)});
+    send_segment(probe, std::move(segment));
   } else {
     wait_for_lock(probe, probe.awaited_locks->back());
   }
@@ -42,11 +42,23 @@ void ProbeResponder::answer_record_probe(const Probe& probe) {
   Segment segment;
   segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
   transport_.context.budget.add_work(segment.count_bytes());
-  transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, std::move(segment)});
+  send_segment(probe, std::move(segment));
 }
 
-void ProbeResponder::wait_for_lock(const Probe& probe, const EntryLock& lock) {
+void ProbeResponder::send_segment(const Probe& probe, Segment segment) {
+  ProbeReply reply{probe.ticket};
+  if (probe.withhold_token != 0 && segment.count_bytes() > kMaxRepeatedAnswerBytes) {
+    mark_trace_point("probe.withheld");
+    reply.content = WithheldSegment{segment.first_hash, probe.withhold_token};
+  } else {
+    reply.content = std::move(segment);
+  }
+  transport_.messenger.send_message(probe.requester, reply);
+}
+
+void ProbeResponder::wait_for_lock(Probe probe, const EntryLock& lock) {
   mark_trace_point("probe.blocked");
+  probe.withhold_token = 0;  // The scheduler keeps one transmission, which must be answered.
   transport_.messenger.send_message(probe.requester, ProbeReply{probe.ticket, lock.holder});
   scheduler_.block_query(lock.key, {Probe::kType, probe.requester, probe.ticket, probe.make_key()},
                          encode(probe));

@@ -20,19 +20,28 @@ struct Probe {
   uint64_t last_hash = 0;
   // The locks that the probe found on arrival. It waits for no later one, so it cannot starve.
   std::optional<std::vector<EntryLock>> awaited_locks;
+  uint32_t withhold_token = 0;  // See kMaxRepeatedAnswerBytes.
 
   std::string make_key() const {
     return query.kind == QueryKind::kRecord ? query.key : make_hash_boundary(query.key, first_hash);
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(Probe, requester, ticket, reader, query, pause, first_hash, last_hash,
-                         awaited_locks)
+                         awaited_locks, withhold_token)
+
+struct WithheldSegment {
+  uint64_t first_hash = 0;
+  uint32_t withhold_token = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(WithheldSegment, first_hash, withhold_token)
 
 struct ProbeReply {
   static constexpr PeerMessageType kType = PeerMessageType::kProbeReply;
   Ticket ticket;
   // A TransactionId is the holder of a lock that the probe waits for; another reply follows.
-  NumberedVariant<Alternative<0, Segment>, Alternative<1, TransactionId>> content;
+  NumberedVariant<Alternative<0, Segment>, Alternative<1, TransactionId>,
+                  Alternative<2, WithheldSegment>>
+      content;
 };
 CANOPY_EXTENSIBLE_FIELDS(ProbeReply, ticket, content)
 
@@ -50,7 +59,8 @@ class ProbeResponder {
 
  private:
   void answer_record_probe(const Probe& probe);
-  void wait_for_lock(const Probe& probe, const EntryLock& lock);
+  void send_segment(const Probe& probe, Segment segment);
+  void wait_for_lock(Probe probe, const EntryLock& lock);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

@@ -120,6 +120,8 @@ TEST(GoldenBytesTest, ChannelLayer) {
   expect_bytes("03010162", ChannelBatch{.sequence = 1, .messages = "b"});
   expect_bytes("0101", ChannelQuery{.sent_sequence = 1});
   expect_bytes("020101", ChannelAck{.received_sequence = 1, .has_gap = true});
+  expect_bytes("020002", ChannelQuery{.retransmission_count = 2});
+  expect_bytes("03000003", ChannelAck{.retransmission_count = 3});
   expect_bytes("0102", ChannelSequences{.sent = 1, .received = 2});
   expect_bytes("01020304", ShardClocks::Values{.hybrid_time_ns = 1,
                                                .logical_time_ms = 2,
@@ -580,6 +582,8 @@ TEST(GoldenBytesTest, TransactionLayer) {
   expect_bytes("0401000001", GrantRequest{.sharer = 1, .ticket = {}, .is_prefetch = true});
   expect_bytes("0b0000016201016301000000",
                GrantReply{.ticket = {}, .key = "b", .value = "c", .blocker = TransactionId{}});
+  expect_bytes("050000000004", GrantRequest{.withhold_token = 4});
+  expect_bytes("0700000000000006", GrantReply{.withhold_token = 6});
   expect_bytes("020161", GrantPrefetch{.key = "a"});
   expect_bytes("020161", Revocation{.key = "a"});
   expect_bytes("03010000", GrantRelease{.sharer = 1, .ticket = {}});
@@ -595,6 +599,8 @@ TEST(GoldenBytesTest, TransactionLayer) {
                      .last_hash = 7,
                      .awaited_locks = std::vector<EntryLock>{EntryLock{}}});
   expect_bytes("0a00000006000000000000", ProbeReply{.ticket = {}, .content = {}});
+  expect_bytes("1000000000000004000000000000000009", Probe{.withhold_token = 9});
+  expect_bytes("020102", WithheldSegment{.first_hash = 1, .withhold_token = 2});
   expect_bytes("0000000162", Completion{.request = {}, .response = "b"});
   expect_bytes("016102030164",
                RetryRecord{.anchor = "a", .sequence = 2, .logical_time_ms = 3, .response = "d"});
@@ -749,7 +755,9 @@ TEST(GoldenBytesTest, Alternatives) {
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,
                             SealReply, SnapshotChunk, SnapshotReply>());
   expect_bytes("020001", list_numbers<LogRecord, EntryRecord, CatalogRecord>());
-  expect_bytes("020001", list_numbers<decltype(ProbeReply::content), Segment, TransactionId>());
+  expect_bytes(
+      "03000102",
+      list_numbers<decltype(ProbeReply::content), Segment, TransactionId, WithheldSegment>());
 }
 
 // The types below have functions of their own instead of a macro.

@@ -41,7 +41,9 @@ void Backup::handle_message(ServerId /*sender*/, const ReplicationMessage& messa
 }
 
 void Backup::handle_disconnect(ServerId server) {
-  if (server == primary_) is_disconnected_ = true;
+  if (server != primary_) return;
+  is_disconnected_ = true;
+  excerpt_base_.reset();
 }
 
 // The primary's heartbeats cannot arrive meanwhile, so neither side takes the other for silent.
@@ -50,6 +52,10 @@ void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) 
   last_heard_ns_ =
       std::min(last_heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
   silence_detector_.record_progress();
+  // These replies replace those to heartbeats. One per fragment would double a transfer's messages.
+  unreported_transfer_ns_ += transfer_ns;
+  if (unreported_transfer_ns_ < context_.process.settings.heartbeat_interval_ns / 2) return;
+  unreported_transfer_ns_ = 0;
   needs_reply_ = true;
 }
 
@@ -61,6 +67,7 @@ void Backup::record_heartbeat(bool is_stalled) {
 void Backup::handle_seal_request(const SealRequest& request) {
   if (request.log.empty()) throw DecodeError("SealRequest::log is empty");
   record_heartbeat(request.is_stalled);
+  if (context_.is_congested(primary_)) return;
   const EntryLog& log = context_.store.get_log();
   const uint64_t max_bytes = context_.process.settings.window_bytes;
   SealReply reply{.is_eligible = context_.store.is_eligible(),
@@ -69,12 +76,15 @@ void Backup::handle_seal_request(const SealRequest& request) {
                   .incarnation = context_.process.incarnation,
                   .read_lease_ns = context_.process.settings.read_lease_ns};
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);
-  if (reply.last > request.log.front() && common_index &&
+  // A copy of the excerpt per heartbeat could exceed the link's bandwidth. If the only one is lost,
+  // the candidate reports this replica as its successor.
+  if (reply.last > request.log.front() && excerpt_base_ != request.log.front() && common_index &&
       log.count_bytes(*common_index, reply.last.index) <= max_bytes) {
+    excerpt_base_ = request.log.front();
     reply.excerpt = log.make_excerpt(*common_index, max_bytes);
   }
   mark_trace_point("replication.answer_seal");
-  if (!context_.is_congested(primary_)) context_.send_message(primary_, std::move(reply));
+  context_.send_message(primary_, std::move(reply));
 }
 
 void Backup::handle_append(const Append& append) {

@@ -78,6 +78,11 @@ void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
 // The next Append reveals to the backup whether any was lost.
 void BackupLink::handle_disconnect() { needs_reply_ |= std::exchange(is_connected_, false); }
 
+void BackupLink::handle_transfer_progress(Nanoseconds transfer_ns) {
+  last_heard_ns_ =
+      std::min(last_heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+}
+
 void BackupLink::run_heartbeat() {
   needs_reply_ = true;
   if (snapshot_ && !is_silent()) snapshot_->retransmit_if_stalled();

@@ -36,6 +36,8 @@ class BackupLink {
   void handle_append_reply(const AppendReply& reply);
   void handle_snapshot_reply(const SnapshotReply& reply);
   void handle_disconnect();
+  // The backup's replies wait behind its server's large messages, which is no silence.
+  void handle_transfer_progress(Nanoseconds transfer_ns);
 
   // Makes this turn send a message that the backup answers without waiting for its disk.
   void request_reply() { needs_reply_ = true; }

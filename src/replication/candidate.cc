@@ -42,6 +42,12 @@ void Candidate::handle_message(ServerId sender, const ReplicationMessage& messag
   }
 }
 
+// The member's SealReply cannot arrive meanwhile, and a new epoch would only queue another one.
+void Candidate::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
+  if (!contains_server(members_, server) || promises_.contains(server)) return;
+  started_ns_ = std::min(started_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+}
+
 void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
   // A more recent log holds every entry of this one that can have been committed, so adopting it
   // is safe before the seal is complete.

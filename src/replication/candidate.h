@@ -19,6 +19,7 @@ class Candidate : public ReplicaRole {
   bool is_sealed() const;
 
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
+  void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) override;
   Nanoseconds finish_turn() override;
   void fill_report(ReplicaReport& report) const override;
   void fill_status(ReplicaStatus& status) const override;

@@ -162,6 +162,11 @@ void Primary::handle_disconnect(ServerId server) {
   if (const auto link = links_.find(server); link != links_.end()) link->second.handle_disconnect();
 }
 
+void Primary::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
+  if (const auto link = links_.find(server); link != links_.end())
+    link->second.handle_transfer_progress(transfer_ns);
+}
+
 // Entries of earlier epochs commit only together with the marker.
 void Primary::advance_commit() {
   const uint64_t own_index = context_.store.get_durable_index();

@@ -53,6 +53,7 @@ class Primary : public ReplicaRole {
 
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
   void handle_disconnect(ServerId server) override;
+  void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) override;
   Nanoseconds finish_turn() override;
   void end_epoch() override { context_.store.revert_uncommitted(); }
   void fill_report(ReplicaReport& report) const override;

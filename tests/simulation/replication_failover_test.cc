@@ -204,7 +204,8 @@ TEST_F(FailoverTest, PrimaryThatIsDeposedWithinTurnUndoesThatTurn) {
 // Server 0 restarts without 30 entries, and is the only candidate that the controller can reach.
 class LaggingCandidateTest : public FailoverTest {
  protected:
-  void restart_with_lagging_candidate() {
+  // Calls `on_restart` before the restarted server runs.
+  void restart_with_lagging_candidate(const std::function<void()>& on_restart = [] {}) {
     start_cluster();
     for (const ServerId backup : {1, 2}) {
       cluster->get_network().block_link(make_server_node(backup), make_controller_node(0));
@@ -213,6 +214,7 @@ class LaggingCandidateTest : public FailoverTest {
     cluster->set_disk_stalled(0, true);
     create_files(30);
     restart_with_disk(0, cluster->get_disk(0).take_snapshot());
+    on_restart();
     cluster->run_for(100 * kMillisecond);
     heal_partitions();
     EXPECT_EQ(cluster->list_directory("/").size(), 30);
@@ -223,6 +225,26 @@ TEST_F(LaggingCandidateTest, AdoptsMoreRecentLog) {
   restart_with_lagging_candidate();
   EXPECT_GT(count_trace_points("replication.adopt_log"), 0);
   EXPECT_EQ(get_entry().epoch, 2);
+}
+
+TEST_F(LaggingCandidateTest, ReceivesOneExcerptFromEachMemberOverASlowLink) {
+  uint64_t excerpt_count = 0;
+  FilterId counter = 0;
+  restart_with_lagging_candidate([&] {
+    const FilterId delay = hold_messages([](const MessageView& message) {
+      return decode_replication_message<SealReply>(message).has_value();
+    });
+    cluster->run_for(350 * kMillisecond);
+    release_messages(delay);
+    counter = hold_messages([&](const MessageView& message) {
+      const auto reply = decode_replication_message<SealReply>(message);
+      excerpt_count += reply && reply->excerpt;
+      return false;
+    });
+  });
+  release_messages(counter);
+  EXPECT_GT(count_trace_points("replication.answer_seal"), 4);
+  EXPECT_EQ(excerpt_count, 2);
 }
 
 TEST_F(LaggingCandidateTest, YieldsIfDifferenceExceedsWindow) {

@@ -15,11 +15,15 @@ namespace {
 
 constexpr uint8_t kAllAttributes = kBasicAttributes | kLinkCount | kOtherAttributes;
 
+bool has_returned_unknown(const Call& call) {
+  return has_unknown_outcome(call) && call.end_time > call.start_time;
+}
+
 // Handles, symlinks and ".." let any call reach any inode, so one variable stands for all state.
 class CallHistory : public History {
  public:
-  explicit CallHistory(std::vector<Observation> observations)
-      : observations_(std::move(observations)) {}
+  CallHistory(std::span<const Observation> observations, bool has_expiry)
+      : observations_(observations), has_expiry_(has_expiry) {}
 
   uint32_t get_size() const override { return observations_.size(); }
   Variable get_variable_count() const override { return 1; }
@@ -28,6 +32,11 @@ class CallHistory : public History {
   Interval get_interval(uint32_t index) const override {
     const Call& call = observations_[index].call;
     return {call.start_time, has_unknown_outcome(call) ? kNeverEnds : call.end_time};
+  }
+
+  int64_t get_expiry_time(uint32_t index) const override {
+    const Call& call = observations_[index].call;
+    return has_expiry_ && has_returned_unknown(call) ? call.end_time : kNeverEnds;
   }
 
   Footprint get_footprint(uint32_t index) const override {
@@ -41,7 +50,8 @@ class CallHistory : public History {
   }
 
  private:
-  std::vector<Observation> observations_;
+  std::span<const Observation> observations_;
+  bool has_expiry_;
 };
 
 bool is_page(const Call& call) {
@@ -111,9 +121,9 @@ class HistoryBuilder {
     for (const std::vector<const Call*>& pages : assemble_listings(history)) add_listing(pages);
   }
 
-  CheckResult run_check(uint64_t work_limit) && {
+  CheckResult run_check(uint64_t work_limit, bool has_expiry) && {
     if (!violation_.empty()) return {Verdict::kViolation, violation_};
-    return search_linearization(CallHistory(std::move(observations_)), std::move(state_),
+    return search_linearization(CallHistory(observations_, has_expiry), std::move(state_),
                                 work_limit);
   }
 
@@ -175,7 +185,14 @@ class HistoryBuilder {
 }  // namespace
 
 CheckResult check_history(std::span<const Call> history, const CheckSettings& settings) {
-  return HistoryBuilder(history, settings).run_check(settings.work_limit);
+  // A write with an unknown outcome seldom takes effect after its return, and the search seldom
+  // recovers from having used it to explain a later result. So it first tries without such orders.
+  if (absl::c_any_of(history, has_returned_unknown)) {
+    CheckResult result =
+        HistoryBuilder(history, settings).run_check(settings.work_limit / 4, /*has_expiry=*/true);
+    if (result.verdict == Verdict::kLinearizable) return result;
+  }
+  return HistoryBuilder(history, settings).run_check(settings.work_limit, /*has_expiry=*/false);
 }
 
 }  // namespace canopy::checker

@@ -13,8 +13,8 @@ namespace canopy::checker {
 // A.end_time < B.start_time.
 struct Call {
   Request request;  // With the credentials that the server applied, so after any root squash.
-  // With the error kOutcomeUnknown, `end_time` is ignored: the call takes effect at any time after
-  // `start_time`, or never. Use that error for a call that has not returned, too.
+  // With the error kOutcomeUnknown, `end_time` is only a hint: the call takes effect at any time
+  // after `start_time`, or never. Use that error for a call that has not returned, too.
   Response response;
   int64_t start_time = 0;
   int64_t end_time = 0;

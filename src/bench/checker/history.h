@@ -36,6 +36,9 @@ class History {
   virtual uint32_t get_size() const = 0;
   virtual Variable get_variable_count() const = 0;
   virtual Interval get_interval(uint32_t index) const = 0;
+  // The search does not append a call with an unknown outcome after this time. Any other value than
+  // kNeverEnds therefore excludes valid orders, and makes Verdict::kViolation meaningless.
+  virtual int64_t get_expiry_time(uint32_t /*index*/) const { return kNeverEnds; }
   virtual Footprint get_footprint(uint32_t index) const = 0;
   // The reference is valid until the next call.
   virtual const Observation& get_observation(uint32_t index) const = 0;

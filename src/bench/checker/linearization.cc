@@ -30,7 +30,13 @@ void Linearization::update_frontier() {
 }
 
 std::vector<Rank> Linearization::list_pending_writers(std::span<const Variable> variables) const {
-  return list_accessors(pending_writers_, variables);
+  std::vector<Rank> writers = list_accessors(pending_writers_, variables);
+  if (due_rank_ == 0 || writers.empty() || has_known_outcome(writers.back())) return writers;
+  const int64_t time = history_.get_interval(get_index(due_rank_ - 1)).start;
+  std::erase_if(writers, [&](Rank writer) {
+    return !has_known_outcome(writer) && history_.get_expiry_time(get_index(writer)) < time;
+  });
+  return writers;
 }
 
 std::vector<Rank> Linearization::list_pending_readers(std::span<const Variable> variables) const {

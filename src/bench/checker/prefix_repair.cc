@@ -7,10 +7,30 @@
 namespace canopy::checker {
 namespace {
 
+// Only this many of the last steps are replayed, which bounds the cost of one candidate.
+constexpr size_t kMaxStepCount = 10'000;
+
+// Returns, for each step, whether it has changed something that the due call reads.
+std::vector<bool> mark_related_steps(Linearization& linearization) {
+  ReadSet reads;
+  linearization.collect_reads(linearization.get_due_rank(), reads);
+  const std::vector<Rank> order = linearization.list_suffix(0);
+  std::vector<bool> is_related(order.size());
+  const size_t first_index = order.size() - std::min(order.size(), kMaxStepCount);
+  for (size_t index = order.size(); index-- > first_index;) {
+    linearization.truncate_prefix(index);
+    is_related[index] = linearization.would_change(order[index], reads);
+  }
+  linearization.replace_suffix(first_index, std::span(order).subspan(first_index));
+  return is_related;
+}
+
 // Returns the step indexes of the writes to the due call's variables that were appended furthest
-// ahead of their deadline, furthest first.
-std::vector<size_t> list_early_writes(const Linearization& linearization) {
+// ahead of their deadline, furthest first. A variable may stand for all state, so the writes that
+// have changed what the due call reads come first, and have a limit of their own.
+std::vector<size_t> list_early_writes(Linearization& linearization) {
   constexpr size_t kMaxWriteCount = 16;
+  const std::vector<bool> is_related = mark_related_steps(linearization);
   Rank due_rank = linearization.get_due_rank();
   const Footprint blocked = linearization.get_footprint(due_rank);
   std::vector<std::pair<Rank, size_t>> writes;  // Distance in ranks, and step index.
@@ -24,8 +44,14 @@ std::vector<size_t> list_early_writes(const Linearization& linearization) {
     }
   }
   absl::c_sort(writes, std::greater());
-  std::vector<size_t> indexes(std::min(writes.size(), kMaxWriteCount));
-  for (size_t index = 0; index < indexes.size(); ++index) indexes[index] = writes[index].second;
+  std::vector<size_t> indexes;
+  for (const bool selects_related : {true, false}) {
+    const size_t max_count = indexes.size() + kMaxWriteCount;
+    for (const auto& [distance, index] : writes) {
+      if (is_related[index] == selects_related && indexes.size() < max_count)
+        indexes.push_back(index);
+    }
+  }
   return indexes;
 }
 
@@ -50,6 +76,16 @@ bool rebuild_suffix(Linearization& linearization, size_t step_count,
   const std::vector<Rank> failed_order = linearization.list_suffix(0);
   const size_t common_count = absl::c_mismatch(order, failed_order).first - order.begin();
   linearization.replace_suffix(common_count, std::span(order).subspan(common_count));
+  return false;
+}
+
+// Inserts the due call after `step_count` steps, and keeps the order of all other calls. Restores
+// the prefix if the model disagrees with that.
+bool insert_due_call(Linearization& linearization, size_t step_count) {
+  std::vector<Rank> suffix = linearization.list_suffix(step_count);
+  suffix.insert(suffix.begin(), linearization.get_due_rank());
+  if (linearization.replace_suffix(step_count, suffix)) return true;
+  linearization.replace_suffix(step_count, std::span(suffix).subspan(1));
   return false;
 }
 
@@ -94,7 +130,8 @@ class OrderOptimizer {
   // The length of the longest prefix after which the blocked call has its least distance.
   size_t find_best_step_count() {
     seek_step(first_index_);
-    score_ = measure_score(get_suffix(first_index_));
+    std::vector<Rank> suffix(order_.begin() + first_index_, order_.end());
+    score_ = measure_score(suffix);
     seek_step(order_.size());
     return score_.step_count;
   }
@@ -104,7 +141,7 @@ class OrderOptimizer {
     const uint64_t original_distance = score_.distance;
     insert_unknown_writes();
     for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
-      if (!remove_call(step_index)) advance_call(step_index);
+      if (step_index < order_.size() && !remove_call(step_index)) advance_call(step_index);
     }
     seek_step(order_.size());
     return score_.distance < original_distance;
@@ -115,9 +152,6 @@ class OrderOptimizer {
     uint64_t distance = UINT64_MAX;
     size_t step_count = 0;  // Of the longest prefix with that distance.
   };
-
-  // Only this many of the last steps are revised, which bounds the cost of one candidate.
-  static constexpr size_t kMaxStepCount = 10'000;
 
   bool may_continue() const {
     return score_.distance > 0 && linearization_.get_work_count() < max_work_count_;
@@ -134,18 +168,22 @@ class OrderOptimizer {
                                   get_suffix(kept_count).first(step_count - kept_count));
   }
 
-  // Appends `suffix` and removes it again. The distance is UINT64_MAX if the model disagrees with
-  // it.
-  Score measure_score(std::span<const Rank> suffix) {
+  // Appends `suffix` and removes it again. Erases from it the writes with an unknown outcome that
+  // fail. The distance is UINT64_MAX if the model disagrees with another call.
+  Score measure_score(std::vector<Rank>& suffix) {
     const size_t step_count = linearization_.get_steps().size();
     Score score;
-    for (size_t index = 0;; ++index) {
+    for (size_t index = 0;;) {
       if (linearization_.is_pending(blocked_rank_)) {
         const uint64_t distance = linearization_.measure_distance(blocked_rank_);
         if (distance <= score.distance) score = {distance, step_count + index};
       }
       if (index == suffix.size()) break;
-      if (!linearization_.replace_suffix(step_count + index, suffix.subspan(index, 1))) {
+      if (linearization_.replace_suffix(step_count + index, {&suffix[index], 1})) {
+        ++index;
+      } else if (!linearization_.has_known_outcome(suffix[index])) {
+        suffix.erase(suffix.begin() + index);
+      } else {
         score = {};
         break;
       }
@@ -155,7 +193,7 @@ class OrderOptimizer {
   }
 
   // Adopts `suffix` as the order after the current prefix if that reduces the score.
-  bool adopt_suffix(const std::vector<Rank>& suffix) {
+  bool adopt_suffix(std::vector<Rank> suffix) {
     const Score score = measure_score(suffix);
     if (score.distance >= score_.distance) return false;
     score_ = score;
@@ -229,9 +267,10 @@ bool revise_old_step(Linearization& linearization, uint64_t work_limit,
   const auto append_blocked_call = [&, blocked_rank = linearization.get_due_rank()] {
     return append_after_unknown_write(linearization, blocked_rank);
   };
-  return rebuild_suffix(linearization,
-                        OrderOptimizer(linearization, work_limit).find_best_step_count(),
-                        append_blocked_call, {}, backtrack_within_limit) ||
+  const size_t best_step_count = OrderOptimizer(linearization, work_limit).find_best_step_count();
+  return insert_due_call(linearization, best_step_count) ||
+         rebuild_suffix(linearization, best_step_count, append_blocked_call, {},
+                        backtrack_within_limit) ||
          absl::c_any_of(list_early_writes(linearization), postpone_write);
 }
 

@@ -303,6 +303,29 @@ TEST_F(CheckerTest, InsertsTwoUnknownOutcomesAndLongReadBeforeManyConcurrentCall
   EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
 }
 
+// An unknown unlink reduces the listing's distance, but fails after the exchange, which the listing
+// needs. The other listing then fits only before that exchange.
+TEST_F(CheckerTest, InsertsUnknownOutcomeThatExcludesAnotherOne) {
+  const std::string names = "cdefghijklmnopqrstuvwxyz";
+  add_call(-1, -1, make_request(kMkdir, "one"), make_directory(100));
+  add_call(-1, -1, make_request(kMkdir, "two"), make_directory(101));
+  add_call(0, 0, make_request(kMknod, "one/a"), make_file(10));
+  add_call(0, 0, make_request(kMknod, "one/b"), make_file(11));
+  add_call(1, 1, make_request(kUnlink, "one/a"), {kOutcomeUnknown});
+  add_call(2, 2, make_request(kRename, "one", "two"), {kOutcomeUnknown}).request.flags = kExchange;
+  add_call(3, 20, make_request(kReaddir, "two"), make_page(""));
+  add_concurrent_creates("one/", names);
+  add_call(10, 11, make_request(kReaddir, "one"), make_page(names));
+  EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
+}
+
+TEST_F(CheckerTest, AcceptsUnknownOutcomeThatTakesEffectAfterItsReturn) {
+  add_call(1, 2, make_request(kMknod, "a"), {kOutcomeUnknown});
+  for (int64_t time = 3; time < 9; ++time) add_call(time, time, make_request(kStat, "a"), {ENOENT});
+  add_call(10, 11, make_request(kStat, "a"), make_file(10));
+  EXPECT_EQ(run_check().verdict, Verdict::kLinearizable);
+}
+
 TEST_F(CheckerTest, IsInconclusiveWhenWorkLimitIsReached) {
   add_files("abcdefghij");
   add_call(1, 2, make_request(kStat, "a"), {ENOENT});

@@ -122,12 +122,16 @@ void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
 
 }  // namespace
 
-SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
+SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
   Random random(seed);
   std::string description;
   ClusterOptions options = draw_cluster_options(random, description);
-  options.is_verbose = is_verbose;
-  if (is_verbose) fmt::print(stderr, "settings: {}\n", description);
+  if (mode.is_congested) {
+    options.server.replication.fragment_bytes = 200;
+    options.server_cpu.message_ns = 150 * kMicrosecond;
+  }
+  options.is_verbose = mode.is_verbose;
+  if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);
   SimulatedCluster cluster(options);
   for (ServerId server = 0; server < options.server_count; ++server) {
     const Nanoseconds skew_ns = random.draw_element<Nanoseconds>({0, kMillisecond, 5 * kSecond});
@@ -136,7 +140,7 @@ SimulationResult run_random_simulation(uint64_t seed, bool is_verbose) {
     if (random.draw_percent(15)) cluster.get_disk(server).set_latency(0, 10 * kMillisecond);
   }
 
-  RandomWorkload workload(cluster, random.draw_seed());
+  RandomWorkload workload(cluster, random.draw_seed(), mode.is_congested);
   FaultInjector faults(cluster, random.draw_seed());
   for (int64_t round_count = random.draw_between(2, 12); round_count > 0; --round_count) {
     const Nanoseconds duration_ns = random.draw_log_uniform(20 * kMillisecond, 1280 * kMillisecond);

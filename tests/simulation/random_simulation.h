@@ -11,7 +11,13 @@ struct SimulationResult {
   TracePointCounts counts;
 };
 
+struct SimulationMode {
+  bool is_verbose = false;
+  // Selects the slowest servers, the smallest fragments and large records, whatever the seed draws.
+  bool is_congested = false;
+};
+
 // Throws SimulationFailure. A violated invariant of the production code aborts the process.
-SimulationResult run_random_simulation(uint64_t seed, bool is_verbose = false);
+SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode = {});
 
 }  // namespace canopy::simulation

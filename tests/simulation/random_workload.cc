@@ -21,7 +21,8 @@ KeyRange make_name_range(std::string_view placement, std::string_view name) {
 
 }  // namespace
 
-RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
+RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed,
+                               bool requires_large_records)
     : cluster_(cluster),
       random_(seed),
       generator_(random_.draw_seed(),
@@ -52,7 +53,7 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed)
     add_workers(random_.draw_between(1, 6), "/bulk");
     setup_requests.push_back(make_mkdir("/bulk", 0777));
   }
-  if (random_.draw_percent(12)) {
+  if (random_.draw_percent(12) || requires_large_records) {
     // In one directory, they would leave the checker too many orders for a concurrent listing.
     for (int count = random_.draw_element({2, 20}); count > 0; --count) {
       add_workers(1, fmt::format("{}/{}", kSpoolDirectory, count));

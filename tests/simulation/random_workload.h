@@ -11,7 +11,7 @@ namespace canopy::simulation {
 class RandomWorkload {
  public:
   // Adds client processes and builds the initial tree. Runs the simulation.
-  RandomWorkload(SimulatedCluster& cluster, uint64_t seed);
+  RandomWorkload(SimulatedCluster& cluster, uint64_t seed, bool requires_large_records = false);
 
   // Starts a burst of requests and of moves, some of them spread over `duration_ns`.
   void start_round(Nanoseconds duration_ns);

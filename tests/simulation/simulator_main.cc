@@ -21,20 +21,21 @@ void print_counts(const TracePointCounts& counts) {
   for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
 }
 
-int replay_seed(uint64_t seed, bool is_verbose) {
-  const SimulationResult result = run_random_simulation(seed, is_verbose);
+int replay_seed(uint64_t seed, SimulationMode mode) {
+  const SimulationResult result = run_random_simulation(seed, mode);
   print_counts(result.counts);
   fmt::print("seed {} passed, digest {:016x}\n", seed, result.traffic_digest);
   return 0;
 }
 
-int run_seed_range(SeedRange seeds, uint32_t job_count) {
-  const SeedReport report =
-      run_seeds(seeds, job_count, [](uint64_t seed) { return run_random_simulation(seed); });
+int run_seed_range(SeedRange seeds, uint32_t job_count, SimulationMode mode) {
+  const SeedReport report = run_seeds(
+      seeds, job_count, [mode](uint64_t seed) { return run_random_simulation(seed, mode); });
   print_counts(report.counts);
   fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("replay: canopy_simulator --seed {} --verbose\n", report.failures.begin()->first);
+  fmt::print("replay: canopy_simulator --seed {} --verbose{}\n", report.failures.begin()->first,
+             mode.is_congested ? " --congested" : "");
   return 1;
 }
 
@@ -46,12 +47,14 @@ int main(int argc, char** argv) {
   uint64_t seed = 0;
   std::string seeds;
   uint32_t job_count = std::thread::hardware_concurrency();
-  bool is_verbose = false;
+  canopy::simulation::SimulationMode simulation_mode;
   CLI::App* mode = app.add_option_group("mode")->require_option(1);
   CLI::Option* seed_option = mode->add_option("--seed", seed, "Replay one seed");
   CLI::Option* seeds_option = mode->add_option("--seeds", seeds, "Run the seeds FIRST..LAST");
-  app.add_flag("--verbose", is_verbose, "Print settings, faults, calls and trace points")
+  app.add_flag("--verbose", simulation_mode.is_verbose,
+               "Print settings, faults, calls and trace points")
       ->needs(seed_option);
+  app.add_flag("--congested", simulation_mode.is_congested, "Use slow links and large records");
   app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")
       ->check(CLI::Range(1, 1024))
       ->needs(seeds_option);
@@ -59,8 +62,9 @@ int main(int argc, char** argv) {
 
   namespace simulation = canopy::simulation;
   try {
-    if (*seed_option) return simulation::replay_seed(seed, is_verbose);
-    return simulation::run_seed_range(simulation::parse_seed_range(seeds), job_count);
+    if (*seed_option) return simulation::replay_seed(seed, simulation_mode);
+    return simulation::run_seed_range(simulation::parse_seed_range(seeds), job_count,
+                                      simulation_mode);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;

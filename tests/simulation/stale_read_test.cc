@@ -1,5 +1,7 @@
 // Dense reads of counters that only grow, while their primary is deposed without knowing it, or
 // loses uncommitted writes. The general random simulations read too rarely to hit these windows.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scripted_cluster.h"
@@ -213,6 +215,18 @@ TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithoutRelay) {
 // The lease outlasts a failover, so the new primary has to wait for its end.
 TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseAndCorrectClocks) {
   run_seeds(kSeedsPerTest / 2, {.read_lease_ns = 2 * kSecond}, /*skews_clock=*/false);
+}
+
+// Shows that these seeds detect a stale read, and why the lease is off by default.
+TEST(StaleReadDetectionTest, WrongClockBreaksTheLease) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    for (uint64_t seed = 0; seed < 6 * kSeedsPerTest && failures.size() == 0; ++seed)
+      run_seed(seed, {.read_lease_ns = 200 * kMillisecond}, /*skews_clock=*/true);
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("stale read of"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStaleReadTest,

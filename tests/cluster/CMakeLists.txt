@@ -9,3 +9,8 @@ set_property(SOURCE http_endpoints_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_PROMETHEUS_DIRECTORY="${PROJECT_SOURCE_DIR}/deploy/prometheus")
 set_property(SOURCE release_data_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_TEST_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
+
+add_library(canopy_clock_shim MODULE clock_shim/clock_shim.cc)
+add_dependencies(cluster_test canopy_clock_shim)
+set_property(SOURCE promise_check_test.cc PROPERTY COMPILE_DEFINITIONS
+             CANOPY_CLOCK_SHIM="$<TARGET_FILE:canopy_clock_shim>")

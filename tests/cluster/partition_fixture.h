@@ -58,9 +58,11 @@ class PartitionTest : public FaultTest {
 
   // Requires progress while the routed packets that match any of `selectors` are discarded.
   // `canopy status` must report `finding` before that progress.
-  void run_partition(const std::vector<std::string>& selectors,
-                     const std::string& finding = {}) const {
+  void run_partition(
+      const std::vector<std::string>& selectors, const std::string& finding = {},
+      const std::function<void()>& on_start = [] {}) const {
     for (const std::string& selector : selectors) change_drop_rule("add", selector);
+    on_start();
     for (int count = 1; !finding.empty(); ++count) {
       const std::string status = run_canopy({"status"}).output;
       if (status.find(finding) != std::string::npos) break;
@@ -75,14 +77,15 @@ class PartitionTest : public FaultTest {
   }
 
   // Requires progress while `server` reaches only the clients.
-  void run_isolation(ServerId server) const {
+  void run_isolation(
+      ServerId server, const std::function<void()>& on_start = [] {}) const {
     const std::string prefix = get_namespace_prefix(server);
     run_shell(fmt::format("{} ip route add blackhole {}", prefix, kControllerHost));
     std::vector<std::string> selectors{fmt::format("iif server{}", server)};
     for (ServerId peer = 0; peer < kServerCount; ++peer) {
       selectors.push_back(fmt::format("iif server{} to {}", peer, get_server_host(server)));
     }
-    run_partition(selectors);
+    run_partition(selectors, {}, on_start);
     run_shell(fmt::format("{} ip route delete blackhole {}", prefix, kControllerHost));
   }
 
@@ -104,8 +107,12 @@ class PartitionTest : public FaultTest {
   void kill_process(const std::string& name) { processes_.erase(name); }
   void start_controller(const std::string& name) { start_process("controller", name, ""); }
   void start_in_namespace(ServerId server) {
-    start_process("server", get_server_name(server), get_namespace_prefix(server));
+    start_process("server", get_server_name(server),
+                  get_namespace_prefix(server) + " " + get_server_launcher(server));
   }
+  pid_t get_process_id(const std::string& name) const { return processes_.at(name).get_pid(); }
+  // A command prefix that must exec the server.
+  virtual std::string get_server_launcher(ServerId /*server*/) { return {}; }
 
   // The prefix that runs a command in the namespace of `server`.
   std::string get_namespace_prefix(ServerId server) const {

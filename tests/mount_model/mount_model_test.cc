@@ -27,6 +27,7 @@ struct Options {
   uint64_t session_timeout_s = 5;
   uint64_t fault_interval_ms = 1000;
   int64_t mtime_tolerance_ms = 0;
+  std::string configuration;  // Of a running cluster. If empty, the test starts one.
   std::vector<std::string> mount_options;
   std::vector<std::string> storage;
   std::vector<std::string> workloads;
@@ -64,7 +65,7 @@ class MountModelTest : public ClusterTest {
     if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open())
       GTEST_SKIP() << "cannot open /dev/fuse: " << std::strerror(errno);
     fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
-    start_cluster(kServerCount, {"--balancer", "off"});
+    if (options.configuration.empty()) start_cluster(kServerCount, {"--balancer", "off"});
     if (options.storage.empty()) options.storage.assign(kMountCount, get_scratch().get_path());
     const std::string name = get_scratch().get_path().filename().native() + "-data";
     fs::create_directory(data_directory_ = fs::path(options.storage[0]) / name);
@@ -72,7 +73,7 @@ class MountModelTest : public ClusterTest {
     for (size_t index = 0; index < kMountCount; ++index) {
       commands[index] = {CANOPY_PROGRAM,
                          "--config",
-                         get_client_configuration(),
+                         configuration_,
                          "mount",
                          "--foreground",
                          "--data-directory",
@@ -115,7 +116,7 @@ class MountModelTest : public ClusterTest {
       }
     }
     for (std::future<void>& task : tasks) task.get();
-    check_canopy({"fsck"});
+    if (options.configuration.empty()) check_canopy({"fsck"});
   }
 
  private:
@@ -158,13 +159,14 @@ class MountModelTest : public ClusterTest {
     while (!is_stopping_) {
       std::string path = "/" + workloads_[random() % workloads_.size()].name;
       // The last name is usually that of the running round.
-      const std::string listing = run_canopy({"fs", "ls", path}).output;
+      const std::string listing = run_canopy({"fs", "ls", path, "--config", configuration_}).output;
       std::vector<std::string> names = absl::StrSplit(listing, '\n', absl::SkipEmpty());
       if (!names.empty() && random() % 2 == 0)
         path += "/" + names.back() + std::array{"", "/left", "/right"}[random() % 3];
       // The directory may not exist.
       move_count +=
-          run_canopy({"subtree", "move", path, "--to", std::to_string(random() % kServerCount)})
+          run_canopy({"subtree", "move", path, "--to", std::to_string(random() % kServerCount),
+                      "--config", configuration_})
               .exit_code == 0;
       std::this_thread::sleep_for(
           std::chrono::milliseconds(random() % (1 + options.fault_interval_ms / 2)));
@@ -186,13 +188,14 @@ class MountModelTest : public ClusterTest {
       sleep_randomly();
       mounts_->crash_mount(random() % kMountCount);
       sleep_randomly();
-      crash_server(random() % kServerCount);
+      if (options.configuration.empty()) crash_server(random() % kServerCount);
       sleep_randomly();
       // Shows the progress of a long run.
       if (++cycle_count % 10 == 0) fmt::print("cycle_count={}\n", cycle_count);
       std::fflush(stdout);
     } while (Clock::now() < deadline && violation_count_ < kMaxViolationCount);
-    fmt::print("mount_crash_count={0} server_crash_count={0}\n", cycle_count);
+    fmt::print("mount_crash_count={} server_crash_count={}\n", cycle_count,
+               options.configuration.empty() ? cycle_count : 0);
   }
 
   void crash_server(ServerId server) const {
@@ -206,6 +209,8 @@ class MountModelTest : public ClusterTest {
   }
 
   const std::vector<Workload> workloads_ = list_workloads();
+  const std::string configuration_ =
+      options.configuration.empty() ? get_client_configuration().string() : options.configuration;
   fs::path data_directory_;
   std::optional<MountPair> mounts_;
   std::atomic<bool> is_stopping_ = false;
@@ -223,6 +228,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--seed", options.seed, "Determines the calls, but not their timing");
   app.add_option("--seconds", options.seconds, "Minimum duration");
   app.add_option("--program", program, "A program named canopy")->check(CLI::ExistingFile);
+  app.add_option("--config", options.configuration, "Of a new cluster, in which it kills no server")
+      ->check(CLI::ExistingFile);
   app.add_option("--storage", options.storage, "One shared directory, as each mount reaches it")
       ->expected(kMountCount)
       ->check(CLI::ExistingDirectory);

@@ -48,6 +48,7 @@ class ImportCommandTest : public MountTest {
 };
 
 TEST_F(ImportCommandTest, CopiesEveryKindOfFileAndLeavesTheSourceUnchanged) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create the source tree";
   run_script(source, kTreeScript);
   const std::string time_script = "stat -c '%n %x %y %z %h' . a a/big sparse";
   const std::string source_times = run_script(source, time_script);
@@ -69,6 +70,7 @@ TEST_F(ImportCommandTest, CopiesEveryKindOfFileAndLeavesTheSourceUnchanged) {
 }
 
 TEST_F(ImportCommandTest, AdoptedContentsOutliveTheSource) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create the source tree";
   run_script(source, kTreeScript);
   const std::string expected = run_script(source, kReportScript);
   EXPECT_THAT(check_canopy(make_import({"--adopt"}, "/")), HasSubstr(" 0 files copied"));
@@ -106,6 +108,7 @@ TEST_F(ImportCommandTest, ReportsMountPointsAndOmitsTheDataDirectory) {
 }
 
 TEST_F(ImportCommandTest, OmitsTheDestinationFromASourceInTheSameCluster) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can read the unfinished destination";
   write_text(first / "file", "text");
   source = first;
   check_canopy(make_import());

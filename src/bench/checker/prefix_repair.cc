@@ -143,6 +143,9 @@ class OrderOptimizer {
     for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
       if (step_index < order_.size() && !remove_call(step_index)) advance_call(step_index);
     }
+    for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
+      if (step_index < order_.size()) delay_call(step_index);
+    }
     seek_step(order_.size());
     return score_.distance < original_distance;
   }
@@ -239,6 +242,28 @@ class OrderOptimizer {
       if (!has_other_state) continue;
       std::vector<Rank> suffix = window;
       absl::c_copy(get_suffix(step_index + 1), std::back_inserter(suffix));
+      if (adopt_suffix(suffix)) return;
+    }
+  }
+
+  void delay_call(size_t step_index) {
+    seek_step(step_index + 1);
+    if (!linearization_.has_last_step_changed_state()) return;
+    std::vector<Rank> window = {order_[step_index]};
+    for (size_t end_index = step_index + 2; end_index <= order_.size() && may_continue();
+         ++end_index) {
+      seek_step(end_index);
+      window.insert(window.end() - 1, order_[end_index - 1]);
+      if (!linearization_.has_last_step_changed_state()) continue;
+      const Fingerprint original_fingerprint = linearization_.get_fingerprint();
+      const bool is_valid = linearization_.replace_suffix(step_index, window);
+      const bool is_blocked = linearization_.get_steps().size() + 1 < end_index;
+      const bool has_other_state = linearization_.get_fingerprint() != original_fingerprint;
+      linearization_.replace_suffix(step_index, {});
+      if (is_blocked) return;  // An earlier call of the window needs the delayed one.
+      if (!is_valid || !has_other_state) continue;
+      std::vector<Rank> suffix = window;
+      absl::c_copy(get_suffix(end_index), std::back_inserter(suffix));
       if (adopt_suffix(suffix)) return;
     }
   }

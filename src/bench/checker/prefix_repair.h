@@ -17,7 +17,7 @@ namespace canopy::checker {
 bool revise_old_step(Linearization& linearization, uint64_t work_limit,
                      const std::function<bool()>& backtrack);
 
-// Moves writes to earlier steps, and inserts and removes writes with an unknown outcome, while that
+// Moves writes to other steps, and inserts and removes writes with an unknown outcome, while that
 // reduces the distance of the due call. The due call stays the same. Returns whether the prefix has
 // changed.
 bool reduce_due_distance(Linearization& linearization, uint64_t work_limit);

@@ -319,6 +319,21 @@ TEST_F(CheckerTest, InsertsUnknownOutcomeThatExcludesAnotherOne) {
   EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
 }
 
+// The greedy strategy appends both long creates before the first rename, after which they would
+// fail.
+TEST_F(CheckerTest, DelaysTwoWritesPastManyConcurrentCalls) {
+  const std::string names = "cdefghijklmnopqrstuvwxyz";
+  add_call(0, 0, make_request(kMkdir, "one"), make_directory(100));
+  add_call(0, 0, make_request(kMkdir, "two"), make_directory(101));
+  add_call(1, 6, make_request(kMknod, "one/a"), make_file(10));
+  add_call(1, 6, make_request(kMknod, "one/b"), make_file(11));
+  add_call(2, 3, make_request(kRename, "one", "old"));
+  add_call(4, 5, make_request(kRename, "two", "one"));
+  add_concurrent_creates("one/", names);
+  add_call(10, 11, make_request(kReaddir, "one"), make_page("ab" + names));
+  EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
+}
+
 TEST_F(CheckerTest, AcceptsUnknownOutcomeThatTakesEffectAfterItsReturn) {
   add_call(1, 2, make_request(kMknod, "a"), {kOutcomeUnknown});
   for (int64_t time = 3; time < 9; ++time) add_call(time, time, make_request(kStat, "a"), {ENOENT});

@@ -10,6 +10,7 @@ namespace canopy::simulation {
 
 inline constexpr uint32_t kStoredServerCount = 3;
 inline constexpr uint64_t kStoredEvictedClient = 3;
+inline constexpr uint32_t kStoredDeniedUid = 12;  // By the ACLs of /a/acl.
 // Holds an exclusive lock on /a/locked, and keeps one unlinked file open.
 inline constexpr Registration kStoredRegistration{.session = 1, .open_id = 7};
 

@@ -1,7 +1,11 @@
 // Writes the data set of the current format version. See docs/disk-format.md.
 #include <iostream>
 
+#include "client/quota_administration.h"
+#include "client/trash.h"
+#include "client/tree_sealer.h"
 #include "controller/stored_map.h"
+#include "model/acl.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/stored_cluster.h"
@@ -94,6 +98,42 @@ void create_mount_records(SimulatedCluster& cluster) {
   cluster.require_success(make_unlink("/b/orphan"));
 }
 
+void create_acl_records(SimulatedCluster& cluster) {
+  using enum AclTag;
+  const Acl acl = {
+      {kOwner, 7}, {kNamedUser, 0, kStoredDeniedUid}, {kOwningGroup, 5}, {kMask, 5}, {kOther, 5}};
+  cluster.require_success(make_mkdir("/a/acl"));
+  for (const std::string_view name : {kAccessAclXattr, kDefaultAclXattr}) {
+    cluster.require_success({.operation = Operation::kSetXattr,
+                             .location = {{}, "/a/acl"},
+                             .name = std::string(name),
+                             .value = encode_acl(acl)});
+  }
+  cluster.require_success(make_mkdir("/a/acl/inherited"));
+}
+
+// Requires create_mount_records, whose session holds the sealed tree.
+void create_policy_records(SimulatedCluster& cluster) {
+  for (const Request& request :
+       {make_mkdir("/a/sealed"), make_create("/a/sealed/file"), make_mkdir("/a/quota"),
+        make_mkdir("/a/quota/full"), make_create("/a/quota/full/file"), make_mkdir("/a/trash"),
+        make_mkdir("/a/trash/directory"), make_create("/a/trash/directory/file")}) {
+    cluster.require_success(request);
+  }
+  BlockingClient client = cluster.get_client().make_blocking_client();
+  seal_tree(client, {}, "/a/sealed");
+  const Response top = cluster.require_success(make_stat("/a/sealed"));
+  cluster.require_success(make_mount_request(
+      top.handle, HoldSealedTree{top.attributes.inode_number, kStoredRegistration.session}));
+  set_quota(client, "/a/quota", {.inode_limit = 2, .byte_limit = 1 << 20});
+  const auto fail = [](const std::string& path, int error) {
+    throw SimulationFailure(fmt::format("path={} error={}", path, error));
+  };
+  set_trash_policy({client, {}, fail}, "/a/trash", kMaxRetentionSeconds);
+  cluster.require_success(make_unlink("/a/trash/directory/file"));
+  cluster.require_success(make_rmdir("/a/trash/directory"));
+}
+
 // Leaves every type of channel message in the outbox from kShardB to kShardA, and a transaction and
 // a message parked on kShardA. Returns the filter that holds the channel.
 FilterId start_work(SimulatedCluster& cluster) {
@@ -156,6 +196,8 @@ StoredCluster generate_stored_cluster() {
   if (confined.execute_request(make_rename("/linked", "/hinted")).error != 0) {
     throw SimulationFailure("the rename by a confined key failed");
   }
+  create_acl_records(cluster);
+  create_policy_records(cluster);
   cluster.add_client().execute_request(make_create("/a/retried"));  // Its retry record stays.
   const FilterId filter = start_work(cluster);
   require_records_in_all_tables(cluster);

@@ -5,6 +5,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/quota_administration.h"
+#include "client/trash.h"
+#include "client/tree_sealer.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
 #include "transaction/retry_table.h"
@@ -20,7 +23,7 @@ using ::testing::IsEmpty;
 using ::testing::Key;
 using ::testing::StartsWith;
 
-class FormatVersionTest : public ::testing::TestWithParam<int> {
+class FormatVersionTest : public ::testing::TestWithParam<const char*> {
  protected:
   void SetUp() override { wait_until_quiescent(cluster); }
   void TearDown() override { verify_cluster(cluster); }
@@ -83,7 +86,7 @@ TEST_P(FormatVersionTest, KeepsPinsPausesAndEvictions) {
 }
 
 TEST_P(FormatVersionTest, KeepsSharersAndInodeCounters) {
-  cluster.require_success(make_chmod("/", 0777));
+  cluster.require_success(make_set_xattr("/", 1));
   EXPECT_GT(cluster.get_trace_point_count("grant.released"), 0);
   for (const char* path : {"/new", "/a/new", "/b/new"}) {
     const uint64_t inode_number =
@@ -111,7 +114,61 @@ TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
   EXPECT_EQ(responses.front().handle, expected.handle);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest, ::testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest, ::testing::Values("1", "2", "2-policies"));
+
+// For the data sets with ACLs, a sealed tree, a quota and a trash.
+class StoredPolicyTest : public FormatVersionTest {
+ protected:
+  int get_error(const Request& request) { return cluster.execute_request(request).error; }
+
+  BlockingClient client = cluster.add_client().make_blocking_client();
+};
+
+TEST_P(StoredPolicyTest, EnforcesAndInheritsAcls) {
+  cluster.require_success(make_mkdir("/a/acl/inherited/new"));
+  for (const char* path : {"/a/acl", "/a/acl/inherited", "/a/acl/inherited/new"}) {
+    Request listing = make_request(Operation::kReaddir, path);
+    listing.credentials = {.uid = kStoredDeniedUid, .gid = 1};
+    EXPECT_EQ(get_error(listing), EACCES) << path;
+    ++listing.credentials.uid;
+    EXPECT_EQ(get_error(listing), 0) << path;
+  }
+}
+
+TEST_P(StoredPolicyTest, KeepsSealedTreeAndItsHolder) {
+  EXPECT_EQ(get_error(make_chmod("/a/sealed/file", 0600)), EROFS);
+  EXPECT_EQ(get_error(make_create("/a/sealed/new")), EROFS);
+  EXPECT_EQ(get_error(make_rename("/a", "/renamed")), EBUSY);
+  const Response top = cluster.require_success(make_stat("/a/sealed"));
+  EXPECT_THAT(decode<TreeSealStatus>(execute_mount_call(top.handle, GetTreeSeal{})).holders,
+              ElementsAre(kStoredRegistration.session));
+  execute_mount_call(top.handle,
+                     ReleaseSealedTree{top.attributes.inode_number, kStoredRegistration.session});
+  EXPECT_TRUE(unseal_tree(client, {}, "/a/sealed"));
+  EXPECT_EQ(get_error(make_chmod("/a/sealed/file", 0600)), 0);
+}
+
+TEST_P(StoredPolicyTest, KeepsQuotaAndItsMeasurement) {
+  EXPECT_EQ(get_error(make_create("/a/quota/full/new")), EDQUOT);
+  const std::vector<QuotaStatus> quotas = list_quotas(client);
+  ASSERT_EQ(quotas.size(), 1);
+  EXPECT_EQ(quotas[0].path, "/a/quota");
+  EXPECT_EQ(quotas[0].quota,
+            (Quota{.inode_limit = 2, .byte_limit = 1 << 20, .is_at_inode_limit = true}));
+  EXPECT_EQ(quotas[0].measurement.usage.inode_count, 2);
+}
+
+TEST_P(StoredPolicyTest, RestoresFromTrash) {
+  const TrashContext context{client, {}, [](const std::string& path, int error) {
+                               ADD_FAILURE() << path << ": " << error;
+                             }};
+  EXPECT_EQ(get_trash_policy(context, "/a/trash").value_or(TrashPolicy{}).retention_seconds,
+            kMaxRetentionSeconds);
+  EXPECT_EQ(restore_from_trash(context, "/a/trash/directory").restored_count, 2);
+  EXPECT_THAT(cluster.list_directory("/a/trash/directory"), ElementsAre("file"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, StoredPolicyTest, ::testing::Values("2-policies"));
 
 }  // namespace
 }  // namespace canopy::simulation

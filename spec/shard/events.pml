@@ -5,7 +5,7 @@
 #include "driver.pml"
 #include "migration.pml"
 
-byte move_count, failover_count, retry_count, expiry_count, grant_fault_count;
+byte move_count, failover_count, retry_count, expiry_count, offer_count, grant_fault_count;
 /* The nondeterministic parameters of one step; 0 between steps. */
 byte chosen, chosen_key, chosen_peer;
 bool chosen_failure;
@@ -64,7 +64,8 @@ inline handle_message() {
   :: message_type == GRANT_REPLY -> handle_grant_reply(message_key, first_argument, second_argument)
   :: message_type == GRANT_BLOCKED ->
     handle_grant_blocked(message_key, first_argument, second_argument)
-  :: message_type == REVOCATION -> handle_revocation(message_key)
+  :: message_type == GRANT_OFFER -> handle_grant_offer(message_key, first_argument, second_argument)
+  :: message_type == REVOCATION -> handle_revocation(message_key, first_argument)
   :: message_type == HANDOFF ->
     import_key(message_key, message_generation);
     do
@@ -176,6 +177,10 @@ inline check_invariants() {
   END_FOR
 }
 
+#define CAN_OFFER(key, receiver) \
+  (shards[receiver].views[key].owner != receiver && records[key].holder == NONE && \
+   !CONTAINS(records[key].sharers, receiver) && (network ?? [HANDOFF, _, eval(key), _, _, _] -> 0 : 1))
+
 /* A choice that is not enabled ends the behaviour, so that it does not count as a cycle. */
 #define EVENT(guard, action) d_step { if :: (guard) -> action :: else -> is_finished = true fi }
 
@@ -184,7 +189,7 @@ inline inject_grant_fault() {
   if
   :: CHOOSE(chosen, SHARD_COUNT);
      CHOOSE(chosen_key, KEY_COUNT);
-     EVENT(CHOSEN_VIEW.cached_version != NONE, here = chosen; handle_revocation(chosen_key))
+     EVENT(CHOSEN_VIEW.cached_version != NONE, here = chosen; handle_revocation(chosen_key, 0))
   :: CHOOSE(chosen, TASK_COUNT);
      EVENT(tasks[chosen].has_sent_revocations,
            tasks[chosen].has_timed_out = true; tasks[chosen].status = READY)
@@ -232,6 +237,13 @@ inline choose_event() {
         EVENT(PEER_VIEW.generation > CHOSEN_VIEW.generation && IS_USABLE_HINT(PEER_VIEW, chosen),
               CHOSEN_VIEW.owner = PEER_VIEW.owner; CHOSEN_VIEW.generation = PEER_VIEW.generation)
      fi
+  :: offer_count < OFFER_COUNT ->
+     CHOOSE(chosen, SHARD_COUNT);
+     CHOOSE(chosen_key, KEY_COUNT);
+     CHOOSE(chosen_peer, 3); /* The ticket, relative to the receiver's last one. */
+     EVENT(CAN_OFFER(chosen_key, chosen) && shards[chosen].last_ticket + chosen_peer > 0,
+           offer_grant(chosen_key, chosen, shards[chosen].last_ticket + chosen_peer);
+           offer_count++)
   :: grant_fault_count < GRANT_FAULT_COUNT -> inject_grant_fault()
   fi
 }

@@ -28,8 +28,30 @@ inline handle_grant_blocked(key, ticket, blocker) {
   END_WHEN
 }
 
-inline handle_revocation(key) {
+inline handle_grant_offer(key, ticket, granted_version) {
+#ifndef NO_OFFER_DISCARD
+  WHEN(ticket > shards[here].released_ticket && VIEW(key).cached_version == NONE)
+#else
+  WHEN(VIEW(key).cached_version == NONE)
+#endif
+    shards[here].last_ticket = MAX(shards[here].last_ticket, ticket);
+    VIEW(key).cached_version = granted_version;
+    end_fetch(key);
+    notify_event(AWAITS_GRANT, key)
+  END_WHEN
+}
+
+/* The issuer's clock gives `ticket`, so it may be below or above the receiver's own tickets. */
+inline offer_grant(key, receiver, ticket) {
+  records[key].sharers = records[key].sharers | BIT(receiver);
+  records[key].tickets[receiver] = ticket;
+  send_message(GRANT_OFFER, receiver, key, 0, ticket, records[key].version)
+}
+
+inline handle_revocation(key, covered_ticket) {
+  shards[here].last_ticket = MAX(shards[here].last_ticket, covered_ticket);
   shards[here].last_ticket++;
+  WHEN(OFFER_COUNT > 0) shards[here].released_ticket = shards[here].last_ticket END_WHEN;
   send_to_key(GRANT_RELEASE, key, here, shards[here].last_ticket);
 #ifndef NO_TICKET_RENEWAL
   WHEN(VIEW(key).fetch_ticket != 0) request_grant(key) END_WHEN;
@@ -84,6 +106,8 @@ inline handle_grant_release(key, releaser, ticket) {
 
 inline send_revocations(key, recipients) {
   FOR_EACH(sharer, SHARD_COUNT)
-    WHEN(CONTAINS(recipients, sharer)) send_message(REVOCATION, sharer, key, 0, 0, 0) END_WHEN
+    WHEN(CONTAINS(recipients, sharer))
+      send_message(REVOCATION, sharer, key, 0, (OFFER_COUNT > 0) * records[key].tickets[sharer], 0)
+    END_WHEN
   END_FOR
 }

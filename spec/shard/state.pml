@@ -15,6 +15,9 @@
 #ifndef EXPIRY_COUNT
 #define EXPIRY_COUNT 0
 #endif
+#ifndef OFFER_COUNT
+#define OFFER_COUNT 0
+#endif
 #ifndef GRANT_FAULT_COUNT /* Evictions, revocation timeouts, and lost or repeated messages. */
 #define GRANT_FAULT_COUNT 0
 #endif
@@ -29,7 +32,7 @@ mtype = {
   /* Messages to a key's owner. */
   TASK, UNLOCK, COMPLETION, GRANT_REQUEST, GRANT_RELEASE,
   /* Messages to a shard. */
-  HANDOFF, GRANT_REPLY, GRANT_BLOCKED, REVOCATION,
+  HANDOFF, GRANT_REPLY, GRANT_OFFER, GRANT_BLOCKED, REVOCATION,
   /* States of a task. */
   IN_TRANSIT, READY, AWAITS_UNLOCK, AWAITS_GRANT, AWAITS_RELEASE, AWAITS_COMPLETION,
   /* Results. */
@@ -58,6 +61,7 @@ typedef View {
 typedef Shard {
   View views[KEY_COUNT];
   byte last_ticket;
+  byte released_ticket; /* Stays 0 without offers, which saves states. */
   byte unresponsive_shards; /* Volatile. */
 }
 

@@ -262,6 +262,8 @@ TEST_F(MountPageCacheTest, TruncationCompletesDuringRemoteGrowth) {
 
 // Each append waits in the kernel for the reads of its page. Without an abort, this test hangs.
 TEST_F(MountPageCacheTest, CallsFailWhenMountEndsDuringAppends) {
+  if (geteuid() != 0 && fs::is_empty("/sys/fs/fuse/connections"))
+    GTEST_SKIP() << "the watchdog of another user's mount needs the fusectl file system";
   constexpr size_t kMappedSize = 1 << 20;
   for (int round = 0; round < 12; ++round) {
     const fs::path mount_point = add_mount(fmt::format("ending-{}", round));

@@ -26,13 +26,11 @@ BATCH_SIZE = 3  # Workloads that are generated at the same time, and kept in mem
 
 
 def write_site(plan: Plan) -> None:
-    def join_addresses(*ports: int) -> str:
-        return ",".join(plan.format_address(plan.coordinator, port) for port in ports)
-
+    controllers = map(plan.format_address, plan.controllers, CONTROLLER_PORTS)
     command = [str(plan.tools / "canopy"), "cluster", "init", str(plan.site), "--dedicated-etcd"]
     command += ["--servers", ",".join(plan.list_server_addresses()), "--data-root", "data"]
-    command += ["--controllers", join_addresses(*CONTROLLER_PORTS)]
-    command += ["--etcd", join_addresses(ETCD_PORT)]
+    command += ["--controllers", ",".join(controllers)]
+    command += ["--etcd", plan.format_address(plan.coordinator, ETCD_PORT)]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

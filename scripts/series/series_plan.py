@@ -66,6 +66,9 @@ class Plan:
             self.server_count = len(self.servers) * self.servers_per_machine
             self.clients: list[str] = values.pop("clients").split()
             self.coordinator: str = values.pop("coordinator")
+            self.controllers: list[str] = values.pop(
+                "controllers", f"{self.coordinator} " * len(CONTROLLER_PORTS)
+            ).split()
             self.port_offset: int = values.pop("port_offset", 0)
             self.process_count: int = values.pop("processes", 12)
             self.start_delay_seconds: float = values.pop("start_delay_seconds", 12)
@@ -86,6 +89,9 @@ class Plan:
         if values:
             raise ValueError(f"{path}: unknown keys {sorted(values)}")
         self.hosts = [*self.servers, *self.clients, self.coordinator]
+        if len(self.controllers) != len(CONTROLLER_PORTS) or set(self.controllers) - {*self.hosts}:
+            raise ValueError(f"{path}: controllers is {self.controllers}, "
+                             f"expected {len(CONTROLLER_PORTS)} of the plan's machines")
 
     def add_runs(
         self,

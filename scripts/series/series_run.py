@@ -19,7 +19,7 @@ from fault_phases import summarize_fault_phases
 from machine_counters import Flow, list_child_connections, read_counters, resolve_host
 from machine_group import MachineGroup, get_wall_us
 from packet_capture import PacketCapture, make_capture_command
-from series_plan import CONTROLLER_PORTS, ECHO, SERVER_PORT, Candidate, Fault, Plan, Run
+from series_plan import ECHO, SERVER_PORT, Candidate, Fault, Plan, Run
 
 COMMAND_TIMEOUT_SECONDS = 600
 HEALTH_TIMEOUT_SECONDS = 60
@@ -122,8 +122,9 @@ class SeriesRun:
         if self.group.is_coordinator:
             command = ["etcd", "--config-file", "etcd.json"]
             self.start_process("etcd", command, self.copy_configuration("etcd-0"))
-            command = [self.candidate.program, "controller", "run", "--config", "controller.toml"]
-            for index in range(len(CONTROLLER_PORTS)):
+        command = [self.candidate.program, "controller", "run", "--config", "controller.toml"]
+        for index, host in enumerate(self.plan.controllers):
+            if host == self.host:
                 name = f"controller-{index}"
                 directory = self.copy_configuration(name, self.candidate.controller_settings)
                 self.start_process(name, command, directory)

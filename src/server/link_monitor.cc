@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -10,6 +12,8 @@ namespace {
 constexpr Nanoseconds kPingIntervalNs = 500 * kMillisecond;
 // Further unanswered ones suggest that the peer is down, and are sent once per ping interval.
 constexpr uint32_t kFastRelayedPingCount = 4;
+// Over all peers. Congestion makes every ping late, and unlimited retries would sustain it.
+constexpr int64_t kRetriesPerTimeout = 2;
 
 }  // namespace
 
@@ -114,21 +118,24 @@ void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {
 
 Nanoseconds LinkMonitor::finish_turn() {
   if (pending_pings_.empty()) return kNoDeadline;
+  const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+  if (now_ns < next_retry_ns_) return next_retry_ns_;
   absl::erase_if(pending_pings_, [&](const auto& entry) {
     if (map_.servers[entry.first].is_up) return false;
     set_relay(entry.first, std::nullopt);
     return true;
   });
-  const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
-  Nanoseconds deadline_ns = kNoDeadline;
-  for (auto& [peer, pending] : pending_pings_) {
-    if (now_ns >= pending.deadline_ns) {
-      send_direct_ping(peer);  // A reset may have lost the last one. Adds no entry.
-      send_relayed_ping(peer, pending);
-    }
-    deadline_ns = std::min(deadline_ns, pending.deadline_ns);
+  if (pending_pings_.empty()) return kNoDeadline;
+  const auto find_earliest_ping = [this] {
+    return std::ranges::min_element(pending_pings_, {},
+                                    [](const auto& entry) { return entry.second.deadline_ns; });
+  };
+  if (auto& [peer, pending] = *find_earliest_ping(); now_ns >= pending.deadline_ns) {
+    next_retry_ns_ = now_ns + timeout_ns_ / kRetriesPerTimeout;
+    send_direct_ping(peer);  // A reset may have lost the last one. Adds no entry.
+    send_relayed_ping(peer, pending);
   }
-  return deadline_ns;
+  return std::max(next_retry_ns_, find_earliest_ping()->second.deadline_ns);
 }
 
 std::vector<BrokenLink> LinkMonitor::list_broken_links() const {

@@ -65,6 +65,7 @@ class LinkMonitor {
   std::vector<Link> links_;  // By peer.
   absl::btree_map<ServerId, PendingPing> pending_pings_;
   std::vector<ServerId> rerouted_peers_;
+  Nanoseconds next_retry_ns_ = 0;
   uint64_t relay_cursor_ = process_.server;
 };
 

@@ -362,7 +362,9 @@ class Server::Components {
       if (!servers[peer].is_up) continue;
       network_.open_connection(make_server_node(peer), TrafficClass::kShard);
       network_.open_connection(make_server_node(peer), TrafficClass::kForward);
-      router_.get_link_monitor().check_link(peer);
+      // A handshake takes longer than a ping may.
+      if (network_.is_connected(make_server_node(peer), TrafficClass::kShard))
+        router_.get_link_monitor().check_link(peer);
     }
   }
 

@@ -124,6 +124,21 @@ TEST_P(BrokenLinkTest, PausedServerGetsNoRelayedRequests) {
   EXPECT_EQ(get_trace_point_count("server.handle_relayed_request"), 0);
 }
 
+TEST(LinkMonitorTest, LimitsRelayedPingsWhileEveryLinkIsSlow) {
+  constexpr ServerId kServerCount = 32;
+  constexpr int64_t kDurationSeconds = 4;
+  constexpr int64_t kMaxRetryRate = 40;
+  SimulatedCluster cluster({.server_count = kServerCount});
+  cluster.run_for(2 * kSecond);
+  for (ServerId server = 0; server < kServerCount; ++server)
+    cluster.get_host(make_server_node(server)).get_network().set_extra_delay(120 * kMillisecond);
+  cluster.run_for(kDurationSeconds * kSecond);
+  const uint64_t relayed_count = cluster.get_trace_point_count("server.relay_message");
+  EXPECT_GT(relayed_count, 0);
+  // A relay passes on a ping and its answer.
+  EXPECT_LE(relayed_count, 2 * kMaxRetryRate * kServerCount * kDurationSeconds);
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, BrokenLinkTest, ::testing::Bool());
 
 }  // namespace

@@ -95,3 +95,19 @@ Each pass used its whole work limit before the next one ran, so seed 7005690 pas
 permutations, and 3,000 traces get the same verdict with and without footprints. The model agrees with
 Linux on 200 sequences of 1,000 random requests. At first only 9% of the random calls were successful
 writes, which made the concurrent histories too easy; their generator now reaches 34%.
+
+## Five more inconclusive histories
+
+Each history was saved and searched alone, because a protocol change alters the seed. All five are linearizable.
+
+| Seed | What the order lacked | Repair | CPU time now |
+| --- | --- | --- | --- |
+| 77041 at b02efb5 | A long create had to follow a long listing, but 16 unrelated writes were further ahead of their deadlines. | Writes that changed what the blocked call reads are postponed first. | 2 s |
+| 72598 at b02efb5 | An unknown unlink reduced a listing's distance, and then failed after the unknown exchange that was needed. | A candidate drops the unknown writes that fail. | 0.4 s |
+| The same | A long listing fitted only before that exchange, which a repeated greedy strategy could not find again. | Insert the call, and keep the rest of the order. | |
+| Congested 293 | An unknown `setxattr` was used for a later file of the same temporary name. | A first search applies no unknown write after its return. It can only accept. | 6 s |
+| 1598, congested 2027 | In 1598, two creates both had to follow two renames of their directory. | The hill climbing also delays writes. | 0.1 and 18 s |
+
+The model and the pass that reports violations are unchanged. Two other histories of the congested mode (68 and 656, on an intermediate build) stay inconclusive.
+The search is a collection of heuristics, and each long run finds another gap. The simulator knows when each write was decided, and narrowing the intervals to those times would be sound;
+it needs a hook that also tells which decisions a failover has undone, and was not built.

@@ -45,7 +45,7 @@ primary may use only grants that it stored before its last confirmed round.
 | The new primary's wait for a lease | Pass | Fail |
 | The check for an uncommitted change of ownership | Pass | Pass |
 
-The last one mostly overlaps with the marks that an import and a range erasure leave. No test shows the lease failing under a stopped clock.
+The last one mostly overlaps with the marks that an import and a range erasure leave. `StaleReadDetectionTest` requires that the random seeds find a stale read with a lease and a wrong clock.
 
 ## A congestion that was not caused by reads
 

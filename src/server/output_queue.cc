@@ -15,6 +15,8 @@ constexpr uint64_t kMaxClientBacklogBytes = 2 << 20;
 constexpr uint64_t kMaxTotalBacklogBytes = 16 << 20;
 // Beyond this, none does, so the memory does not grow with the number of clients.
 constexpr uint64_t kHardMaxTotalBacklogBytes = 32 << 20;
+// A relay saves a packet per client, and adds a hop to each reply.
+constexpr size_t kMaxRelayedRepliesPerClient = 2;
 
 bool is_client_reply(std::string_view message) {
   return message.front() == static_cast<char>(MessageType::kClientReply);
@@ -76,8 +78,19 @@ void OutputQueue::subtract_large_reply(NodeId client, size_t size) {
   if (entry->second == 0) large_reply_bytes_.erase(entry);
 }
 
+void OutputQueue::cancel_batched_relays() {
+  if (relay_counts_.empty()) return;
+  for (HeldMessage& message : current_.messages) {
+    if (!message.prefers_relay) continue;
+    const NodeId client = std::get<ClientRoute>(message.destination).client;
+    message.prefers_relay = relay_counts_[client] <= kMaxRelayedRepliesPerClient;
+  }
+  relay_counts_.clear();
+}
+
 void OutputQueue::finish_turn(const OutputBarrier& barrier) {
   if (!has_turn_output()) return;
+  cancel_batched_relays();
   current_.barrier = barrier;
   held_bytes_ += current_.bytes.size();
   held_turns_.push_back(std::exchange(current_, {}));

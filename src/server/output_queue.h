@@ -29,6 +29,7 @@ class OutputQueue : public ShardOutput {
   void relay_to_client(const ClientRoute& route, std::string_view message) override {
     send_to_client(route, message);
     current_.messages.back().prefers_relay = true;
+    ++relay_counts_[route.client];
   }
   void send_read_reply(const ClientRoute& route, std::string_view message) override;
   void reply_without_commit(const ClientRoute& route, std::string_view message) override {
@@ -89,10 +90,13 @@ class OutputQueue : public ShardOutput {
 
   void release_client_message(const ClientRoute& route, std::string_view message,
                               bool prefers_relay = false);
+  // Clears `prefers_relay` for the clients whose replies in this turn can share a direct packet.
+  void cancel_batched_relays();
   void subtract_large_reply(NodeId client, size_t size);
   void recycle_buffers(TurnOutput turn);
 
   absl::flat_hash_map<NodeId, uint64_t> large_reply_bytes_;  // Not yet released, by client.
+  absl::flat_hash_map<NodeId, size_t> relay_counts_;         // In this turn, by client.
   const Clock& clock_;
   Network& network_;
   MessageRouter& router_;

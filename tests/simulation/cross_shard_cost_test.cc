@@ -113,16 +113,33 @@ TEST_F(CrossShardCostTest, FewProbesOfOneInodeOverlapAndEachStatSeesTheEarlierWr
 TEST_F(CrossShardCostTest, OwnerOfAHotInodeRepliesThroughTheEntryServer) {
   require_success(make_link("/a/f", "/b/first"));
   EXPECT_EQ(get_trace_point_count("transaction.relayed_reply"), 0);
+  constexpr size_t kClientCount = 200;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    SimulatedClient& client = add_client();
+    for (const char* path : {"/a/f", "/b/first"}) client.execute_request(make_stat(path));
+  }
+  const uint64_t retransmission_count = get_trace_point_count("client.retransmit");
+  const uint64_t relay_count = get_trace_point_count("server.relay_reply");
+  std::vector<Future<Response>> links;
+  for (size_t index = 1; index <= kClientCount; ++index) {
+    links.push_back(
+        get_client(index).start_request(make_link("/a/f", fmt::format("/b/{}", index))));
+  }
+  for (const Future<Response>& link : links) EXPECT_EQ(wait_for_error(link), 0);
+  EXPECT_GT(get_trace_point_count("server.relay_reply"), relay_count + 100);
+  EXPECT_EQ(get_trace_point_count("client.retransmit"), retransmission_count);
+  EXPECT_EQ(fetch_attributes("/a/f").link_count, 202);
+}
+
+TEST_F(CrossShardCostTest, RepliesToAPipelineAreSentDirectly) {
+  require_success(make_link("/a/f", "/b/first"));
   std::vector<Request> links;
   links.reserve(200);
   for (int index = 0; index < 200; ++index) {
     links.push_back(make_link("/a/f", fmt::format("/b/{}", index)));
   }
-  const uint64_t retransmission_count = get_trace_point_count("client.retransmit");
   require_all_successes(links);
-  EXPECT_GT(get_trace_point_count("server.relay_reply"), 100);
-  EXPECT_EQ(get_trace_point_count("client.retransmit"), retransmission_count);
-  EXPECT_EQ(fetch_attributes("/a/f").link_count, 202);
+  EXPECT_LT(get_trace_point_count("server.relay_reply"), 20);
 }
 
 TEST_F(CrossShardCostTest, AcknowledgementSharesThePayloadOfTheNextTransaction) {

@@ -117,3 +117,4 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Independent check of the guarantees](independent-check.md)
 - [What the code assumes about its dependencies](dependency-assumptions.md)
 - [The time of continuous integration](ci-time.md)
+- [Tests that fail only sometimes](flaky-tests.md)

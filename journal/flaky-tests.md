@@ -1,0 +1,25 @@
+# Tests that fail only sometimes
+
+## Problem
+
+One failure among 1,600 tests in three presets fails a CI run. `ServersRefuseChangesOnFullDisksAndResume` did that once:
+`status` said `healthy` while a primary still had a backup's old capacity level. 2f7ad2b fixed the product, and the test
+then passed 60 of 60 runs on a loaded machine. [Port conflicts](local-cluster.md#the-ports-of-a-stopped-cluster) were a
+second cause.
+
+## How to find the others
+
+| method | result |
+| --- | --- |
+| Repeat the tests of real processes at a load average of 40 to 90 on 32 cores | No failure in three release runs, one under asan and one under tsan. |
+| Pause the main threads of their processes at random: each with a probability of 3% every 200 ms, for 50 to 800 ms | 3 of 385 tests failed in one release run. |
+
+The pauses used `PTRACE_INTERRUPT`, because `SIGCONT` would end the pauses that the tests cause themselves.
+
+| test | assumption | change |
+| --- | --- | --- |
+| `AdminCommandsTest.MoveSkipsNestedPin` | Shard N stays on server N. | The fixture compares shards, and waits where it needs a server. |
+| `HttpEndpointsTest.UnfinishedScrapesDoNotStallServer` | Only the scrapes can cause a failover. | One of three attempts must have none. A stall would cause one in each. |
+| `Deployment.OperationsGuide` | The cluster is healthy within 120 s. | `adaptive_failover = false`, as in the C++ fixture. Its logs showed repeated false failovers, and the backoff of a slow server doubles from 30 s. That cause is inferred; a timeout now prints the status. |
+
+A test of real processes must tolerate a failover at any time.

@@ -38,3 +38,20 @@ max-min among the pairs of a tree and a user. Refusing the unlink instead would 
 - Expiry first used the hybrid clock, which an idle shard had to advance and log for it. It uses the median wall clock.
 - Writing the entry after the emptiness check of `rmdir` looked cleaner, and never ended for a directory that spans shards: no read may follow a probe.
 - A sweep during the restore of a backup was a suspect. It erases only what has expired or exceeds the limit, and the restore compares no counts.
+
+## Measurements
+
+Three servers without the balancer, on a machine with a load average of 60, so the times are rough. The tree has 400,100 entries, 20,100 of them directories.
+
+| Step | Seconds | Heap of a backup afterwards, MB |
+| --- | --- | --- |
+| Empty; imported | | 8; 53 |
+| `fs rm -r` | 8.1 | 117 |
+| `trash list` | 2.4 | |
+| `trash restore` | 9.6 | 110 |
+| `fs rm -r`, then `trash purge` | 9.3 for the purge | 17 |
+
+A restored file stays a separate inode, so it needs about twice the memory of an inline one.
+
+With `trash_limit_mib = 8`, four rounds of importing and removing that tree left 92,638, 99,835, 97,084 and 99,509 records, and evicted 1.55 million names.
+The primary's heap rose over six such rounds from 76 to 121 MB, which looked like a leak. With the trash disabled it rose from 70 to 123 MB.

@@ -7,7 +7,35 @@ The targets were half of 0.1's time for those programs, and 1.5 times the data d
 
 ## Result
 
-**The programs miss their target, and `rsync` and `git clone` are slower than in 0.1.** These figures are rough: `mount_benchmark.py --files 100` ran on 32 cores with a load average near 100 from other work. Cells are the median and range of three
+**The programs miss their target. `rsync`, `git clone` and unsealed reads are slower than in 0.1.** `mount_benchmark.py --files 400` on an idle 32-core virtual machine, at 201dee3.
+Cells are the median and range of three alternating runs; 0.1's first run was disturbed by its host. The floor is described below.
+
+| ms per file or call | 0.1 | Now | Floor | ext4 | Now / 0.1 | Requests | Commits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `tar -x` | 6.4 (6.2 to 9.4) | 5.8 (5.3 to 6.4) | 0.79 | 0.07 | 0.90 | 6.5, 5.5 | 5.2, 4.2 |
+| `cp -a` | 5.9 (5.4 to 10.2) | 4.8 (4.7 to 5.6) | 0.99 | 0.07 | 0.82 | 7.6, 5.6 | 4.2, 3.2 |
+| `rsync -a` | 10.1 (9.3 to 17.9) | 11.6 (11.2 to 12.3) | 1.6 | 0.23 | 1.15 | 16.3, 16.9 | 6.7, 7.2 |
+| `git clone` | 5.2 (5.1 to 6.5) | 6.3 (6.3 to 6.5) | 1.7 | 0.44 | 1.21 | 6.3, 6.4 | 2.4, 2.4 |
+| `ls -lR` | 0.70 (0.54 to 0.79) | 1.03 (0.96 to 1.08) | | | 1.48 | 1.3, 1.3 | 0, 0 |
+| `stat` at depth 10 | 0.74 (0.72 to 0.90) | 1.63 (1.32 to 1.72) | | | 2.18 | 1, 1 | 0, 0 |
+| `rename` in the working directory | 2.2 (2.1 to 3.0) | 1.8 (1.8 to 2.0) | | | 0.85 | 3, 3 | 1, 1 |
+| Create and close an empty file | 1.3 (1.1 to 1.5) | 3.4 (3.2 to 3.5) | | | 2.71 | 2, 3 | 1, 2 |
+
+- **Wrong guess:** that the lack of polling had made unsealed reads slower. They still are, with equal requests to the cluster. What differs is the kernel's getattr before each lookup, for which the mount
+  reads `/proc` again. That is the price of [right permissions](mount-permissions.md); its two parts were not timed separately.
+- An empty file's second commit ends the registration that its create has made, after `close` has returned. Without that registration a small file would need three. With passthrough the empty file also gets an object,
+  and these 200 files each create one of the objects' 256 directories.
+- With `--polling off`, the mount's CPU time per file of the four programs is 2.3, 2.2, 4.3 and 3.1 ms instead of 5.1, 4.8, 11.1 and 5.7. Their elapsed time was not recorded.
+
+| Change | Requests saved |
+| --- | --- |
+| [Repeated checks of a directory](mount-lookups.md#repeated-checks-of-the-entry) need no request. | Four per file of `rsync` |
+| An `fstat` after a write sends only the settlement. | One per file of `git clone` |
+| The probe for a remaining mapping repeats for 2.5 ms. The kernel can send a release before the closing thread has dropped the object, and each `stat` then cost a settlement for up to 4 s. | Up to three per file of `rsync`, depending on timing |
+
+## The first measurements
+
+These preceded those changes, did not poll for a single caller, and are rough: `mount_benchmark.py --files 100` ran on 32 cores with a load average near 100 from other work. Cells are the median and range of three
 alternating runs. The floor is libfuse's `passthrough_ll` example with `cache=never,default_permissions`.
 
 | | 0.1 | Now | Now, objects on tmpfs | Floor | ext4 | Now / 0.1 |
@@ -37,10 +65,10 @@ Each of these programs has one call outstanding, and each call that changes some
 | Design | Outcome |
 | --- | --- |
 | 0.1: the servers check permissions, and a `close` publishes the size | The first column. It gave [wrong answers](mount-permissions.md). |
-| The kernel checks permissions, and a `utimes` or `chmod` carries the [settlement](mount-contents.md) (chosen) | Saves `tar` and `cp` a commit. It costs `rsync` requests, because a getattr within a call [cannot be told](mount-lookups.md) from the start of another. |
+| The kernel checks permissions, and a `utimes` or `chmod` carries the [settlement](mount-contents.md) (chosen) | Saves `tar` and `cp` a commit. It costs `rsync` requests, because a getattr within a call [looks like](mount-lookups.md) the start of another. |
 | A new file keeps its writer through a `chmod` before the first write (chosen) | Three commits instead of five for that sequence. |
 | Poll while calls are frequent (chosen) | A caller that pauses over 2 ms between calls causes no polling. |
-| Poll only while another request is in progress (51ad0ff, reverted) | Chosen on the overloaded machine, where polling for one caller took 2.4 times the CPU time and saved at most 8% of the time. That was the wrong machine: polling backs off there. On an idle one, [unsealed reads](sealed-trees.md#results) then took 1.2 to 1.9 times as long as in 0.1. |
+| Poll only while another request is in progress (51ad0ff, reverted) | Chosen on the overloaded machine, where polling for one caller took 2.4 times the CPU time and saved at most 8% of the time. That was the wrong machine: polling backs off there. On an idle one, [unsealed reads](sealed-trees.md#results) took 1.2 to 1.9 times as long as in 0.1, although polling is not the only cause. |
 | Return from `chmod`, `chown` and `utimes` before their commit | Not built. Another mount could read an outdated attribute, and a crash could lose a change that had returned. |
 
 ## Very small files in the inode

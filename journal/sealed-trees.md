@@ -31,7 +31,7 @@ kernel's timeouts have expired. The floor is libfuse's `passthrough_ll -o cache=
 
 - The walks meet their target, half of 0.1's time: 0.40, 0.16 and 0.12. The import meets its target of 2% of the requests, with 1%.
 - **The import misses its target of 2 times ext4, with 2.2 (2.1 to 2.6).** The floor is 1.3.
-- Unsealed trees were 1.2 to 1.9 times slower than in 0.1. The likely cause is that aa1537b does not poll for a single caller; this series did not isolate it.
+- Unsealed trees were 1.2 to 1.9 times slower than in 0.1. We blamed aa1537b's lack of polling for a single caller, but they [are still slower](mount-call-costs.md#result) with it.
 - `seal` took 1.3 s, of which 1 s is the wait for open writers, and `unseal` 3.1 to 3.5 s. Each makes one mutation per inode.
 
 ## What the import still pays
@@ -51,6 +51,9 @@ Five alternating runs on another machine, which was overloaded (load average 115
 | Sealed, no ancestor: a mount with `--subtree /software/env` | 3.52 (3.44 to 3.65) |
 
 So the manual recommends `--subtree`.
+
+Polling does not close the gap on an idle machine either. At 201dee3, with a prefix of 5,962 paths, three repeated imports took 3.17, 2.87 and 2.90 s against 1.15, 1.16 and 1.45 s on ext4:
+2.5 times (2.0 to 2.8), with 7 to 57 requests instead of 8,880. That host runs Python twice as fast as the first one, while the mount's 1.7 s remain. `--subtree` was not measured there.
 
 ## Rejected: listings in the kernel
 

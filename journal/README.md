@@ -88,6 +88,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The tail without a burst](tail-latency.md)
 - [The split of a burst, on separate machines](burst-series.md)
 - [The wide split, on separate machines](wide-split-series.md)
+- [Faults under load, on separate machines](fault-series.md)
 - [The stages of a commit under load](commit-latency.md)
 - [Sync pacing and batch size against latency](sync-pacing.md)
 - [CPU per operation](cpu-per-operation.md)

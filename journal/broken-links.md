@@ -41,6 +41,8 @@ the reply is lost on a connection that looks established for 5 s. Relaying all s
 back through its overloaded exporter. Instead a server checks `TCP_INFO` 100 ms after such a reply, for at most 512 at a
 time, and tells the client through its entry server.
 
+On separate machines these checks had [three faults](fault-series.md#three-faults-of-the-relays) that no simulation had shown.
+
 ## Results and limits
 
 `BrokenLinkTest` (simulated) finishes each create, rename, link, stat and listing in under 300 ms from 2 s after the break,

@@ -161,3 +161,48 @@ Higher rates saturate the machine, which also runs the clients, at about a milli
 | `steady`: even load | moves after the first 2 s | 0 | 0 |
 | | median with the balancer; with `BALANCER=off` | **1.8 ms** (1.8–1.9); 1.7 ms (1.6–1.7) | not slower |
 | | p99.9 likewise, the first 2 s included | **8.4 ms** (5.1–9.0); 4.4 ms (3.8–5.3) | |
+
+## On separate machines
+
+With 64 servers, 0.1 made 9.9 million (8.3–10.1) pipelined creates/s, with 64 concurrent `bench peak create --shard I --depth 8192 --start-at T`.
+
+### Faults
+
+One run of the same load: 57 s, ten bursts and 23.9 million operations. Two moves of a million files under 1,000
+creates/s, and the `races` workload across three shards, ran beside it.
+
+| Fault | Longest call time of a write |
+| --- | --- |
+| Power loss of the exporter during a move | 553 ms; 640 ms open loop in the moving tree |
+| Power loss of the importer during a move | 743 ms; 777 ms open loop in the moving tree |
+| Power loss of a rename participant | 878 ms; 1,132 ms open loop in `races` |
+| Pause (four, in a separate run) | 548 to 602 ms, against a target of 600 ms; 1,024 ms open loop |
+| Partition for 3 s | 891 ms |
+| Machine destroyed | 1,137 ms |
+| Its three replicas rebuilt, which starts after 30 s and takes 0.8 s | 156 ms |
+| A disk limited to 20 operations/s for 9 s, and etcd and all controllers stopped for 5 s | 301 ms |
+
+All four histories are linearizable, the final trees are exact, and fsck is clean. The main check allows 9.5 ms of
+clock skew, a bound measured before and after the run, and checks 44,198 entry counts by range only.
+
+Before Linux 6.15, the kernel's minimum retransmission timeout cannot be lowered per socket, so a lost packet can cost 200 ms instead of 50.
+
+### 8 to 1,000 servers
+
+Each server adds 400 operations/s without skew, 100 clients and 5,000 files. Eight servers share a machine, except in the
+cluster of eight; the machine's packet rate limits the load. Two bursts of 100,000 creates/s, three times what a
+machine can receive, are followed by a SIGKILL and a SIGSTOP. Each value is one run.
+
+![Server CPU per operation and write latency by cluster size](scaling.svg)
+
+| Servers | 8 | 64 | 256 | 1,000 | Target at 1,000 |
+| --- | --- | --- | --- | --- | --- |
+| Server CPU per steady operation, µs | 428 | 282, 301 | 298 | 297, 306, 308 | 1.25 times that of 64 |
+| Median steady write, ms | 7.1 | 8.0, 9.5 | 8.9 | 9.3, 12.8, 14.4 | |
+| Forwards per operation, from cold caches | 0.01 | 0.03, 0.03 | 0.06 | 0.22, 0.21, 0.22 | |
+| Onset p99.9, ms | no burst | 199, 183 | 167 | 1,909, 926, 3,555 | no write over 300; **missed** |
+| Longest call time in the 2 s around SIGKILL, ms | 47 | 104, 57 | 93 | 2,198, 390, 361 | 200; **missed** |
+| The same around SIGSTOP, ms | 389 | 435, 482 | 478 | 2,000, 697, 505 | 600; **missed in two runs** |
+
+CPU per operation is high because nothing is batched at this load. With 1,000 servers, calls of 300 to 700 ms also occur without a burst or
+a fault, and in two runs an overloaded machine caused false failovers. The last run's tree was checked: it is exact, and fsck is clean (44 s).

@@ -40,6 +40,41 @@ The fixes were timed only together, with a temporary limit on the sorting:
 | `single`, thousand creates/s | 106, 120, 116 | 102, 92, 97 | 107, 99, 105 |
 | `pipelined`, thousand creates/s | 375, 417, 395 | 329, 368, 354 | 362, 351, 370 |
 
+## A second look, at 04b4e75
+
+An idle machine still showed 65 against 55 µs in `task-directories`, 84,000 against 104,000 creates/s in `single`, 333,000 against 377,000 in `pipelined`, and 202,000 against 253,000 in `rename-file`.
+The commit `baseline` (0e20cb6) had onsets of 126, 137 and 84 ms in that series, and 101 µs. The evidence below is from concurrent clusters on a loaded machine, so only its shares and counts are valid.
+
+| cause | evidence | change | after, by itself |
+| --- | --- | --- | --- |
+| The heat policy sorted five lists of samples every 16 ms for a pinned hot spot. The backoff that had prevented this was gone. | 11% of the loop's samples in `pipelined`, against 2% in 0.1 | No evaluation while three quarters of the load are pinned | No longer among the 60 largest functions |
+| The burst policy read 1,024 cold samples in each window for a directory that stayed hot | 3% of the loop in `single`, 0.9% of the main job | It remembers such a directory for 50 ms, and prefetches samples | Not measured; with the first row, the balancer is 2% of the loop in `single`, and 3% in 0.1 |
+| Replies to distributed mutations went through their entry servers above 2,000 a second, also for a pipeline. The extra hop halved the batches. | 0.035, 0.037 and 0.041 syncs per rename, against 0.019, 0.021 and 0.022 | Three or more replies for one process in a turn go directly | 0.022, 0.024 and 0.024 |
+| Each sync formatted its segment's name and hashed its seed, as in 0.1 | 0.5% of the main job's samples | Once per segment | Not measured |
+
+Wrong guess: that the renames had lost their rate to instructions. Those explain 13% of the state machine, which is a quarter of the CPU time.
+
+| per operation | 0.1 | 04b4e75 |
+| --- | --- | --- |
+| Instructions of a create; a stat; a cross-shard file rename (`shard_benchmark`) | 11,640; 7,340; 56,000 | 12,580; 7,750; 63,400 |
+| System calls in the main job, 6 servers | 1.41 | 1.32; 1.20 without the relay of reads |
+| Of those, sends | 0.42 | 0.48; 0.45 |
+
+Tried and dropped, with four clusters at once on seven cores; equal binaries differ by up to 4% there:
+
+| build | CPU µs in four runs |
+| --- | --- |
+| 0.1 | 36.0, 37.7, 41.9, 38.5 |
+| With the first two changes | 40.2, 37.3, 40.6, 39.8 |
+| And link-time optimization of `replication`, `balancer` and `io` | 39.4, 39.8, 38.1, 39.2 |
+| And the program's code in huge pages | 43.1, 35.4, 41.6, 41.2 |
+
+What remains is libssl, the additional sends, and 6 to 13% more instructions. The sends buy a median call of 1.0 instead of 1.8 ms under a steady load.
+Where each client is a host, a reply takes one send in both releases.
+
+The manual's figures marked † are from that series, and precede these changes. Its simulated onsets are from the code with them; "0.1" there is 54f4344, which has 0.1's
+balancer, shards and client, and the first version of the simulator's packet costs.
+
 ## Two thirds of 0.1's CPU time: missed
 
 A turn of a server serves three to seven operations, so its costs are per turn, send and sync, not per operation. With 16 servers, `send` takes 23% of the time, `recv` 8%, a sync with its handoff 15%,

@@ -25,3 +25,8 @@ forget its gather, but the task still waits in that gather's list. Dropping a ga
 
 The general random simulations passed 500 seeds with reads that skip the confirmation of the epoch altogether. Their workers block on their first write to
 an isolated primary, so they hardly read from it. `stale_read_test.cc` reads open loop, and catches that mutation in 49 of 60 seeds.
+
+## Identifiers
+
+`ShardId` and `ServerId` remain aliases of one integer type, although the review suggested distinct types. Server N is the preferred primary of shard N, and both index vectors
+throughout the code and the tests. The change was not tried.

@@ -81,11 +81,11 @@ retransmissions, but not the copies in a queue. A temporary log of every message
 | Answers to probes and grant requests | 8 seeds | A retransmission has 300 bytes and its answer 10 to 80 kB. Each was answered. | An answer above 1 KiB is withheld from a retransmission. A token returns behind the first answer, and only a requester that still lacks it asks again. |
 | Pages of range hints | 2 | A page of deep keys has 100 kB. | An empty message asks whether the page was lost. A periodic repair page has at most 16 KiB of keys. |
 | The whole outbox of a channel | 1 | A gap counted if *any* query had been sent since the last retransmission, even if an older query had found it. | The report repeats the query's retransmission count. |
-| The log excerpt in a `SealReply` | The congested mode | One copy per heartbeat of the candidate, with default replication settings. The shard never served again. | One excerpt per position of the candidate |
+| The log excerpt in a `SealReply` | The congested mode | One copy per heartbeat of the candidate, with default replication settings. No shard served again before the timeout. | One excerpt per position of the candidate |
 
 A link monitor that takes the backlog for a broken link makes it worse, because each new relay restarts the backoff. That is unchanged, and now costs only small messages.
 
-Three seeds (62487, 65956 and 117127) were saturated by replication, snapshots and false failovers instead. A backup answered every fragment, which doubled the messages
+The log named only the first message of each payload, and seed 129290 was not traced. Two seeds (62487 and 65956) were saturated by replication, snapshots and false failovers instead. A backup answered every fragment, which doubled the messages
 of a transfer. And only a backup knew that its peer's messages wait behind a large one; a candidate and a primary counted that time as silence. Seed 100540 had no backlog:
 a limit of 501 bytes on held input dropped probe answers, and each loss cost up to 19 s of backoff. Nothing was changed for it.
 
@@ -100,7 +100,7 @@ A protocol change alters every schedule, so the old seeds prove nothing afterwar
 | A primary counts transfers | 3,000 | 1 |
 
 The steps after the first are too small for these counts to separate. **The congested mode is not free of failures.** The traced timeouts of the later builds were links saturated
-by the balancer's moves, at thresholds of two or four writes, and by the failovers that this caused; most still completed calls. The last one, seed 2663, was not traced.
+by the balancer's moves, at thresholds of two or four writes, and by the failovers that this caused; most still completed calls. The last one, seed 2663, was not traced. In that run the checker also failed twice: once inconclusive, since [repaired](linearizability-checker.md#five-more-inconclusive-histories), and once at the limit of CPU time.
 
 Rejected without being built: suppressing retransmissions while the local send queue is long, which cannot see a relay's queue or the socket buffer, and starves a lost message
 behind a long move; and a token per transmission, which would defeat the removal of duplicates among deferred queries. The cost is one more round trip after a large message is really lost.

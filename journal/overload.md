@@ -100,7 +100,7 @@ A protocol change alters every schedule, so the old seeds prove nothing afterwar
 | A primary counts transfers | 3,000 | 1 |
 
 The steps after the first are too small for these counts to separate. **The congested mode is not free of failures.** The traced timeouts of the later builds were links saturated
-by the balancer's moves, at thresholds of two or four writes, and by the failovers that this caused; most still completed calls. The last one, seed 2663, was not traced. In that run the checker also failed twice: once inconclusive, since [repaired](linearizability-checker.md#five-more-inconclusive-histories), and once at the limit of CPU time.
+by the balancer's moves, at thresholds of two or four writes, and by the failovers that this caused; most still completed calls. The last one, seed 2663, was not traced. In that run the checker also failed twice: once inconclusive, since [repaired](linearizability-checker.md#six-more-inconclusive-histories), and once at the limit of CPU time.
 
 Rejected without being built: suppressing retransmissions while the local send queue is long, which cannot see a relay's queue or the socket buffer, and starves a lost message
 behind a long move; and a token per transmission, which would defeat the removal of duplicates among deferred queries. The cost is one more round trip after a large message is really lost.

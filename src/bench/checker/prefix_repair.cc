@@ -146,6 +146,7 @@ class OrderOptimizer {
     for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
       if (step_index < order_.size()) delay_call(step_index);
     }
+    insert_redirecting_writes();
     seek_step(order_.size());
     return score_.distance < original_distance;
   }
@@ -213,12 +214,30 @@ class OrderOptimizer {
     linearization_.collect_reads(blocked_rank_, reads);
     for (size_t step_index = score_.step_count; step_index-- > first_index_ && may_continue();) {
       seek_step(step_index);
-      for (const Rank writer : list_unknown_writes(linearization_, blocked_rank_, reads)) {
-        std::vector<Rank> suffix = {writer};
-        absl::c_remove_copy(get_suffix(step_index), std::back_inserter(suffix), writer);
-        adopt_suffix(suffix);
-      }
+      for (const Rank writer : list_unknown_writes(linearization_, blocked_rank_, reads))
+        insert_call(step_index, writer);
     }
+  }
+
+  // Tries each write with an unknown outcome before each write whose path it changes.
+  void insert_redirecting_writes() {
+    for (size_t step_index = order_.size(); step_index-- > first_index_ && may_continue();) {
+      if (step_index >= order_.size()) continue;
+      seek_step(step_index + 1);
+      if (!linearization_.has_last_step_changed_state()) continue;
+      seek_step(step_index);
+      ReadSet reads;
+      linearization_.collect_reads(order_[step_index], reads);
+      for (const Rank writer : list_unknown_writes(linearization_, order_[step_index], reads))
+        insert_call(step_index, writer);
+    }
+  }
+
+  // Requires that the prefix has `step_index` steps.
+  void insert_call(size_t step_index, Rank rank) {
+    std::vector<Rank> suffix = {rank};
+    absl::c_remove_copy(get_suffix(step_index), std::back_inserter(suffix), rank);
+    adopt_suffix(suffix);
   }
 
   bool remove_call(size_t step_index) {

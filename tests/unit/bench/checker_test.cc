@@ -334,6 +334,20 @@ TEST_F(CheckerTest, DelaysTwoWritesPastManyConcurrentCalls) {
   EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
 }
 
+// The unknown symlink changes nothing that the stat reads, but redirects the create before it.
+TEST_F(CheckerTest, InsertsUnknownOutcomeThatRedirectsAnotherWrite) {
+  add_call(0, 0, make_request(kMkdir, "one"), make_directory(100));
+  add_call(0, 0, make_request(kMkdir, "two"), make_directory(101));
+  add_call(1, 1, {.operation = kSymlink, .location = {.path = "one/a"}, .value = "../two/b"},
+           {kOutcomeUnknown});
+  Response created = make_file(10);
+  created.created = true;
+  add_call(2, 3, make_request(kCreate, "one/a"), created);
+  add_concurrent_creates("two/", "cdefghijklmnopqrstuvwxyz");
+  add_call(10, 11, make_request(kStat, "two/b"), make_file(10));
+  EXPECT_EQ(run_check({.work_limit = 1'000'000}).verdict, Verdict::kLinearizable);
+}
+
 TEST_F(CheckerTest, AcceptsUnknownOutcomeThatTakesEffectAfterItsReturn) {
   add_call(1, 2, make_request(kMknod, "a"), {kOutcomeUnknown});
   for (int64_t time = 3; time < 9; ++time) add_call(time, time, make_request(kStat, "a"), {ENOENT});

@@ -1,4 +1,4 @@
-"""Measures a burst without and with each optional feature. See docs/performance.md."""
+"""Measures a burst without and with each optional feature. See docs/benchmarks.md."""
 
 import argparse
 import itertools

@@ -87,6 +87,18 @@ A request holds 256 pages, and says neither that another part follows nor that t
 keeps the object's lock between the parts. Reserving the whole length at the first part would have exposed zeros. A timeout alone, after each full request,
 would let a stream of 1 MiB appends starve other mounts; it remains as the fallback.
 
+## Races that the model test found
+
+**An mtime that was too early.** A settlement took the time of the mount's last write first, and read the object afterwards, again after each conflict. A write in between was settled with its predecessor's time,
+and the next settlement found the object unchanged.
+
+**A lost append on NFS.** Two causes were reproduced with a small program on two plain NFS 4.2 mounts in a guest with Linux 6.12. Which of them lost the test's record is not known.
+
+| Assumption | Experiment |
+| --- | --- |
+| `statx` with `AT_STATX_FORCE_SYNC` returns the server's size | Outdated before 39 of 1,184 locked appends, while another thread that called `statx` was often preempted. The client discards a reply if it has applied another since the request (`nfs_inode_attrs_cmp_generic`), even an older one. With three such threads per mount and less preemption, 0 of 1,129. |
+| A killed process's OFD lock outlasts its `O_DIRECT` write | After 9 of 315 kills, the file grew after the other mount had got the lock. |
+
 ## The truncation's timeout
 
 A truncation waited 100 ms for a thread that was raising the kernel's size, and then went on without its lock. It cannot wait longer, because that thread may need a write-back that

@@ -39,10 +39,20 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
   raise the kernel's size, so `sendfile` ended early. The mount had taken the inode's size as an upper bound, although it was a writer itself. The round failed on each replay, and passes since f2cfb0c.
 - **Three runs in emulated guests did not complete:** on NFS and on Linux 6.1 at 51ad0ff, and on NFS with that fix. None reported a violation of the contract. But each stopped injecting faults when its wait for a healthy
   cluster failed, the first two after 20 to 29 crashes of each kind and the third before 10, and each then had a round that took over ten minutes. The host's load average was 40 to 125 on 32 cores, and TLS handshakes
-  with etcd timed out. Lack of CPU time is the probable cause; that was not proven. The last clean hour on NFS is thus that of 2fe2a32.
+  with etcd timed out. Lack of CPU time is the probable cause; that was not proven.
 - **A run on ext4 with that fix gave no result.** Its log ends after 720 crashes of each kind, at about 43 minutes. Whether it hung was not determined.
+- **One hour each at 13ae94f with the change of 0c6aafe** found no violation (table below). The guests had four emulated cores and a raised priority, on a host with a load average of 50 to 100.
+- **Shorter runs at 9c7bca9 found two violations that those hours had missed,** both in older code. On ext4 (seed 121, 450 crashes of each kind), a write kept the mtime of its predecessor. On NFS (seed 122, a mean fault interval
+  of 15 s), a closed append was missing within 8 minutes. [Their causes](mount-contents.md#races-that-the-model-test-found) are races, so a clean hour in a slow guest is weak evidence. Linux 6.1 had none in 16 minutes.
+
+| The clean hours | Seed | Crashes each of mounts and servers | Moves | Passed rounds | Of `files-0` and `files-1` | Of `permissions` |
+| --- | --- | --- | --- | --- | --- | --- |
+| ext4 | 111 | 961 | 6,403 | 47,507 | 2,568 | 1,615 |
+| NFS 4.2, Linux 6.12, emulated | 112 | 141 | 271 | 569 | 44 | 1 |
+| ext4, Linux 6.1, emulated | 113 | 148 | 262 | 624 | 28 | 1 |
 
 ## Scripted cases
 
-With that fix, 20 independently written cases pass on ext4, and pjdfstest passes 8,823 of 8,827 checks, as before. On NFS and on Linux 6.1 a store to a mapping beyond the cached size is lost, which `docs/mount.md` lists.
-In those guests the case for the order of mtimes exceeded its 60 s, and on 6.1 so did that for prefetched lookups; run separately, they passed in 122 to 172 s. The case for `O_SYNC` needs Linux 6.5. All others pass.
+With the program of those hours, 20 independently written cases pass on ext4. With `--passthrough off`, three fail as `docs/mount.md` lists: two of `sendfile`, and a store to a mapping beyond the cached size.
+On NFS only that store fails. The case for prefetched lookups exceeded 400 s in that guest, and passed in 125 s in another with the program of 605f133; each of its calls took up to 2 s there.
+At f2cfb0c, pjdfstest passed 8,823 of 8,827 checks, and on Linux 6.1 only that store failed; the case for `O_SYNC` needs Linux 6.5.

@@ -43,8 +43,8 @@ class AccessSampler {
   double compute_share(const auto& keys, uint64_t begin_access,
                        uint64_t end_access = std::numeric_limits<uint64_t>::max()) const {
     const std::vector<std::string_view> slots = list_unsorted_samples(begin_access, end_access);
-    const double count =
-        std::ranges::count_if(slots, [&](std::string_view slot) { return keys.contains(slot); });
+    const double count = std::ranges::count_if(
+        slots, [&](std::string_view slot) { return keys.contains_key(slot); });
     return count / std::max<size_t>(slots.size(), 1);
   }
   // The first access that the retained samples represent.

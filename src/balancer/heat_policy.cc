@@ -158,8 +158,9 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
 void HeatPolicy::erase_exported_samples(std::vector<std::string_view>& samples) const {
   std::erase_if(samples, [&](std::string_view slot) {
     return context_.host.get_range_map().find_owner(slot).shard != context_.shard ||
-           absl::c_any_of(context_.host.get_exports(),
-                          [&](const Export& migration) { return migration.range.contains(slot); });
+           absl::c_any_of(context_.host.get_exports(), [&](const Export& migration) {
+             return migration.range.contains_key(slot);
+           });
   });
 }
 

@@ -43,7 +43,7 @@ std::vector<KeyRange> RangeSet::subtract_from(KeyRange range) const {
   return parts;
 }
 
-bool RangeSet::contains(std::string_view key) const {
+bool RangeSet::contains_key(std::string_view key) const {
   const auto range = find_first_ending_after(key);
   return range != ranges_.end() && range->begin <= key;
 }

@@ -26,7 +26,7 @@ class RangeSet {
   // The parts of `range` that are not in this set, in order.
   std::vector<KeyRange> subtract_from(KeyRange range) const;
   bool overlaps_range(const KeyRange& range) const;
-  bool contains(std::string_view key) const;
+  bool contains_key(std::string_view key) const;
 
  private:
   std::vector<KeyRange>::const_iterator find_first_ending_after(std::string_view key) const;

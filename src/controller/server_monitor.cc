@@ -13,9 +13,9 @@ bool ServerMonitor::is_contested(ServerId server, const ServerReport& report,
   if (report.is_registered || server >= map.servers.size()) return false;
   const ServerEntry& holder = map.servers[server];
   if (holder.incarnation == report.incarnation || holder.address.empty()) return false;
-  const auto heard = holder_heard_ns_.find(server);
+  const auto entry = holder_message_ns_.find(server);
   const Nanoseconds silence_ns =
-      checked_ns_ - (heard == holder_heard_ns_.end() ? 0 : heard->second);
+      checked_ns_ - (entry == holder_message_ns_.end() ? 0 : entry->second);
   if (holder.address != report.address && silence_ns < settings_.report_timeout_ns) return true;
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     if (!contains_server(map.shards[shard].members, server)) continue;
@@ -30,18 +30,18 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
                                    const ClusterMap& map) {
   const Nanoseconds now_ns = detector_clock_.read_ns();
   if (server < map.servers.size() && map.servers[server].incarnation == report.incarnation) {
-    holder_heard_ns_[server] = now_ns;
+    holder_message_ns_[server] = now_ns;
   }
   if (!is_contested(server, report, map)) return IdClaim::kGranted;
   const Nanoseconds start_ns =
       claim_start_ns_.try_emplace(report.incarnation, now_ns).first->second;
   // The margin is for the last reports of a process that has just ended.
-  return holder_heard_ns_[server] > start_ns + get_check_interval_ns() ? IdClaim::kRefused
-                                                                       : IdClaim::kPending;
+  return holder_message_ns_[server] > start_ns + get_check_interval_ns() ? IdClaim::kRefused
+                                                                         : IdClaim::kPending;
 }
 
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
-  last_heard_ns_[server] = detector_clock_.read_ns();
+  last_message_ns_[server] = detector_clock_.read_ns();
   bool has_new_epoch = false;
   for (const CommitReport& commit : std::exchange(report.commits, {})) {
     LogPosition& position = committed_positions_[commit.shard];
@@ -98,12 +98,12 @@ LogPosition ServerMonitor::get_committed_position(ShardId shard) const {
 }
 
 Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {
-  const auto heard = last_heard_ns_.find(server);
-  return checked_ns_ - (heard == last_heard_ns_.end() ? 0 : heard->second);
+  const auto entry = last_message_ns_.find(server);
+  return checked_ns_ - (entry == last_message_ns_.end() ? 0 : entry->second);
 }
 
 bool ServerMonitor::is_down(ServerId server) const {
-  return !is_up(server) && (last_heard_ns_.contains(server) || has_waited_for_reports());
+  return !is_up(server) && (last_message_ns_.contains(server) || has_waited_for_reports());
 }
 
 bool ServerMonitor::is_lost(ServerId server) const {

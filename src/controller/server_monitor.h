@@ -72,11 +72,11 @@ class ServerMonitor {
   const ControllerSettings& settings_;
   DetectorClock detector_clock_;
   PrimaryPolicy primary_policy_{settings_};
-  Nanoseconds checked_ns_ = 0;  // On the DetectorClock, as is `last_heard_ns_`.
+  Nanoseconds checked_ns_ = 0;  // On the DetectorClock, as is `last_message_ns_`.
   std::map<ServerId, ServerReport> reports_;
-  std::map<ServerId, Nanoseconds> last_heard_ns_;
-  std::map<ServerId, Nanoseconds> holder_heard_ns_;  // From the process that the map named.
-  std::map<uint64_t, Nanoseconds> claim_start_ns_;   // By incarnation, while it is contested.
+  std::map<ServerId, Nanoseconds> last_message_ns_;
+  std::map<ServerId, Nanoseconds> holder_message_ns_;  // From the process that the map named.
+  std::map<uint64_t, Nanoseconds> claim_start_ns_;     // By incarnation, while it is contested.
   std::map<ShardId, LogPosition> committed_positions_;
 };
 

@@ -200,7 +200,7 @@ std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,
   std::vector<KeyValue> ancestors;
   for (const std::string_view placement : list_enclosing_placements(boundary)) {
     for (KeyValue& record : records_.list_directory_records(placement)) {
-      if (range.contains(round_down_to_boundary(record.key)))
+      if (range.contains_key(round_down_to_boundary(record.key)))
         ancestors.push_back(std::move(record));
     }
   }

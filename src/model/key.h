@@ -37,7 +37,7 @@ struct KeyRange {
   std::string begin;
   std::string end;
 
-  bool contains(std::string_view key) const { return begin <= key && key < end; }
+  bool contains_key(std::string_view key) const { return begin <= key && key < end; }
   bool overlaps_range(const KeyRange& other) const {
     return begin < other.end && other.begin < end;
   }

@@ -18,7 +18,7 @@ Backup::Backup(ReplicaContext& context, ServerId primary, uint32_t& unserved_epo
     : context_(context),
       primary_(primary),
       unserved_epoch_count_(unserved_epoch_count),
-      last_heard_ns_(context.process.detector_clock.read_ns()) {
+      last_message_ns_(context.process.detector_clock.read_ns()) {
   start_session();
 }
 
@@ -49,8 +49,8 @@ void Backup::handle_disconnect(ServerId server) {
 // The primary's heartbeats cannot arrive meanwhile, so neither side takes the other for silent.
 void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
   if (server != primary_ || transfer_ns == 0) return;
-  last_heard_ns_ =
-      std::min(last_heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+  last_message_ns_ =
+      std::min(last_message_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
   silence_detector_.record_progress();
   // These replies replace those to heartbeats. One per fragment would double a transfer's messages.
   unreported_transfer_ns_ += transfer_ns;
@@ -61,7 +61,7 @@ void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) 
 
 void Backup::record_heartbeat(bool is_stalled) {
   is_disconnected_ = false;
-  if (!is_stalled) last_heard_ns_ = context_.process.detector_clock.read_ns();
+  if (!is_stalled) last_message_ns_ = context_.process.detector_clock.read_ns();
 }
 
 void Backup::handle_seal_request(const SealRequest& request) {
@@ -153,7 +153,7 @@ Nanoseconds Backup::update_suspicion() {
   const uint32_t failed_epoch_count = std::max(unserved_epoch_count_, 1U) - 1;
   const Nanoseconds timeout_ns = process.settings.failure_timeout_ns
                                  << std::min(failed_epoch_count, kMaxTimeoutDoublingCount);
-  const Nanoseconds remaining_ns = last_heard_ns_ + timeout_ns - process.detector_clock.read_ns();
+  const Nanoseconds remaining_ns = last_message_ns_ + timeout_ns - process.detector_clock.read_ns();
   const bool suspects_primary = is_disconnected_ || remaining_ns <= 0;
   if (suspects_primary && !suspects_primary_) {
     mark_trace_point("replication.suspect_primary");

@@ -41,7 +41,7 @@ class Backup : public ReplicaRole {
   ServerId primary_;
   uint32_t& unserved_epoch_count_;
 
-  Nanoseconds last_heard_ns_;  // On the DetectorClock.
+  Nanoseconds last_message_ns_;  // On the DetectorClock.
   bool is_disconnected_ = false;
   bool suspects_primary_ = false;
   SilenceDetector silence_detector_{context_.process.settings, context_.process.clock};

@@ -16,18 +16,18 @@ constexpr uint64_t kMaxPacedBytes = 16 << 10;  // Waiting for more would save li
 BackupLink::BackupLink(ReplicaContext& context, ServerId backup)
     : context_(context),
       backup_(backup),
-      last_heard_ns_(context.process.detector_clock.read_ns()) {}
+      last_message_ns_(context.process.detector_clock.read_ns()) {}
 
 bool BackupLink::is_ready() const {
   const ReplicationSettings& settings = context_.process.settings;
   const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
   return can_confirm() && current_since_ns_ &&
          now_ns - *current_since_ns_ >= settings.handover_delay_ns &&
-         now_ns - last_heard_ns_ < settings.failure_timeout_ns / 2;
+         now_ns - last_message_ns_ < settings.failure_timeout_ns / 2;
 }
 
 void BackupLink::record_reply() {
-  last_heard_ns_ = context_.process.detector_clock.read_ns();
+  last_message_ns_ = context_.process.detector_clock.read_ns();
   is_connected_ = true;
 }
 
@@ -67,7 +67,7 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
   is_eligible_ = reply.is_eligible;
   if (is_eligible_) confirmed_round_ = std::max(confirmed_round_, reply.round);
   if (latency_.is_acknowledged(reply.round, durable_index_))
-    latency_.record_acknowledgement(last_heard_ns_);
+    latency_.record_acknowledgement(last_message_ns_);
 }
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
@@ -79,8 +79,8 @@ void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
 void BackupLink::handle_disconnect() { needs_reply_ |= std::exchange(is_connected_, false); }
 
 void BackupLink::handle_transfer_progress(Nanoseconds transfer_ns) {
-  last_heard_ns_ =
-      std::min(last_heard_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
+  last_message_ns_ =
+      std::min(last_message_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
 }
 
 void BackupLink::run_heartbeat() {

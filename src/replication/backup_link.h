@@ -19,7 +19,7 @@ class BackupLink {
   uint64_t get_durable_index() const { return durable_index_; }
   // The highest round in which the backup has confirmed the epoch.
   uint64_t get_confirmed_round() const { return confirmed_round_; }
-  bool is_silent() const { return context_.process.has_timed_out(last_heard_ns_); }
+  bool is_silent() const { return context_.process.has_timed_out(last_message_ns_); }
   CapacityLevel get_capacity_level() const { return capacity_level_; }
   // Whether an answer of the backup would confirm the epoch.
   bool can_confirm() const { return is_streaming() && is_connected_ && is_eligible_; }
@@ -65,7 +65,7 @@ class BackupLink {
 
   ReplicaContext& context_;
   ServerId backup_;
-  Nanoseconds last_heard_ns_;  // On the DetectorClock.
+  Nanoseconds last_message_ns_;  // On the DetectorClock.
   bool is_connected_ = false;
   bool needs_reply_ = true;
   Nanoseconds busy_heartbeat_ns_ = 0;  // Monotonic. When a busy primary must send again.

@@ -9,23 +9,23 @@ constexpr Nanoseconds kGapHalfLifeNs = 10 * kSecond;
 }  // namespace
 
 void SilenceDetector::record_message(bool is_busy) {
-  if (!is_busy && !last_heard_ns_) return;
+  if (!is_busy && !last_message_ns_) return;
   const Nanoseconds now_ns = clock_.read_ns();
-  const Nanoseconds gap_ns = now_ns - last_heard_ns_.value_or(now_ns);
+  const Nanoseconds gap_ns = now_ns - last_message_ns_.value_or(now_ns);
   if ((gap_sum_ns_ + gap_ns) / kGapHalfLifeNs > gap_sum_ns_ / kGapHalfLifeNs) max_gap_ns_ /= 2;
   gap_sum_ns_ += gap_ns;
   max_gap_ns_ = std::max(max_gap_ns_, gap_ns);
-  last_heard_ns_ = is_busy ? std::optional(now_ns) : std::nullopt;
+  last_message_ns_ = is_busy ? std::optional(now_ns) : std::nullopt;
 }
 
 std::optional<Nanoseconds> SilenceDetector::compute_remaining_ns() {
-  if (!last_heard_ns_) return std::nullopt;
+  if (!last_message_ns_) return std::nullopt;
   // A new primary has the backlog of the outage, and has shown nothing yet.
   const Nanoseconds timeout_ns =
       gap_sum_ns_ < settings_.failure_timeout_ns
           ? settings_.failure_timeout_ns
           : std::max(settings_.get_min_busy_timeout_ns(), kTimeoutPerGap * max_gap_ns_);
-  return *last_heard_ns_ + timeout_ns - clock_.read_ns();
+  return *last_message_ns_ + timeout_ns - clock_.read_ns();
 }
 
 }  // namespace canopy

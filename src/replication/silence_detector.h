@@ -18,7 +18,7 @@ class SilenceDetector {
   // `is_busy` is Append::is_busy.
   void record_message(bool is_busy);
   // Part of a large message has arrived.
-  void record_progress() { record_message(last_heard_ns_.has_value()); }
+  void record_progress() { record_message(last_message_ns_.has_value()); }
   // The time until the primary is overdue, which is not positive once it is. While there is a
   // value, call this at least once per busy heartbeat interval.
   std::optional<Nanoseconds> compute_remaining_ns();
@@ -27,7 +27,7 @@ class SilenceDetector {
   const ReplicationSettings& settings_;
   DetectorClock clock_;
   std::optional<Nanoseconds>
-      last_heard_ns_;  // On `clock_`. Set if the last message was a busy one.
+      last_message_ns_;  // On `clock_`. Set if the last message was a busy one.
   Nanoseconds gap_sum_ns_ = 0;
   Nanoseconds max_gap_ns_ = 0;  // Decays as `gap_sum_ns_` grows.
 };

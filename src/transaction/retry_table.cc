@@ -108,7 +108,7 @@ std::vector<KeyValue> RetryTable::export_records(const KeyRange& range) {
         const auto value = context_.get_state().find_value(Table::kRetry, lane_key);
         if (!value) return;
         const auto record = decode<RetryRecord>(*value);
-        if (!range.contains(record.anchor)) return;
+        if (!range.contains_key(record.anchor)) return;
         mark_trace_point(record.response.empty() ? "retry.exported_pending" : "retry.exported");
         records.push_back({std::string(lane_key), std::string(*value)});
         context_.store.erase_record(Table::kRetry, lane_key);

@@ -205,7 +205,7 @@ TEST_F(LostRangeHintTest, HintIsRetransmitted) {
   EXPECT_EQ(measure_forward_count(), 1);
 }
 
-TEST_F(ChannelRaceTest, OneReplyTeachesAWholeSplit) {
+TEST_F(ChannelRaceTest, OneReplyCarriesAWholeSplit) {
   split_directory("/a", {kRootShard, kShardB, kShardC, kSpareShard});
   refresh_hints("/a/f");
   const uint64_t initial_count = get_subject_client().get_counters().forward_count;

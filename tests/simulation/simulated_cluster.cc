@@ -15,7 +15,7 @@ constexpr uint64_t kClusterId = 0xC0FFEE;
 bool covers_range(const std::vector<RangeRow>& sorted_rows, const KeyRange& range) {
   std::string_view cursor = range.begin;
   for (const RangeRow& row : sorted_rows) {
-    if (row.range.contains(cursor)) cursor = row.range.end;
+    if (row.range.contains_key(cursor)) cursor = row.range.end;
   }
   return cursor >= range.end;
 }

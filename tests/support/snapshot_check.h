@@ -31,7 +31,7 @@ inline std::vector<FsckProblem> check_snapshot(const std::vector<ShardSnapshot>&
     const auto add_records = [&](Table table, const std::vector<KeyValue>& records) {
       for (const KeyValue& record : records) {
         checker.add_record(table, record.key, record.value);
-        if (owned_keys.contains(record.key)) continue;
+        if (owned_keys.contains_key(record.key)) continue;
         problems.push_back(make_unowned_record_problem(shard, record));
       }
     };

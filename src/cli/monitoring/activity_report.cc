@@ -180,7 +180,7 @@ std::vector<RangeLoad> list_hottest_ranges(const ClusterSample& sample) {
     const auto load = absl::c_partition_point(shard_ranges[shard], [&](const RangeLoad& owned) {
       return owned.range.end <= request.anchor;
     });
-    if (load != shard_ranges[shard].end() && load->range.contains(request.anchor))
+    if (load != shard_ranges[shard].end() && load->range.contains_key(request.anchor))
       load->request_rate += rate;
   });
   std::vector<RangeLoad> hottest;

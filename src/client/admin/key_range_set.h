@@ -22,7 +22,7 @@ class KeyRangeSet {
 
   void add_range(const KeyRange& range) { map_.assign_row({range, kPresent}); }
   void remove_range(const KeyRange& range) { map_.assign_row({range, {}}); }
-  bool contains(std::string_view key) const { return map_.find_owner(key) == kPresent; }
+  bool contains_key(std::string_view key) const { return map_.find_owner(key) == kPresent; }
 
   // The maximal parts of `bounds` that are in the set, in order.
   std::vector<KeyRange> list_ranges(const KeyRange& bounds = get_prefix_range("")) const;

@@ -174,7 +174,7 @@ std::vector<FsckProblem> ProtocolState::find_problems() const {
   check_locks(problems);
   const KeyRangeSet moving_keys(handoff_rows_);
   for (const auto& [shard, key, generation] : held_messages_) {
-    if (moving_keys.contains(key) ||
+    if (moving_keys.contains_key(key) ||
         is_routable(range_maps_[shard].find_owner(key), shard, generation))
       continue;
     problems.push_back({ProblemKind::kLeftoverTransaction,

@@ -47,14 +47,15 @@ class SnapshotAttempt {
     for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
       owned_keys.emplace_back(protocol.list_owned_rows(shard));
     }
-    read_tables(kProtocolTableCount, kSnapshotTables.size(),
-                [&](ShardId shard, Table table, const KeyValue& record) {
-                  if (table != Table::kDirectoryTime && !owned_keys[shard].contains(record.key)) {
-                    result.problems.push_back(make_unowned_record_problem(shard, record));
-                  } else if (!protocol.has_redo(record.key)) {
-                    visit(table, record.key, record.value);
-                  }
-                });
+    read_tables(
+        kProtocolTableCount, kSnapshotTables.size(),
+        [&](ShardId shard, Table table, const KeyValue& record) {
+          if (table != Table::kDirectoryTime && !owned_keys[shard].contains_key(record.key)) {
+            result.problems.push_back(make_unowned_record_problem(shard, record));
+          } else if (!protocol.has_redo(record.key)) {
+            visit(table, record.key, record.value);
+          }
+        });
     return result;
   }
 

@@ -84,7 +84,7 @@ std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::stri
                                              KeyRangeSet& subtree) {
   std::set<std::string> enclosing_paths;
   for (const auto& [begin, pin] : pins) {
-    if (pin.range.contains(placement)) enclosing_paths.insert(pin.path);
+    if (pin.range.contains_key(placement)) enclosing_paths.insert(pin.path);
   }
   std::set<std::string> nested_paths;
   for (const auto& [begin, pin] : pins) {
@@ -156,7 +156,7 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
 SubtreeOwners spread_subtree(BlockingClient& client, const std::string& path, uint32_t depth) {
   const std::string placement = find_directory_placement(client, path);
   for (const auto& [begin, pin] : fetch_pins(client)) {
-    if (!pin.range.contains(placement)) continue;
+    if (!pin.range.contains_key(placement)) continue;
     throw std::runtime_error(fmt::format("the directory is pinned, as a part of {:?}", pin.path));
   }
   const KeyRange range = get_prefix_range(placement);

@@ -208,7 +208,7 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
   call.is_retriable = has_flag(kIsRetriable);
   size_t index = signature->first_index;
   call.paths.resize(has_flag(kHasTwoPaths) ? 2 : 1);
-  for (PathArgument& argument : call.paths) {
+  for (SystemCallPath& argument : call.paths) {
     argument.directory =
         has_flag(kHasDirectories) ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
     argument.path = read_path(thread, call.arguments[index++]);

@@ -16,11 +16,11 @@ namespace canopy::fuse {
 // Whether SIGHUP, SIGINT, SIGQUIT, SIGTERM or a fatal signal is pending.
 bool has_termination_signal(pid_t thread);
 
-struct PathArgument {
+struct SystemCallPath {
   int directory = 0;  // A descriptor of the caller, or AT_FDCWD.
   std::string path;
 
-  bool operator==(const PathArgument&) const = default;
+  bool operator==(const SystemCallPath&) const = default;
 };
 
 // What a system call does to the last name of its paths.
@@ -37,7 +37,7 @@ enum class NameChange : uint8_t {
 struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
-  std::vector<PathArgument> paths;  // In the order in which the kernel resolves them.
+  std::vector<SystemCallPath> paths;  // In the order in which the kernel resolves them.
   bool follows_final_symlink = false;
   bool is_stat = false;
   NameChange name_change = NameChange::kOther;

@@ -26,7 +26,7 @@ dev_t get_device(const struct statx& attributes) {
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
-std::string make_start_link(pid_t thread, const PathArgument& argument) {
+std::string make_start_link(pid_t thread, const SystemCallPath& argument) {
   const std::string link = argument.path.starts_with('/') ? "root"
                            : argument.directory == AT_FDCWD
                                ? "cwd"
@@ -34,7 +34,7 @@ std::string make_start_link(pid_t thread, const PathArgument& argument) {
   return fmt::format("/proc/{}/{}", thread, link);
 }
 
-FileDescriptor open_start_directory(pid_t thread, const PathArgument& argument) {
+FileDescriptor open_start_directory(pid_t thread, const SystemCallPath& argument) {
   return FileDescriptor(open(make_start_link(thread, argument).c_str(), O_PATH | O_CLOEXEC));
 }
 
@@ -66,7 +66,7 @@ dev_t read_mount_device(const char* mount_point) {
   return get_device(attributes);
 }
 
-std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argument,
+std::optional<InnerPath> find_inner_path(pid_t thread, const SystemCallPath& argument,
                                          bool follows_final_symlink, dev_t device,
                                          std::string_view mount_point) {
   std::string path = argument.path;

@@ -19,7 +19,7 @@ dev_t read_mount_device(const char* mount_point);
 // Resolves `argument` as `thread` does, up to the first directory on `device`. Uses only the
 // kernel's caches, so it waits for no file system. Returns std::nullopt if the path has no
 // component below such a directory, or if that is unknown. `mount_point` is only a hint.
-std::optional<InnerPath> find_inner_path(pid_t thread, const PathArgument& argument,
+std::optional<InnerPath> find_inner_path(pid_t thread, const SystemCallPath& argument,
                                          bool follows_final_symlink, dev_t device,
                                          std::string_view mount_point);
 

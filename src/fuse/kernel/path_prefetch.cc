@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxPartCount = 8;  // Of a path with symlinks or "..".
 
 std::optional<InnerPath> resolve_path(const KernelRequest& request, const SystemCall& call,
-                                      const PathArgument& argument) {
+                                      const SystemCallPath& argument) {
   const KernelConnection& connection = get_connection(request.native);
   return find_inner_path(request.get_thread(), argument, call.follows_final_symlink,
                          connection.device, connection.mount_point);

@@ -55,3 +55,9 @@ A restored file stays a separate inode, so it needs about twice the memory of an
 
 With `trash_limit_mib = 8`, four rounds of importing and removing that tree left 92,638, 99,835, 97,084 and 99,509 records, and evicted 1.55 million names.
 The primary's heap rose over six such rounds from 76 to 121 MB, which looked like a leak. With the trash disabled it rose from 70 to 123 MB.
+
+### A tree without a trash
+
+It reads and writes no further record, but a decoded inode has two more members. Under callgrind, `shard_benchmark` with 10,000 directories needs 0.1% more instructions
+for `create` and 0.3% more for `stat` than the commit before, setup included; within `execute_operation`, 0.8% and 1.1%. The counts for `unlink` (+13%) and `rename` (−10%)
+are inconclusive: the unchanged functions of the store moved by the same factors, so those runs did different amounts of work.

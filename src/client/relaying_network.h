@@ -46,9 +46,10 @@ class RelayingNetwork final : public Network {
 
  private:
   struct Link {
-    // Of the first message since the last input or check, or of a check that found a stall. Monotonic.
+    // Of the first message since the last input or check, or of a check that found a stall.
+    // Monotonic.
     std::optional<Nanoseconds> send_ns;
-    bool was_stalled = false;  // At the last check.
+    bool was_stalled = false;    // At the last check.
     uint32_t failure_count = 0;  // Of connections, since the last input.
     bool is_broken = false;
     std::optional<ServerId> relay;

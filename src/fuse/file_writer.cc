@@ -207,9 +207,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
     registration_.reset();
   }
   SettleContents call{.content_version = get_attributes().content_version,
-                      .last_write = last_write_,
-                      .time_granularity_ns = calls_.services.data.get_time_granularity_ns(),
-                      .is_mappable = has_been_mappable_};
+                      .time_granularity_ns = calls_.services.data.get_time_granularity_ns()};
   if (is_file_new_ && call.content_version == 0 && active_change_count_ == 0) {
     call.object = object_.predict_state();
     call.is_object_predicted = call.object || !object_.is_open();
@@ -222,8 +220,13 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
 
   RETURN_IF_ERROR(object_.flush_writes());
   std::optional<ObjectState> object;
-  const auto send = [&](const SettleContents& attempt) {
+  const auto send = [&](SettleContents attempt) {
     object = attempt.object;
+    // After reading the object, because no later settlement accounts for the writes that it has.
+    lock.lock();
+    attempt.last_write = last_write_;
+    attempt.is_mappable = has_been_mappable_ || active_change_count_ > 0;
+    lock.unlock();
     request.value =
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
     return calls_.execute_request(call_lock, caller, request);

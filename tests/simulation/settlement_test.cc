@@ -183,6 +183,23 @@ TEST_F(SettlementTest, ExplicitMtimeSupersedesOnlyEarlierWrites) {
   }
 }
 
+TEST_F(SettlementTest, WriteBetweenTwoAttemptsOfASettlementSetsTheMtime) {
+  const auto file = create_written_file("/a/f", "text");
+  set_attributes(second, "/a/f", make_utimes());  // Makes the first attempt conflict.
+  run_for(kSessionTimeout / 16);
+  const Nanoseconds earlier_ns = require_success(make_create("/a/earlier")).attributes.mtime_ns;
+  run_for(kSessionTimeout / 16);
+  bool has_written = false;
+  first.on_request = [&] {
+    if (std::exchange(has_written, true)) return;
+    EXPECT_EQ(first.write_text(*file, "more", 4).error, 0);
+  };
+  ASSERT_EQ(file->writer.settle_writes(first, WriterRelease::kNever).error, 0);
+  close_file(first, file);
+  expect_settled_size("/a/f", 8);
+  EXPECT_GT(fetch_attributes("/a/f").mtime_ns, earlier_ns);
+}
+
 TEST_F(SettlementTest, WriteRemovesOnlyPrivilegesThatPrecedeIt) {
   const Request chmod{.operation = Operation::kSetattr, .flags = kSetMode, .mode = 06777};
   const auto file = require_value(first.create_empty_file("/a/f"));

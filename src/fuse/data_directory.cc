@@ -93,8 +93,14 @@ Status fill_with_zeros(const FileDescriptor& object, uint64_t size) {
 
 Result<ObjectState> read_object_state(int descriptor, const char* path) {
   struct statx state {};
-  RETURN_IF_ERROR(get_call_status(statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
-                                        STATX_SIZE | STATX_BLOCKS | STATX_MTIME, &state)));
+  const auto read_state = [&](int flags) {
+    return get_call_status(statx(descriptor, path, AT_EMPTY_PATH | flags,
+                                 STATX_SIZE | STATX_BLOCKS | STATX_MTIME, &state));
+  };
+  RETURN_IF_ERROR(read_state(AT_STATX_FORCE_SYNC));
+  // NFS discards a reply if it has applied an older one meanwhile, and only marks its cache as
+  // invalid. Otherwise this call sends no request. A network file system has no block device.
+  if (state.stx_dev_major == 0) RETURN_IF_ERROR(read_state(AT_STATX_SYNC_AS_STAT));
   return ObjectState{state.stx_size, state.stx_blocks,
                      state.stx_mtime.tv_sec * kSecond + state.stx_mtime.tv_nsec};
 }

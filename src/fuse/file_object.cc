@@ -7,6 +7,8 @@
 #include <array>
 #include <csignal>
 
+#include "fuse/nfs_append.h"
+
 namespace canopy::fuse {
 
 Status FileObject::open_object(bool is_writable) {
@@ -86,7 +88,13 @@ Result<uint64_t> FileObject::seek_extent(uint64_t offset, int whence) const {
 }
 
 Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uint64_t> offset) {
-  if (!offset && data_.get_storage_kind() != StorageKind::kLocal) {
+  if (!offset && data_.get_storage_kind() == StorageKind::kNfs) {
+    predicted_size_ = kUnknownSize;
+    ASSIGN_OR_RETURN(cached_size, read_cached_size());
+    ASSIGN_OR_RETURN(size, confirm_size(descriptor_, cached_size));
+    return write_retaining_lock(descriptor_, bytes, size);
+  }
+  if (!offset && data_.get_storage_kind() == StorageKind::kOther) {
     ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
     offset = state.size;
   }

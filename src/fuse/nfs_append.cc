@@ -1,0 +1,67 @@
+#include "fuse/nfs_append.h"
+
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace canopy::fuse {
+namespace {
+
+// A write at an offset takes no lock, and so could change the size before each attempt.
+constexpr int kMaxConfirmationCount = 8;
+
+struct AioContext {
+  AioContext() { syscall(SYS_io_setup, 1, &id); }
+  AioContext(const AioContext&) = delete;
+  AioContext& operator=(const AioContext&) = delete;
+  ~AioContext() {
+    if (id != 0) syscall(SYS_io_destroy, id);
+  }
+
+  aio_context_t id = 0;  // 0 if the kernel has refused it.
+};
+
+}  // namespace
+
+Result<uint64_t> confirm_size(int descriptor, uint64_t cached_size) {
+  uint64_t size = cached_size;
+  for (int count = 0; count < kMaxConfirmationCount; ++count) {
+    std::array<char, 2> bytes{};
+    const ssize_t expected_count = size > 0 ? 1 : 0;
+    const ssize_t read_count = pread(descriptor, bytes.data(), bytes.size(), size - expected_count);
+    RETURN_IF_ERROR(get_call_status(read_count));
+    if (read_count == expected_count) break;
+    ASSIGN_OR_RETURN(state, read_object_state(descriptor));
+    size = state.size;
+  }
+  return size;
+}
+
+// A fatal signal ends the wait of a pwrite but not its requests. An asynchronous write holds a
+// reference to the file description until it has completed.
+Result<size_t> write_retaining_lock(int descriptor, std::string_view bytes, uint64_t offset) {
+  thread_local const AioContext context;
+  if (context.id == 0) {
+    const ssize_t size = pwrite(descriptor, bytes.data(), bytes.size(), offset);
+    RETURN_IF_ERROR(get_call_status(size));
+    return size;
+  }
+  iocb request{};
+  request.aio_lio_opcode = IOCB_CMD_PWRITE;
+  request.aio_fildes = descriptor;
+  request.aio_buf = reinterpret_cast<uintptr_t>(bytes.data());
+  request.aio_nbytes = bytes.size();
+  request.aio_offset = offset;
+  iocb* requests = &request;
+  RETURN_IF_ERROR(get_call_status(syscall(SYS_io_submit, context.id, 1L, &requests)));
+  io_event event{};
+  while (syscall(SYS_io_getevents, context.id, 1L, 1L, &event, nullptr) < 0) {
+    if (errno != EINTR) return get_call_status(-1);
+  }
+  if (event.res < 0) return Status{static_cast<int>(-event.res)};
+  return event.res;
+}
+
+}  // namespace canopy::fuse

@@ -90,7 +90,7 @@ would let a stream of 1 MiB appends starve other mounts; it remains as the fallb
 ## Races that the model test found
 
 **An mtime that was too early.** A settlement took the time of the mount's last write first, and read the object afterwards, again after each conflict. A write in between was settled with its predecessor's time,
-and the next settlement found the object unchanged.
+and the next settlement found the object unchanged. Each attempt now takes that time after it has read the object.
 
 **A lost append on NFS.** Two causes were reproduced with a small program on two plain NFS 4.2 mounts in a guest with Linux 6.12. Which of them lost the test's record is not known.
 
@@ -98,6 +98,9 @@ and the next settlement found the object unchanged.
 | --- | --- |
 | `statx` with `AT_STATX_FORCE_SYNC` returns the server's size | Outdated before 39 of 1,184 locked appends, while another thread that called `statx` was often preempted. The client discards a reply if it has applied another since the request (`nfs_inode_attrs_cmp_generic`), even an older one. With three such threads per mount and less preemption, 0 of 1,129. |
 | A killed process's OFD lock outlasts its `O_DIRECT` write | After 9 of 315 kills, the file grew after the other mount had got the lock. |
+
+A second `statx` without that flag was right in all 39 cases, so every read of an object's state on a network file system now makes one. It could lose the same race, so an append also confirms the size by reading the last byte,
+which replaces its `GETATTR` unless the size has changed. An append is written with `io_submit`, whose request holds the file description and so its lock: no late write in 411 kills. The tests have no NFS server, so they cover neither race.
 
 ## The truncation's timeout
 

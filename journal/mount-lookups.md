@@ -74,6 +74,9 @@ Wrong guess: that those getattrs cannot be saved. For a single name, the kernel'
 | A read-only mount or a security module ends the call there anyway. | An identical call then sends a lookup instead of the change. That lookup goes to the cluster and checks the search permission again. |
 | In that case the kernel briefly holds old attributes, which a concurrent call's check [could use](mount-permissions.md#what-the-kernel-decides-alone). | Not prevented. A check is expected for only 100 ms. |
 
+**Removed again** because of the last row: it was never observed, but it permits a decision on outdated attributes that the kernel does not force. The design is in 44bc30d.
+The times in [the call costs](mount-call-costs.md) and [the bursts through mounts](mount-bursts.md) were measured with it, so calls on single names now take one to three requests more.
+
 Rejected on paper: an attribute timeout of one tick for the inner directories of a path, which would halve the kernel's requests. A process that works in such a directory, or below it, could read
 outdated attributes, and the mount cannot know that there is none. Omitting `/proc` for a getattr that follows its directory's lookup fails if a mount point covers that directory.
 

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <climits>
 #include <csignal>
-#include <cstdio>
 #include <cstring>
 #include <fstream>
 #include <thread>
@@ -89,44 +88,6 @@ constexpr auto kSignatures = std::to_array<Signature>({
 #endif
 });
 
-NameChange classify_name_change(const SystemCall& call) {
-  const auto classify_open = [](uint64_t flags) {
-    return (flags & O_CREAT) != 0 ? NameChange::kCreate : NameChange::kOther;
-  };
-  switch (call.number) {
-    case SYS_openat:
-      return classify_open(call.arguments[2]);
-    case SYS_mkdirat:
-    case SYS_mknodat:
-    case SYS_symlinkat:
-      return NameChange::kAdd;
-    case SYS_unlinkat:
-      return NameChange::kRemove;
-    case SYS_renameat:
-      return NameChange::kRename;
-    case SYS_renameat2:
-      return (call.arguments[4] & RENAME_NOREPLACE) != 0 ? NameChange::kRenameWithoutReplacing
-                                                         : NameChange::kRename;
-#ifdef SYS_open
-    case SYS_open:
-      return classify_open(call.arguments[1]);
-    case SYS_creat:
-      return NameChange::kCreate;
-    case SYS_mkdir:
-    case SYS_mknod:
-    case SYS_symlink:
-      return NameChange::kAdd;
-    case SYS_rmdir:
-    case SYS_unlink:
-      return NameChange::kRemove;
-    case SYS_rename:
-      return NameChange::kRename;
-#endif
-    default:
-      return NameChange::kOther;
-  }
-}
-
 // Returns fewer than `size` bytes if the rest is not mapped.
 std::string read_memory(pid_t thread, uint64_t address, size_t size) {
   std::string bytes(size, '\0');
@@ -204,7 +165,6 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
   call.follows_final_symlink = has_flag(kFollows) && (call.arguments[signature->no_follow_index] &
                                                       signature->no_follow_mask) == 0;
   call.is_stat = has_flag(kIsStat);
-  call.name_change = classify_name_change(call);
   call.is_retriable = has_flag(kIsRetriable);
   size_t index = signature->first_index;
   call.paths.resize(has_flag(kHasTwoPaths) ? 2 : 1);

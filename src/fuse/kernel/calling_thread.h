@@ -23,16 +23,6 @@ struct SystemCallPath {
   bool operator==(const SystemCallPath&) const = default;
 };
 
-// What a system call does to the last name of its paths.
-enum class NameChange : uint8_t {
-  kOther,
-  kCreate,  // An open with O_CREAT.
-  kAdd,     // mkdir, mknod and symlink.
-  kRemove,
-  kRename,
-  kRenameWithoutReplacing,
-};
-
 // A system call that resolves paths. Only a prediction: the caller's memory can change.
 struct SystemCall {
   int64_t number = 0;
@@ -40,7 +30,6 @@ struct SystemCall {
   std::vector<SystemCallPath> paths;  // In the order in which the kernel resolves them.
   bool follows_final_symlink = false;
   bool is_stat = false;
-  NameChange name_change = NameChange::kOther;
   bool is_retriable = false;  // Whether the kernel is known to repeat the call after an ESTALE.
 
   bool operator==(const SystemCall&) const = default;

@@ -44,7 +44,6 @@ class KernelRequest : public Caller, public PageCache {
   bool has_signal() const;
   // 0 for a caller outside the mount's PID namespace, and for the kernel's own requests.
   pid_t get_thread() const { return fuse_req_ctx(native)->pid; }
-  Nanoseconds get_start_ns() const { return start_ns_; }  // Monotonic.
   // Fails with EACCES for thread 0, whose lookups cannot be told apart. Precedes every lookup, open
   // and change; requests on an open file use the credentials of its open instead.
   Status check_caller() const;

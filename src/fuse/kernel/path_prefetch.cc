@@ -3,10 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
-#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/kernel_request.h"
 #include "model/client_messages.h"
-#include "namespace/permissions.h"
 
 namespace canopy::fuse {
 namespace {
@@ -76,19 +74,15 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
-  const bool may_start_call =
-      !is_same_call || (is_entry && !expected_checks_.accept_getattr(request.get_start_ns()));
   if (!is_same_call) pending_paths_.clear();
-  if (may_start_call) {
-    expected_checks_ = {};
+  if (!is_same_call || is_entry) {
     lookups_.clear();
     attributes_.clear();
     target_.reset();
     stat_attributes_ = {};
   }
   // The second path of a rename, or the target of a symlink, may start at the entry too.
-  if (is_entry && may_start_call &&
-      (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
+  if (is_entry && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
     pending_paths_.assign(paths.begin(), paths.end());
   const bool is_new_call = !is_same_call && !paths.empty() && !paths_.empty();
   checked_directory_ = inode_number;
@@ -103,9 +97,7 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
   node_version_ = request.nodes.get_version();
   if (!pending_paths_.empty() && pending_paths_.front().directory == inode_number) {
     // The caller's own request reports any other error.
-    const bool is_first_fetch = attributes_.empty() && pending_paths_.front() == paths_.front();
     Status status = fetch_pending_path(request, inode);
-    if (status.is_ok() && is_first_fetch) expect_checks(request);
     if (status.is_ok() && call_->is_stat && inode_number == paths_.front().directory)
       status = fetch_stat_target(request);
     if (status.error == EINTR) return status;
@@ -138,12 +130,6 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
       call_ != read_system_call(request.get_thread(), proc_file_)) {
     *this = {};
   }
-  std::optional<Attributes> unverified_entry;
-  if (expected_checks_.is_lookup_unexpected()) {
-    unverified_entry = attributes_.at(paths_.front().directory);
-    expected_checks_ = {};
-    lookups_.clear();
-  }
   auto lookup = std::ranges::find_if(lookups_, is_requested);
   if (lookup == lookups_.end()) {
     // After a wrong prediction, neither shows which getattr is the last.
@@ -154,34 +140,8 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
   }
   Result<LookupResult> result = std::move(lookup->result);
   lookups_.erase(lookup);
-  expected_checks_.record_lookup(directory_number, name, result.get_status().error,
-                                 read_system_clock(CLOCK_MONOTONIC));
-  if (unverified_entry && unverified_entry->inode_number == directory_number)
-    RETURN_IF_ERROR(recheck_search_permission(request, *unverified_entry));
   if (result.get_status().is_ok()) add_attributes(result.get_value().inode.attributes);
   return result;
-}
-
-void PathPrefetch::expect_checks(const KernelRequest& request) {
-  const auto entry = attributes_.find(paths_.front().directory);
-  if (entry == attributes_.end() || lookups_.size() != 1) return;
-  const fuse_ctx& caller = *fuse_req_ctx(request.native);
-  expected_checks_ = {*call_,
-                      paths_,
-                      entry->second,
-                      lookups_.front().result.get_status().error == ENOENT,
-                      caller.uid,
-                      caller.gid,
-                      read_system_clock(CLOCK_MONOTONIC)};
-}
-
-Status PathPrefetch::recheck_search_permission(KernelRequest& request,
-                                               const Attributes& checked) const {
-  const Attributes& current = attributes_.at(checked.inode_number);
-  if (get_acl_digest(current) != 0) return check_acl_access(request, current, X_OK);
-  if (current.mode == checked.mode && current.uid == checked.uid && current.gid == checked.gid)
-    return {};
-  return check_access(request.get_user(), Inode{current}, X_OK);
 }
 
 void PathPrefetch::add_attributes(const Attributes& attributes) {

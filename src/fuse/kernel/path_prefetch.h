@@ -10,8 +10,7 @@
 // 1. Each request reads the thread's system call from /proc, and each getattr also resolves the
 //    entry. The results are discarded if either has changed or is unknown. The lookup of an inner
 //    name is exempt if it follows the getattr of its directory, which has just made that check.
-// 2. Every getattr of the entry discards them too, since it may start an identical call. The
-//    exceptions are in expected_checks.h.
+// 2. Every getattr of the entry discards them too, since it may start an identical call.
 //
 // The kernel does cache sealed trees and the names on the way to them. So it may skip a predicted
 // lookup, and a call whose entry is sealed gets no prefetch.
@@ -25,7 +24,6 @@
 #include <mutex>
 
 #include "fuse/inode_table.h"
-#include "fuse/kernel/expected_checks.h"
 #include "fuse/kernel/inner_path.h"
 
 namespace canopy::fuse {
@@ -83,16 +81,11 @@ class PathPrefetch {
   Status fetch_stat_target(KernelRequest& request);
   // Returns the unsent lookup that yields `inode_number`, or null.
   Lookup* find_lookup_of(uint64_t inode_number);
-  // Follows the fetch of the entry's attributes.
-  void expect_checks(const KernelRequest& request);
-  // Repeats the kernel's check of `checked` if the directory's fetched permissions differ.
-  Status recheck_search_permission(KernelRequest& request, const Attributes& checked) const;
   bool needs_times(const KernelRequest& request, uint64_t directory) const;
 
   FileDescriptor proc_file_;
   uint64_t checked_directory_ = 0;  // Of the last getattr, until the next lookup.
   std::optional<SystemCall> call_;
-  ExpectedChecks expected_checks_;
   std::vector<InnerPath> paths_;  // Of `call_`. The first starts at the entry.
   uint64_t node_version_ = 0;     // NodeTable::get_version() during the last getattr.
   // Only affects what is prefetched next.

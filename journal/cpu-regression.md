@@ -72,8 +72,31 @@ Tried and dropped, with four clusters at once on seven cores; equal binaries dif
 What remains is libssl, the additional sends, and 6 to 13% more instructions. The sends buy a median call of 1.0 instead of 1.8 ms under a steady load.
 Where each client is a host, a reply takes one send in both releases.
 
-The manual's figures marked † are from that series, and precede these changes. Its simulated onsets are from the code with them; "0.1" there is 54f4344, which has 0.1's
+The manual's simulated onsets are from the code with these changes; "0.1" there is 54f4344, which has 0.1's
 balancer, shards and client, and the first version of the simulator's packet costs.
+
+## After the changes, at b6967a7
+
+An idle machine, three alternating runs, in run order. The build has the four changes above, the [fix of the burst split](populated-directories.md#the-burst-split-undid-the-spreading-by-size)
+and the optional features, so no gain can be attributed to one change. Times of 10 or more are truncated to integers.
+
+| benchmark | 0.1 | b6967a7 | ratio of the medians | at 04b4e75 |
+| --- | --- | --- | --- | --- |
+| `task-directories`, CPU µs | 55, 54, 50 | 65, 62, 62 | 1.15 | 1.18 |
+| `single`, thousand creates/s | 109, 112, 113 | 104, 88, 93 | **0.83** | 0.81 |
+| `pipelined`, thousand creates/s | 365, 401, 390 | 352, 336, 372 | 0.903 | 0.88 |
+| `rename-file`, thousand renames/s | 289, 288, 261 | 265, 241, 257 | **0.89** | 0.80 |
+| `rename-directory`, thousand renames/s | 213, 215, 213 | 195, 184, 185 | **0.87** | 0.90 |
+| `full-load`, CPU µs | 36, 37, 36 | 42, 41, 42 | **1.17** | 1.17 |
+| `full-load`, longest write in ms | 119, 85, 83 | 257, 175, 263 | 3.0 | 2.2 |
+| `full-load`, relief in ms | 50, 50, 50 | 350, 50, **none** | | |
+| `full-load`, steal time in s | 1, 0, 0 | 3, 0, 5 | | |
+
+Only `rename-file` gained clearly. Three of the four rates still miss the target of 10%, and `pipelined` meets it by less than its spread. Removing the balancer's 9% from the loop did not show in `single`.
+0.1 itself was 4 to 22% faster than in the earlier series, so compare the ratios. That also holds for `full-load`, whose longest write fell below 300 ms on a quieter host.
+
+In [the manual](../docs/performance.md), these benchmarks, `flat-populated`, `creates@350000` and the optional features are from b6967a7. The other timings on real servers are from 04b4e75,
+including `hard-links` and `hard-links@180000`, which the changes may affect. `memory` is a separate run.
 
 ## Two thirds of 0.1's CPU time: missed
 

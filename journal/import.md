@@ -34,7 +34,7 @@ have been found in the source.
 ## Measurements
 
 `tests/benchmarks/import_benchmark.py` alternates `find` and an import into a new cluster of 8 servers, and checks each import with fsck. The source is on ext4, just
-created, with 20 empty entries per directory unless stated. **Other jobs overloaded the 32 vCPUs in every run**, and the ratio rose with their load.
+created, with 20 empty entries per directory unless stated. **Other jobs overloaded the 32 vCPUs in every run of the first two tables**, and the ratio rose with their load.
 CPU times exclude the servers.
 
 | Entries | Threads | Load average | `find`, s | Import, s | CPU s of `find`; of the import |
@@ -56,7 +56,21 @@ The largest item of their profile is the first touch of memory, at 19%.
 | That, and 32 threads | 1.25, 1.62 | No gain |
 | No balancer, so one shard takes everything | 1.41, 1.67 | 600,000 to 700,000 entries/s, against 322,000 pipelined creates/s on an idle machine |
 
-Not measured: an idle machine, separate machines, a cold or remote source, and batches of one entry.
+On an idle machine, at b6967a7, one million entries with 16 threads took 1.29, 1.12 and 1.18 s, and `find` took 0.33, 0.30 and 0.30 s. The ratio is 3.9 (3.7–3.9), so **the
+target is missed there too**, and the load was not the cause. The command took 6.5 to 6.9 CPU seconds, and `find` 4.2 to 4.6.
+
+In the same runs, `tests/benchmarks/feature_benchmark.py` imported 1.6 million entries with two threads during the bursts of `task-directories` on 16 servers:
+
+| | No import | Imports |
+| --- | --- | --- |
+| Onset p99.9, ms | 11.5, 7.6, 10.6 | 14.7, 20.1, 18.8 |
+| Longest write, ms | 16.6, 28.3, 13.5 | 32.5, 40.5, 32.3 |
+| Median write, ms | 2.77, 2.73, 2.73 | 2.94, 2.99, 3.02 |
+| CPU µs per operation | 66.3, 63.7, 62.5 | 67.4, 65.9, 66.7 |
+
+Relief stays 0, but one run exceeds the onset target of 20 ms.
+
+Not measured: ten million entries on an idle machine, separate machines, a cold or remote source, and batches of one entry.
 
 ## Found by the tests
 

@@ -69,6 +69,13 @@ The longest write of `creates` rose from 9 to 20 ms, in a burst with one split b
 whose figures were identical, also with the profile `tunneled`. On 8 real servers with 300,000 files per directory and 25,000 creates/s, each of six bursts
 had 14 to 28 moves before, 0 or 1 after, and 0 to 21 in 0.1. That machine was overloaded, so its latencies say nothing.
 
+On an idle machine, with 16 real servers and three alternating runs, `flat-populated` is back at 0.1's figures. Relief was 0 in every run.
+
+| Build | Onset p99.9, ms | Longest write, ms | Moves |
+| --- | --- | --- | --- |
+| 0.1 | 7.8, 6.7, 7.1 | 37, 46, 92 | 40, 29, 53 |
+| b6967a7 | 6.9, 8.5, 7.6 | 31, 36, 34 | 24, 16, 32 |
+
 ### The other additional moves
 
 `creates@350000` and `full-load` also had more moves than in 0.1, and longer tails, on one saturated machine. The simulator shows the moves, but not the tails.
@@ -78,3 +85,6 @@ had 14 to 28 moves before, 0 or 1 after, and 0 to 21 in 0.1. That machine was ov
 - In `full-load`, 144 of 161 moves are the three splits of an almost empty directory among 48 importers. The onsets are 2.8 ms and the longest write is 4.3 ms.
 
 The suspected cause of both tails is the [CPU time per operation](cpu-regression.md), which was 15 to 20% higher in those runs. That was not tested.
+
+Both remain at b6967a7. `creates@350000` has 195 to 209 moves and a longest write of 70 ms (65–72), against 104 to 118 moves and 47 ms (42–66) in 0.1, although its onset is 14 instead of 30 ms.
+`full-load` has 172 to 197 moves and 257 ms (175–263), against 91 to 105 moves and 85 ms (83–119).

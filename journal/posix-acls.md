@@ -42,7 +42,18 @@ median and range. Only the direction is reliable.
 | The same | `ls -l`, ms | 147 (133–153) | 138 (112–161) |
 
 `restrict` is the default because it adds no request to a tree without ACLs. With ACLs it is slower, probably because it reads the caller's groups from `/proc`
-for each component. A burst under a default ACL, which computes one SHA-256 per create, has not been measured.
+for each component.
+
+A burst under a default ACL computes one SHA-256 per create. `tests/benchmarks/feature_benchmark.py` at b6967a7, with 16 servers on an idle machine and three alternating runs:
+
+| | No ACL | Default ACL |
+| --- | --- | --- |
+| Onset p99.9, ms | 11.5, 7.6, 10.6 | 9.7, 8.1, 10.9 |
+| Longest write, ms | 16.6, 28.3, 13.5 | 34.6, 46.1, 28.3 |
+| Median write, ms | 2.77, 2.73, 2.73 | 2.78, 2.78, 2.73 |
+| CPU µs per operation | 66.3, 63.7, 62.5 | 67.1, 64.1, 64.0 |
+
+The onset does not differ, and the CPU time rises by 1 to 2%. The longest write was higher in all three pairs; the cause was not investigated.
 
 A [kernel's approval](mount-permissions.md) now names the digest that the kernel has checked for that thread. If it differs from the inode's, the
 servers evaluate the ACL for a change, and the mount does for a lookup or an open. A `restrict` mount is the case in which it always differs.

@@ -50,4 +50,13 @@ One burst of `task-directories` at 50,000 creates/s, alternately without and wit
 | Onset p99.9, ms | 84, 136, 150 | 182, 127, 395 |
 | Longest write, ms | 457, 351, 655 | 241, 340, 590 |
 
-The CPU time does not differ. The onset may be worse with a quota; that needs a quiet machine.
+The CPU time does not differ, but the onset looked worse with a quota. `tests/benchmarks/feature_benchmark.py` at b6967a7, with 16 servers on an idle machine and three alternating runs, did not confirm that:
+
+| | No quota | Quota |
+| --- | --- | --- |
+| Onset p99.9, ms | 11.5, 7.6, 10.6 | 10.0, 7.4, 10.2 |
+| Longest write, ms | 16.6, 28.3, 13.5 | 21.0, 15.2, 15.3 |
+| Median write, ms | 2.77, 2.73, 2.73 | 2.75, 2.70, 2.75 |
+| CPU µs per operation | 66.3, 63.7, 62.5 | 61.1, 59.1, 59.5 |
+
+Why the CPU time per operation is lower with a quota was not investigated.

@@ -56,6 +56,19 @@ A restored file stays a separate inode, so it needs about twice the memory of an
 With `trash_limit_mib = 8`, four rounds of importing and removing that tree left 92,638, 99,835, 97,084 and 99,509 records, and evicted 1.55 million names.
 The primary's heap rose over six such rounds from 76 to 121 MB, which looked like a leak. With the trash disabled it rose from 70 to 123 MB.
 
+### Bursts
+
+`tests/benchmarks/feature_benchmark.py` at b6967a7, with 16 servers on an idle machine and three alternating runs:
+
+| Workload | Trash | Onset p99.9, ms | Longest write, ms | Median write, ms | CPU µs per operation |
+| --- | --- | --- | --- | --- | --- |
+| `task-directories` | No | 11.5, 7.6, 10.6 | 16.6, 28.3, 13.5 | 2.77, 2.73, 2.73 | 66.3, 63.7, 62.5 |
+| | Yes | 7.3, 9.5, 7.3 | 14.6, 44.9, 27.7 | 2.77, 2.72, 2.73 | 64.3, 63.3, 62.7 |
+| `purge` | No | 5.6, 6.7, 6.2 | 18.1, 27.6, 26.9 | 2.69, 2.67, 2.73 | 66.2, 64.0, 64.8 |
+| | Yes | 17.3, 20.5, 7.9 | 40.6, 43.6, 33.3 | 2.77, 2.67, 2.85 | 69.1, 65.7, 69.2 |
+
+**A trash does slow a burst of removals**, so that goal is missed: the onset is 2.8 times as long, and one run exceeds the target of 20 ms. Relief stays 0. The cause was not investigated.
+
 ### A tree without a trash
 
 It reads and writes no further record, but a decoded inode has two more members. Under callgrind, `shard_benchmark` with 10,000 directories needs 0.1% more instructions

@@ -421,7 +421,7 @@ The requested 200,000 seeds take 14 core-hours, and **were not reached**.
 | b38035f, before the fixes | Over 20,000 from 200,001 | One inconclusive search (221170), not examined |
 | The fixes, before undelete | Over 15,000 from 1 | One inconclusive search (1598), since decided |
 | 970eb57 | Over 20,000 from 1 | One inconclusive search (23160), since decided |
-| 4437e25, the final protocols | Over 20,000 from 1 | All passed |
+| 4437e25, the final protocols | Over 30,000 from 1 | All passed |
 
 The random seeds stop and skew clocks, but never enable the read lease. The seeds of `stale_read_test.cc` do, and a test now requires that they find its stale read.
 

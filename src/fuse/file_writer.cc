@@ -6,6 +6,15 @@
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
+namespace {
+
+void add_write(const Credentials* user, Nanoseconds time_ns, LastWrite& last_write) {
+  last_write.time_ns = std::max(last_write.time_ns, time_ns);
+  if (user == nullptr || is_root(*user) || last_write.user == *user) return;
+  last_write.user = last_write.user ? intersect_groups(*last_write.user, *user) : *user;
+}
+
+}  // namespace
 
 void FileWriter::adopt_registration(const Registration& registration, const Credentials& user,
                                     uint32_t mode) {
@@ -57,7 +66,7 @@ Attributes FileWriter::get_attributes() const {
 Status FileWriter::change_object(Caller& caller, const Credentials* user,
                                  absl::FunctionRef<Status()> change) {
   std::unique_lock lock(mutex_);
-  ++active_change_count_;
+  active_users_.push_back(user);
   lock.unlock();
   Status status = register_writer(caller, user);
   const uint64_t content_version = get_attributes().content_version;
@@ -68,26 +77,31 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user,
     std::ignore = register_writer(caller, nullptr);
   }
   lock.lock();
-  --active_change_count_;
+  active_users_.erase(std::ranges::find(active_users_, user));
   return status;
 }
 
+Nanoseconds FileWriter::issue_time() const {
+  return calls_.services.inodes.issue_time(calls_.services.session.get_cluster_time_ns());
+}
+
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
-  const MountServices& services = calls_.services;
-  const Nanoseconds time_ns = services.inodes.issue_time(services.session.get_cluster_time_ns());
-  if (services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
+  const Nanoseconds time_ns = issue_time();
+  if (calls_.services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
   const std::lock_guard lock(mutex_);
   ++change_count_;
   if (!last_write_) last_write_.emplace();
-  last_write_->time_ns = std::max(last_write_->time_ns, time_ns);
   last_write_->content_version = std::max(last_write_->content_version, content_version);
-  if (user == nullptr || is_root(*user)) return;
-  std::optional<Credentials>& common_user = last_write_->user;
-  if (!common_user) {
-    common_user = *user;
-  } else if (*common_user != *user) {
-    common_user = intersect_groups(*common_user, *user);
-  }
+  add_write(user, time_ns, *last_write_);
+}
+
+void FileWriter::describe_writes(SettleContents& call) {
+  const Nanoseconds time_ns = issue_time();
+  const std::lock_guard lock(mutex_);
+  call.is_mappable = has_been_mappable_;
+  call.last_write = last_write_;
+  if (!call.last_write) return;  // The server then uses the object's mtime and registered users.
+  for (const Credentials* user : active_users_) add_write(user, time_ns, *call.last_write);
 }
 
 Status FileWriter::register_mappable(Caller& caller) {
@@ -154,7 +168,7 @@ bool FileWriter::may_be_registered() {
 
 Result<bool> FileWriter::has_unsettled_writes() {
   std::unique_lock lock(mutex_);
-  if (last_write_ || active_change_count_ > 0) return true;
+  if (last_write_ || !active_users_.empty()) return true;
   if (!is_mappable_) return false;
   const ObjectState settled = settled_object_.value_or(ObjectState{});
   lock.unlock();
@@ -202,13 +216,13 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
                                                   WriterRelease release, Request request) {
   std::unique_lock lock(mutex_);
   if (release == WriterRelease::kFirstTime && has_released_) release = WriterRelease::kNever;
-  if (release != WriterRelease::kNever && active_change_count_ == 0 && !is_mappable_) {
+  if (release != WriterRelease::kNever && active_users_.empty() && !is_mappable_) {
     has_released_ |= registration_.has_value();
     registration_.reset();
   }
   SettleContents call{.content_version = get_attributes().content_version,
                       .time_granularity_ns = calls_.services.data.get_time_granularity_ns()};
-  if (is_file_new_ && call.content_version == 0 && active_change_count_ == 0) {
+  if (is_file_new_ && call.content_version == 0 && active_users_.empty()) {
     call.object = object_.predict_state();
     call.is_object_predicted = call.object || !object_.is_open();
   }
@@ -222,11 +236,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   std::optional<ObjectState> object;
   const auto send = [&](SettleContents attempt) {
     object = attempt.object;
-    // After reading the object, because no later settlement accounts for the writes that it has.
-    lock.lock();
-    attempt.last_write = last_write_;
-    attempt.is_mappable = has_been_mappable_ || active_change_count_ > 0;
-    lock.unlock();
+    describe_writes(attempt);
     request.value =
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
     return calls_.execute_request(call_lock, caller, request);

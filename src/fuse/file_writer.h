@@ -60,7 +60,11 @@ class FileWriter {
   bool is_registration_sufficient(SessionId session, const Credentials* user) const;
   // The inode in the InodeTable; all zero if the kernel has forgotten it.
   Attributes get_attributes() const;
+  Nanoseconds issue_time() const;
   void record_write(const Credentials* user, uint64_t content_version);
+  // Adds each write that `call.object` can contain, also those that have not returned, because no
+  // later settlement accounts for them.
+  void describe_writes(SettleContents& call);
   bool has_changed_object();
   bool may_be_registered();
   Result<Settlement> execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
@@ -80,7 +84,7 @@ class FileWriter {
   bool has_released_ = false;
   bool is_refused_ = false;
   bool is_file_new_ = false;
-  size_t active_change_count_ = 0;
+  std::vector<const Credentials*> active_users_;  // The `user` of each running change_object.
   uint64_t change_count_ = 0;
   std::optional<LastWrite> last_write_;  // Set until it is settled.
   std::optional<ObjectState> settled_object_;

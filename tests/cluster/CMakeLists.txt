@@ -14,3 +14,9 @@ add_library(canopy_clock_shim MODULE clock_shim/clock_shim.cc)
 add_dependencies(cluster_test canopy_clock_shim)
 set_property(SOURCE promise_check_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_CLOCK_SHIM="$<TARGET_FILE:canopy_clock_shim>")
+
+add_library(canopy_write_shim MODULE write_shim/write_shim.cc)
+target_compile_options(canopy_write_shim PRIVATE -fno-sanitize=all)  # fusermount3 loads it too.
+add_dependencies(cluster_test canopy_write_shim)
+set_property(SOURCE mount_contents_test.cc PROPERTY COMPILE_DEFINITIONS
+             CANOPY_WRITE_SHIM="$<TARGET_FILE:canopy_write_shim>")

@@ -250,6 +250,36 @@ TEST_F(MountObjectTest, CreatorThatHasNotWrittenDoesNotRemoveSetIdBits) {
   EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 0700);
 }
 
+TEST_F(MountObjectTest, SettlementDuringWriteRemovesSetIdBits) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can write as another user";
+  const fs::path pause_path = get_scratch().get_path() / "pause";
+  const fs::path paused = add_mount("paused", {},
+                                    {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                                     "CANOPY_PAUSE_FILE=" + pause_path.native()});
+  const FileDescriptor file = open_file(paused / "file", O_CREAT | O_WRONLY);
+  const auto write_as_user = [&] {
+    setfsuid(1000);
+    EXPECT_EQ(write(file.get(), "a", 1), 1);
+    setfsuid(0);
+  };
+  for (const int size : {1, 2}) {  // Only the first settlement ends the user's registration.
+    write_as_user();
+    EXPECT_EQ(read_attributes(paused / "file").st_size, size);
+  }
+  write_text(file, "b");  // The only unsettled write is root's.
+  ASSERT_EQ(chmod((second / "file").c_str(), 04777), 0);
+  {
+    std::jthread writer;
+    const FileDescriptor pause_file = open_file(pause_path, O_CREAT | O_WRONLY);
+    ASSERT_EQ(flock(pause_file.get(), LOCK_EX), 0);
+    writer = std::jthread(write_as_user);
+    ASSERT_TRUE(wait_until([&] { return fs::file_size(pause_path) > 0; }));
+    EXPECT_EQ(read_attributes(paused / "file").st_size, 4);
+  }
+  EXPECT_EQ(read_attributes(paused / "file").st_mode, S_IFREG | 0777);
+  EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 0777);
+}
+
 TEST_F(MountObjectTest, ChownWithoutIdsRemovesSetIdBits) {
   write_text(first / "file", "");
   ASSERT_EQ(chmod((first / "file").c_str(), 06755), 0);

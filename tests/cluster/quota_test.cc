@@ -29,6 +29,10 @@ TEST_F(QuotaCommandsTest, EnforcesFileLimitAfterFailover) {
   check_canopy({"fs", "create", "/a/b/new"});
   check_canopy({"quota", "remove", "/a"});
   EXPECT_THAT(run_canopy({"quota", "get", "/a"}), fails_with(1, "no quota applies"));
+
+  check_canopy({"subtree", "seal", "/a/b"});
+  check_canopy({"quota", "set", "/a", "--files", "77"});
+  EXPECT_THAT(check_canopy({"quota", "get", "/a/b"}), testing::HasSubstr("of 77 files"));
 }
 
 TEST_F(MountQuotaTest, RefusesWritesAndReportsLimits) {

@@ -9,14 +9,19 @@ namespace {
 // Also ends the walk of a deposed primary, whose outdated records can form a cycle.
 constexpr size_t kMaxAncestorCount = kMaxPathSize / 2;
 
-// The nearest quota root at or above `directory` that `is_selected`.
+// The nearest quota root at or above `directory` that `is_selected`. Unless `is_exhaustive`, the
+// walk ends at a directory without kIsBelowQuotaRoot, which a sealed or just renamed one can lack.
 Result<std::optional<Node>> find_quota_root(Execution& execution, const Node& directory,
-                                            absl::FunctionRef<bool(const Quota&)> is_selected) {
+                                            absl::FunctionRef<bool(const Quota&)> is_selected,
+                                            bool is_exhaustive = false) {
   std::optional<Node> ancestor;
   for (size_t depth = 0; depth < kMaxAncestorCount; ++depth) {
     const Node& node = ancestor ? *ancestor : directory;
     if (node.inode.is_quota_root() && is_selected(node.inode.quota)) return std::optional(node);
-    if ((node.inode.attributes.quota_flags & kIsBelowQuotaRoot) == 0) return std::optional<Node>();
+    const bool is_last = is_exhaustive
+                             ? node.get_inode_number() == kRootInodeNumber
+                             : (node.inode.attributes.quota_flags & kIsBelowQuotaRoot) == 0;
+    if (is_last) return std::optional<Node>();
     ASSIGN_OR_RETURN(parent, read_addressed_node(execution, node.inode.parent, ReadMode::kShared));
     ancestor = std::move(parent);
   }
@@ -54,7 +59,8 @@ Status require_root(const OperationContext& context) {
 
 Status execute_query(OperationContext& context, const Node& directory, const GetQuota& /*query*/) {
   Execution& execution = context.execution;
-  ASSIGN_OR_RETURN(root, find_quota_root(execution, directory, [](const Quota&) { return true; }));
+  const auto select_any = [](const Quota&) { return true; };
+  ASSIGN_OR_RETURN(root, find_quota_root(execution, directory, select_any, /*is_exhaustive=*/true));
   if (!root) return {ENODATA};
   ASSIGN_OR_RETURN(
       path, context.resolver.is_confined() ? std::string() : read_directory_path(execution, *root));

@@ -117,6 +117,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The Spin models](protocol-models.md)
 - [Can the checks fail?](test-strength.md)
 - [Independent check of the guarantees](independent-check.md)
+- [Review of the last fixes of 0.2](review-of-last-fixes.md)
 - [What the code assumes about its dependencies](dependency-assumptions.md)
 - [The time of continuous integration](ci-time.md)
 - [Tests that fail only sometimes](flaky-tests.md)

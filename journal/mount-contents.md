@@ -92,6 +92,10 @@ would let a stream of 1 MiB appends starve other mounts; it remains as the fallb
 **An mtime that was too early.** A settlement took the time of the mount's last write first, and read the object afterwards, again after each conflict. A write in between was settled with its predecessor's time,
 and the next settlement found the object unchanged. Each attempt now takes that time after it has read the object.
 
+That left a write whose bytes were in the object, but which the mount had not recorded yet. [A review](review-of-last-fixes.md) found this by reading; 12,831 checks under stress had not hit it.
+A preloaded `futimens` that pauses the write reproduces it every time: a set-user-ID bit survived a user's write. A settlement now counts each running write as done at that instant, by its user,
+which is a valid order for a call that has not returned. Waiting for those writes instead would deadlock, because one that registers needs the lock that the settlement holds.
+
 **A lost append on NFS.** Two causes were reproduced with a small program on two plain NFS 4.2 mounts in a guest with Linux 6.12. Which of them lost the test's record is not known.
 
 | Assumption | Experiment |

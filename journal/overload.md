@@ -102,8 +102,8 @@ A protocol change alters every schedule, so the old seeds prove nothing afterwar
 The steps after the first are too small for these counts to separate. **The congested mode is not free of failures.** The traced timeouts of the later builds were links saturated
 by the balancer's moves, at thresholds of two or four writes, and by the failovers that this caused; most still completed calls. The last one, seed 2663, was not traced. In that run the checker also failed twice: once inconclusive, since [repaired](linearizability-checker.md#six-more-inconclusive-histories), and once at the limit of CPU time.
 
-At b7c6ed4, seeds 520, 828, 1036 and 2041 of the first 3,000 exceed the 60 s. In the two that were traced, one server sends 7,500 to 8,300 fragments/s to peers that each receive at most 6,700 messages/s,
-moves continue, and so do calls. They are slow, not stuck: in a temporary build with a timeout of 900 s, the last call of each returns after 78 to 150 s, and all checks pass. The timeout stays.
+At b7c6ed4, seeds 520, 828, 1036, 2041, 2663 and 2847 of the first 3,000 exceed the 60 s. In the two that were traced, one server sends 7,500 to 8,300 fragments/s to peers that each receive at most 6,700 messages/s,
+moves continue, and so do calls. They are slow, not stuck: in a temporary build with a timeout of 900 s, the last call of each returns after 78 to 178 s, and all checks pass. The timeout stays.
 
 Rejected without being built: suppressing retransmissions while the local send queue is long, which cannot see a relay's queue or the socket buffer, and starves a lost message
 behind a long move; and a token per transmission, which would defeat the removal of duplicates among deferred queries. The cost is one more round trip after a large message is really lost.

@@ -69,6 +69,8 @@ The longest write of `creates` rose from 9 to 20 ms, in a burst with one split b
 whose figures were identical, also with the profile `tunneled`. On 8 real servers with 300,000 files per directory and 25,000 creates/s, each of six bursts
 had 14 to 28 moves before, 0 or 1 after, and 0 to 21 in 0.1. That machine was overloaded, so its latencies say nothing.
 
+With 64 simulated servers at the full load, `populated-tree` has an onset p99.9 of 2.6 ms at b7c6ed4, against 7.1 ms in 0.1. The manual first gave 24 ms, probably from a build without this rule.
+
 On an idle machine, with 16 real servers and three alternating runs, `flat-populated` is back at 0.1's figures. Relief was 0 in every run.
 
 | Build | Onset p99.9, ms | Longest write, ms | Moves |

@@ -1,7 +1,8 @@
 # Review of the last fixes of 0.2
 
 A model that wrote none of the code checked the release at cb477d7, on one loaded machine with a local data directory. It reproduced no loss and no hang.
-It found one wrong report, which is now [documented](../docs/quotas.md#costs-and-limits). No code changed.
+It found one wrong report and two races. Afterwards, 1a13b1e [fixed the races](mount-contents.md#races-that-the-model-test-found), and ca9c13d made `quota get` read all ancestors.
+`df` and the limits keep the [documented](../docs/quotas.md#costs-and-limits) delay, since otherwise every `statfs` and create outside a quota would pay for that walk.
 
 ## Findings
 

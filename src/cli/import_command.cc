@@ -63,8 +63,9 @@ void run_import_command(ClientSession& session, const ImportArguments& arguments
   const Nanoseconds timeout_ns = ClientSettings().timeout_ns;
   ClientThread connection(session.get_configuration(), timeout_ns, timeout_ns);
   importer::ImportOptions options = arguments.options;
-  options.execute_requests =
-      std::bind_front(&ClientThread::execute_requests, &connection, make_location_cache());
+  const std::shared_ptr<LocationCache> cache = make_location_cache();
+  options.execute_requests = std::bind_front(&ClientThread::execute_requests, &connection, cache);
+  options.start_requests = std::bind_front(&ClientThread::start_requests, &connection, cache);
   ImportCounters counters;
   const bool is_finished = import_with_progress(std::move(options), data, counters);
   if (arguments.is_json) {

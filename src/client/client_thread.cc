@@ -1,7 +1,5 @@
 #include "client/client_thread.h"
 
-#include <future>
-
 namespace canopy {
 
 ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
@@ -62,6 +60,31 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
   });
   future.wait();
   return responses;
+}
+
+std::future<std::vector<Response>> ClientThread::start_requests(
+    std::shared_ptr<LocationCache> cache, std::vector<Request> requests) {
+  struct Batch {
+    std::vector<Response> responses;
+    size_t response_count = 0;
+    std::promise<std::vector<Response>> completion;
+  };
+  const auto batch = std::make_shared<Batch>();
+  batch->responses.resize(requests.size());
+  std::future<std::vector<Response>> future = batch->completion.get_future();
+  if (requests.empty()) batch->completion.set_value({});
+  runtime_.get_loop().post(
+      [this, batch, cache = std::move(cache), requests = std::move(requests)]() mutable {
+        for (size_t index = 0; index < requests.size(); ++index) {
+          runtime_.get_core().submit_request(
+              cache, std::move(requests[index]), [batch, index](Response response) {
+                batch->responses[index] = std::move(response);
+                if (++batch->response_count == batch->responses.size())
+                  batch->completion.set_value(std::move(batch->responses));
+              });
+        }
+      });
+  return future;
 }
 
 std::string ClientThread::get_last_network_error() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <thread>
 
 #include "canopy/client.h"
@@ -23,6 +24,9 @@ class ClientThread {
   // Blocks until all have completed.
   std::vector<Response> execute_requests(const std::shared_ptr<LocationCache>& cache,
                                          std::vector<Request> requests);
+  // The same without blocking. The destructor does not wait for these requests.
+  std::future<std::vector<Response>> start_requests(std::shared_ptr<LocationCache> cache,
+                                                    std::vector<Request> requests);
   std::string get_last_network_error();
   // Whether the caller is a child process that has inherited this object.
   bool is_inherited() const { return getpid() != pid_; }

@@ -13,7 +13,7 @@ namespace canopy::importer {
 class EntryWriter {
  public:
   explicit EntryWriter(const ImportContext& context)
-      : context_(context), pipeline_(context.options.execute_requests) {}
+      : context_(context), pipeline_(context.options) {}
 
   // `items` have one parent, and are in the order of hash_name. Sets their `destination`.
   void create_entries(std::span<ImportItem* const> items);
@@ -27,6 +27,8 @@ class EntryWriter {
   // Also removes the xattrs that the source lacks.
   void replace_xattrs(ImportItem& item);
 
+  // Makes progress without blocking. Returns whether the queued requests have completed.
+  bool poll_requests() { return pipeline_.poll_requests(); }
   void flush_requests();
 
  private:

@@ -16,6 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Per thread. See journal/import.md.
+constexpr size_t kMaxPendingRoundCount = 4;
+
 void throw_on_error(int error, const fs::path& path) {
   if (error != 0) throw fs::filesystem_error("import", path, {error, std::generic_category()});
 }
@@ -145,15 +148,32 @@ void run_transfer(const ImportContext& context, const TransferTask& files) {
   writer.flush_requests();
 }
 
+// Reads the next rounds while the cluster commits the earlier ones. Returns when none is pending.
+void run_scans(ImportContext& context, XattrReader& xattr_reader, ScanTask first_task) {
+  std::deque<ScanRound> rounds;
+  rounds.emplace_back(context, xattr_reader).scan_tasks(std::move(first_task));
+  while (!rounds.empty()) {
+    for (ScanRound& round : rounds) round.poll_requests();
+    const bool may_scan = rounds.size() < kMaxPendingRoundCount && !rounds.front().poll_requests();
+    if (auto task = may_scan ? context.tasks.try_start_scan() : std::nullopt) {
+      rounds.emplace_back(context, xattr_reader).scan_tasks(std::move(*task));
+    } else {
+      rounds.front().finish_tasks();
+      rounds.pop_front();
+      context.tasks.finish_round();
+    }
+  }
+}
+
 void run_worker(ImportContext& context, bool is_own_thread) {
   XattrReader xattr_reader(is_own_thread);
   while (std::optional<ImportTask> task = context.tasks.wait_for_task()) {
     if (auto* scan = std::get_if<ScanTask>(&*task)) {
-      ScanRound(context, xattr_reader).run_tasks(std::move(*scan));
+      run_scans(context, xattr_reader, std::move(*scan));
     } else {
       run_transfer(context, std::get<TransferTask>(*task));
+      context.tasks.finish_round();
     }
-    context.tasks.finish_round();
   }
 }
 
@@ -191,7 +211,7 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   if (options.adopts_contents && source.id.device != context.data_directory_id.device)
     throw std::runtime_error("--adopt needs the source and the data directory on one file system");
 
-  RequestPipeline pipeline(options.execute_requests);
+  RequestPipeline pipeline(options);
   check_data_directory(pipeline, data);
   const auto root = std::make_shared<ImportDirectory>(ImportDirectory{
       options.source, source.id, source.mtime_ns, prepare_destination(pipeline, options)});

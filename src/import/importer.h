@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 
 #include "canopy/types.h"
 #include "fuse/data_directory.h"
@@ -14,6 +15,8 @@ inline constexpr const char* kImportXattrName = "trusted.canopy.import";
 
 // Runs the requests concurrently, and returns their responses in order.
 using ExecuteRequests = std::function<std::vector<Response>(std::vector<Request>)>;
+// The same without blocking.
+using StartRequests = std::function<std::future<std::vector<Response>>(std::vector<Request>)>;
 
 struct ImportProblem {
   std::string source_path;
@@ -30,6 +33,7 @@ struct ImportOptions {
   uint32_t thread_count = 1;  // 1 uses only the calling thread.
   // The threads call these concurrently.
   ExecuteRequests execute_requests;
+  StartRequests start_requests;  // If null, a deferred call of `execute_requests`.
   std::function<void(const ImportProblem&)> report_problem;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxTaskNameCount = 1024;
 // A round takes no further task once it has this many names.
-constexpr size_t kRoundNameCount = 4096;
+constexpr size_t kRoundNameCount = 1024;
 
 bool has_several_links(const SourceEntry& source) {
   return source.link_count > 1 && !S_ISDIR(source.mode);
@@ -34,13 +34,16 @@ std::vector<ScanTask> split_task(ScanTask& task) {
 
 }  // namespace
 
-void ScanRound::run_tasks(ScanTask first_task) {
+void ScanRound::scan_tasks(ScanTask first_task) {
   for (std::optional task = std::move(first_task); task;) {
     const auto directory = task->directory;
     if (const int error = scan_directory(std::move(*task)).error)
       context_.report_problem({directory->source_path, "cannot read the directory", error});
     task = items_.size() < kRoundNameCount ? context_.tasks.pop_scan() : std::nullopt;
   }
+}
+
+void ScanRound::finish_tasks() {
   writer_.flush_requests();
   create_links();
   push_next_tasks();

@@ -1,4 +1,4 @@
-// One thread's import of a few thousand names: reads them, creates them, and queues what follows.
+// One thread's import of about a thousand names: reads them, creates them, and queues what follows.
 #pragma once
 
 #include <deque>
@@ -12,8 +12,15 @@ class ScanRound {
   ScanRound(ImportContext& context, XattrReader& xattr_reader)
       : context_(context), xattr_reader_(xattr_reader), writer_(context) {}
 
-  // Also takes further tasks from the context. Call it once.
-  void run_tasks(ScanTask first_task);
+  // Reads the names and queues their requests. Also takes further tasks from the context. Call it
+  // once.
+  void scan_tasks(ScanTask first_task);
+  // Makes progress without blocking. Returns whether the inodes have been created.
+  bool poll_requests() { return writer_.poll_requests(); }
+  // Waits for the inodes, creates the hard links and pushes the next tasks. A link may wait for any
+  // round that started before this one's `scan_tasks` returned. That cannot deadlock if each thread
+  // finishes its rounds in the order of their start.
+  void finish_tasks();
 
  private:
   Status scan_directory(ScanTask task);

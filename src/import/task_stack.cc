@@ -50,6 +50,14 @@ std::optional<ImportTask> TaskStack::wait_for_task() {
   return pop_last(scans_);
 }
 
+std::optional<ScanTask> TaskStack::try_start_scan() {
+  const std::lock_guard lock(mutex_);
+  if (is_cancelled_ || !transfers_.empty() || scans_.size() <= waiting_thread_count_)
+    return std::nullopt;
+  ++round_count_;
+  return pop_last(scans_);
+}
+
 std::optional<ScanTask> TaskStack::pop_scan() {
   const std::lock_guard lock(mutex_);
   if (scans_.size() <= waiting_thread_count_) return std::nullopt;

@@ -24,6 +24,8 @@ class TaskStack {
   void push_transfers(std::vector<ImportedFile> files);
   // Starts a round. Returns std::nullopt once no task and no round remains, or after cancel_tasks.
   std::optional<ImportTask> wait_for_task();
+  // Starts a further round without blocking, unless a transfer is queued.
+  std::optional<ScanTask> try_start_scan();
   // A further task for the caller's round. Leaves one for each thread that waits.
   std::optional<ScanTask> pop_scan();
   void finish_round();

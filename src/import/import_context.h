@@ -12,7 +12,7 @@ struct ImportContext {
   const fuse::DataDirectory& data;
   ImportCounters& counters;
   FileId data_directory_id;
-  TaskStack tasks;
+  TaskStack tasks{options.thread_count};
   HardLinkTable hard_links;
 
   void report_problem(const ImportProblem& problem) const {

@@ -149,14 +149,15 @@ void run_transfer(const ImportContext& context, const TransferTask& files) {
 }
 
 // Reads the next rounds while the cluster commits the earlier ones. Returns when none is pending.
-void run_scans(ImportContext& context, XattrReader& xattr_reader, ScanTask first_task) {
+void run_scans(ImportContext& context, size_t thread_index, XattrReader& xattr_reader,
+               ScanTask first_task) {
   std::deque<ScanRound> rounds;
-  rounds.emplace_back(context, xattr_reader).scan_tasks(std::move(first_task));
+  rounds.emplace_back(context, thread_index, xattr_reader).scan_tasks(std::move(first_task));
   while (!rounds.empty()) {
     for (ScanRound& round : rounds) round.poll_requests();
     const bool may_scan = rounds.size() < kMaxPendingRoundCount && !rounds.front().poll_requests();
-    if (auto task = may_scan ? context.tasks.try_start_scan() : std::nullopt) {
-      rounds.emplace_back(context, xattr_reader).scan_tasks(std::move(*task));
+    if (auto task = may_scan ? context.tasks.try_start_scan(thread_index) : std::nullopt) {
+      rounds.emplace_back(context, thread_index, xattr_reader).scan_tasks(std::move(*task));
     } else {
       rounds.front().finish_tasks();
       rounds.pop_front();
@@ -165,11 +166,11 @@ void run_scans(ImportContext& context, XattrReader& xattr_reader, ScanTask first
   }
 }
 
-void run_worker(ImportContext& context, bool is_own_thread) {
+void run_worker(ImportContext& context, size_t thread_index, bool is_own_thread) {
   XattrReader xattr_reader(is_own_thread);
-  while (std::optional<ImportTask> task = context.tasks.wait_for_task()) {
+  while (std::optional<ImportTask> task = context.tasks.wait_for_task(thread_index)) {
     if (auto* scan = std::get_if<ScanTask>(&*task)) {
-      run_scans(context, xattr_reader, std::move(*scan));
+      run_scans(context, thread_index, xattr_reader, std::move(*scan));
     } else {
       run_transfer(context, std::get<TransferTask>(*task));
       context.tasks.finish_round();
@@ -179,12 +180,12 @@ void run_worker(ImportContext& context, bool is_own_thread) {
 
 // Returns when no task remains.
 void run_workers(ImportContext& context) {
-  if (context.options.thread_count == 1) return run_worker(context, /*is_own_thread=*/false);
+  if (context.options.thread_count == 1) return run_worker(context, 0, /*is_own_thread=*/false);
   std::vector<std::future<void>> workers(context.options.thread_count);
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&context] {
+  for (size_t index = 0; index < workers.size(); ++index) {
+    workers[index] = std::async(std::launch::async, [&context, index] {
       try {
-        run_worker(context, /*is_own_thread=*/true);
+        run_worker(context, index, /*is_own_thread=*/true);
       } catch (const std::future_error&) {
         return;  // The thread that has broken its promise of a LinkTarget throws the cause.
       } catch (...) {
@@ -215,7 +216,7 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   check_data_directory(pipeline, data);
   const auto root = std::make_shared<ImportDirectory>(ImportDirectory{
       options.source, source.id, source.mtime_ns, prepare_destination(pipeline, options)});
-  context.tasks.push_scans({{root}});
+  context.tasks.push_scans(0, {{root}});
   run_workers(context);
   std::vector<ImportedFile> files = context.hard_links.take_remaining_files();
   std::erase_if(files, [](const auto& file) { return file.names.front().source.size == 0; });

@@ -39,7 +39,7 @@ void ScanRound::scan_tasks(ScanTask first_task) {
     const auto directory = task->directory;
     if (const int error = scan_directory(std::move(*task)).error)
       context_.report_problem({directory->source_path, "cannot read the directory", error});
-    task = items_.size() < kRoundNameCount ? context_.tasks.pop_scan() : std::nullopt;
+    task = items_.size() < kRoundNameCount ? context_.tasks.pop_scan(thread_index_) : std::nullopt;
   }
 }
 
@@ -56,7 +56,7 @@ Status ScanRound::scan_directory(ScanTask task) {
   if (task.names.empty()) {
     ASSIGN_OR_RETURN(names, list_source_names(directory));
     task.names = std::move(names);
-    context_.tasks.push_scans(split_task(task));
+    context_.tasks.push_scans(thread_index_, split_task(task));
   }
   std::vector<ImportItem*> new_inodes;
   for (const std::string& name : task.names) {
@@ -133,7 +133,7 @@ void ScanRound::push_next_tasks() {
     }
   }
   context_.tasks.push_transfers(std::move(files));
-  context_.tasks.push_scans(std::move(scans));
+  context_.tasks.push_scans(thread_index_, std::move(scans));
 }
 
 }  // namespace canopy::importer

@@ -9,8 +9,11 @@ namespace canopy::importer {
 
 class ScanRound {
  public:
-  ScanRound(ImportContext& context, XattrReader& xattr_reader)
-      : context_(context), xattr_reader_(xattr_reader), writer_(context) {}
+  ScanRound(ImportContext& context, size_t thread_index, XattrReader& xattr_reader)
+      : context_(context),
+        thread_index_(thread_index),
+        xattr_reader_(xattr_reader),
+        writer_(context) {}
 
   // Reads the names and queues their requests. Also takes further tasks from the context. Call it
   // once.
@@ -31,6 +34,7 @@ class ScanRound {
   void push_next_tasks();
 
   ImportContext& context_;
+  const size_t thread_index_;
   XattrReader& xattr_reader_;
   EntryWriter writer_;
   std::deque<ImportItem> items_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <deque>
 #include <future>
 
 #include "import/object_transfer.h"

@@ -1,5 +1,6 @@
 #include "import/scan_round.h"
 
+#include "base/check.h"
 #include "import/object_transfer.h"
 
 namespace canopy::importer {
@@ -35,6 +36,7 @@ std::vector<ScanTask> split_task(ScanTask& task) {
 }  // namespace
 
 void ScanRound::scan_tasks(ScanTask first_task) {
+  items_.reserve(kRoundNameCount + kMaxTaskNameCount);
   for (std::optional task = std::move(first_task); task;) {
     const auto directory = task->directory;
     if (const int error = scan_directory(std::move(*task)).error)
@@ -58,7 +60,11 @@ Status ScanRound::scan_directory(ScanTask task) {
     task.names = std::move(names);
     context_.tasks.push_scans(thread_index_, split_task(task));
   }
+  CHECK_INVARIANT(items_.size() + task.names.size() <= items_.capacity(),
+                  "item_count={} plus name_count={} exceeds capacity={}", items_.size(),
+                  task.names.size(), items_.capacity());
   std::vector<ImportItem*> new_inodes;
+  new_inodes.reserve(task.names.size());
   for (const std::string& name : task.names) {
     Result<SourceEntry> entry = read_entry(directory, name);
     if (const int error = entry.get_status().error) {

@@ -1,8 +1,6 @@
 // One thread's import of about a thousand names: reads them, creates them, and queues what follows.
 #pragma once
 
-#include <deque>
-
 #include "import/entry_writer.h"
 
 namespace canopy::importer {
@@ -37,7 +35,7 @@ class ScanRound {
   const size_t thread_index_;
   XattrReader& xattr_reader_;
   EntryWriter writer_;
-  std::deque<ImportItem> items_;
+  std::vector<ImportItem> items_;  // Never reallocated, because requests point to them.
   std::vector<std::pair<ImportItem*, std::promise<LinkTarget>>> first_names_;
   std::vector<std::pair<ImportItem*, std::shared_future<LinkTarget>>> further_names_;
 };

@@ -1,10 +1,12 @@
 // canopy import.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 #include <mutex>
 
 #include "cli/client_session.h"
+#include "cli/prefaulted_heap.h"
 #include "client/client_thread.h"
 #include "import/importer.h"
 
@@ -58,6 +60,11 @@ bool import_with_progress(importer::ImportOptions options, const fuse::DataDirec
 }
 
 void run_import_command(ClientSession& session, const ImportArguments& arguments) {
+  try {
+    install_prefaulted_heap();  // Otherwise the threads wait for each other's mmap calls.
+  } catch (const std::system_error& error) {
+    spdlog::debug("using the default heap: {}", error.what());
+  }
   const fuse::DataDirectory data(std::filesystem::canonical(arguments.data_directory),
                                  session.get_identity().cluster_id);
   const Nanoseconds timeout_ns = ClientSettings().timeout_ns;

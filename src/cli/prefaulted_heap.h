@@ -1,4 +1,4 @@
-// The heap of a server or replayer process.
+// The heap of a server, replayer or import process.
 #pragma once
 
 #include <cstdint>

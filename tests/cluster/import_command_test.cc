@@ -80,6 +80,13 @@ TEST_F(ImportCommandTest, AdoptedContentsOutliveTheSource) {
   expect_clean_fsck();
 }
 
+TEST_F(ImportCommandTest, LinksNamesAcrossThreads) {
+  run_script(source, "mkdir 0; touch 0/{1..2500}; for copy in 1 2 3; do cp -al 0 $copy; done");
+  EXPECT_THAT(check_canopy(make_import({"--threads", "3"})), HasSubstr("imported: 10004 entries"));
+  EXPECT_EQ(run_script(first / "tree", "find 0 -type f -links 4 | wc -l"), "2500\n");
+  expect_clean_fsck();
+}
+
 TEST_F(ImportCommandTest, ImportsPathsAbovePathMaxAndRefusesInvalidArguments) {
   const std::string descent = "name=$(printf %0250d 0); for _ in $(seq 36); do ";
   run_script(source, descent + "mkdir $name; cd $name; done; echo text > file");

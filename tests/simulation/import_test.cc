@@ -370,6 +370,26 @@ TEST_F(ImportTest, KeepsAclsAndGrantsNothingForAFailedOne) {
   verify_cluster(cluster);
 }
 
+TEST_F(ImportTest, LinksNamesAcrossConcurrentRounds) {
+  for (int index = 0; index < 1100; ++index) {
+    const std::string name = std::to_string(index);
+    write_file(name, "");
+    fs::create_hard_link(source / name, source / (name + ".link"));
+  }
+  int pending_count = 0;
+  int max_pending_count = 0;
+  options.start_requests = [&](std::vector<Request> requests) {
+    max_pending_count = std::max(max_pending_count, ++pending_count);
+    return std::async(std::launch::deferred, [&, requests = std::move(requests)] {
+      --pending_count;
+      return client.execute_requests(requests);
+    });
+  };
+  EXPECT_TRUE(run_import());
+  EXPECT_GT(max_pending_count, 1);
+  verify_import();
+}
+
 TEST_F(ImportTest, DividesLargeDirectoriesAndLongSymlinksIntoBatches) {
   for (int index = 0; index < 1100; ++index) write_file(std::to_string(index), "");
   fs::create_directory(source / "links");

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <deque>
 #include <future>
 
 #include "import/object_transfer.h"
@@ -15,6 +16,9 @@ namespace canopy::importer {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Per thread. See journal/import.md.
+constexpr size_t kMaxPendingRoundCount = 4;
 
 void throw_on_error(int error, const fs::path& path) {
   if (error != 0) throw fs::filesystem_error("import", path, {error, std::generic_category()});
@@ -145,26 +149,44 @@ void run_transfer(const ImportContext& context, const TransferTask& files) {
   writer.flush_requests();
 }
 
-void run_worker(ImportContext& context, bool is_own_thread) {
+// Reads the next rounds while the cluster commits the earlier ones. Returns when none is pending.
+void run_scans(ImportContext& context, size_t thread_index, XattrReader& xattr_reader,
+               ScanTask first_task) {
+  std::deque<ScanRound> rounds;
+  rounds.emplace_back(context, thread_index, xattr_reader).scan_tasks(std::move(first_task));
+  while (!rounds.empty()) {
+    for (ScanRound& round : rounds) round.poll_requests();
+    const bool may_scan = rounds.size() < kMaxPendingRoundCount && !rounds.front().poll_requests();
+    if (auto task = may_scan ? context.tasks.try_start_scan(thread_index) : std::nullopt) {
+      rounds.emplace_back(context, thread_index, xattr_reader).scan_tasks(std::move(*task));
+    } else {
+      rounds.front().finish_tasks();
+      rounds.pop_front();
+      context.tasks.finish_round();
+    }
+  }
+}
+
+void run_worker(ImportContext& context, size_t thread_index, bool is_own_thread) {
   XattrReader xattr_reader(is_own_thread);
-  while (std::optional<ImportTask> task = context.tasks.wait_for_task()) {
+  while (std::optional<ImportTask> task = context.tasks.wait_for_task(thread_index)) {
     if (auto* scan = std::get_if<ScanTask>(&*task)) {
-      ScanRound(context, xattr_reader).run_tasks(std::move(*scan));
+      run_scans(context, thread_index, xattr_reader, std::move(*scan));
     } else {
       run_transfer(context, std::get<TransferTask>(*task));
+      context.tasks.finish_round();
     }
-    context.tasks.finish_round();
   }
 }
 
 // Returns when no task remains.
 void run_workers(ImportContext& context) {
-  if (context.options.thread_count == 1) return run_worker(context, /*is_own_thread=*/false);
+  if (context.options.thread_count == 1) return run_worker(context, 0, /*is_own_thread=*/false);
   std::vector<std::future<void>> workers(context.options.thread_count);
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&context] {
+  for (size_t index = 0; index < workers.size(); ++index) {
+    workers[index] = std::async(std::launch::async, [&context, index] {
       try {
-        run_worker(context, /*is_own_thread=*/true);
+        run_worker(context, index, /*is_own_thread=*/true);
       } catch (const std::future_error&) {
         return;  // The thread that has broken its promise of a LinkTarget throws the cause.
       } catch (...) {
@@ -191,11 +213,11 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   if (options.adopts_contents && source.id.device != context.data_directory_id.device)
     throw std::runtime_error("--adopt needs the source and the data directory on one file system");
 
-  RequestPipeline pipeline(options.execute_requests);
+  RequestPipeline pipeline(options);
   check_data_directory(pipeline, data);
   const auto root = std::make_shared<ImportDirectory>(ImportDirectory{
       options.source, source.id, source.mtime_ns, prepare_destination(pipeline, options)});
-  context.tasks.push_scans({{root}});
+  context.tasks.push_scans(0, {{root}});
   run_workers(context);
   std::vector<ImportedFile> files = context.hard_links.take_remaining_files();
   std::erase_if(files, [](const auto& file) { return file.names.front().source.size == 0; });

@@ -1,5 +1,6 @@
 #include "import/scan_round.h"
 
+#include "base/check.h"
 #include "import/object_transfer.h"
 
 namespace canopy::importer {
@@ -7,7 +8,7 @@ namespace {
 
 constexpr size_t kMaxTaskNameCount = 1024;
 // A round takes no further task once it has this many names.
-constexpr size_t kRoundNameCount = 4096;
+constexpr size_t kRoundNameCount = 1024;
 
 bool has_several_links(const SourceEntry& source) {
   return source.link_count > 1 && !S_ISDIR(source.mode);
@@ -34,13 +35,17 @@ std::vector<ScanTask> split_task(ScanTask& task) {
 
 }  // namespace
 
-void ScanRound::run_tasks(ScanTask first_task) {
+void ScanRound::scan_tasks(ScanTask first_task) {
+  items_.reserve(kRoundNameCount + kMaxTaskNameCount);
   for (std::optional task = std::move(first_task); task;) {
     const auto directory = task->directory;
     if (const int error = scan_directory(std::move(*task)).error)
       context_.report_problem({directory->source_path, "cannot read the directory", error});
-    task = items_.size() < kRoundNameCount ? context_.tasks.pop_scan() : std::nullopt;
+    task = items_.size() < kRoundNameCount ? context_.tasks.pop_scan(thread_index_) : std::nullopt;
   }
+}
+
+void ScanRound::finish_tasks() {
   writer_.flush_requests();
   create_links();
   push_next_tasks();
@@ -53,9 +58,13 @@ Status ScanRound::scan_directory(ScanTask task) {
   if (task.names.empty()) {
     ASSIGN_OR_RETURN(names, list_source_names(directory));
     task.names = std::move(names);
-    context_.tasks.push_scans(split_task(task));
+    context_.tasks.push_scans(thread_index_, split_task(task));
   }
+  CHECK_INVARIANT(items_.size() + task.names.size() <= items_.capacity(),
+                  "item_count={} plus name_count={} exceeds capacity={}", items_.size(),
+                  task.names.size(), items_.capacity());
   std::vector<ImportItem*> new_inodes;
+  new_inodes.reserve(task.names.size());
   for (const std::string& name : task.names) {
     Result<SourceEntry> entry = read_entry(directory, name);
     if (const int error = entry.get_status().error) {
@@ -130,7 +139,7 @@ void ScanRound::push_next_tasks() {
     }
   }
   context_.tasks.push_transfers(std::move(files));
-  context_.tasks.push_scans(std::move(scans));
+  context_.tasks.push_scans(thread_index_, std::move(scans));
 }
 
 }  // namespace canopy::importer

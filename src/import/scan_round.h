@@ -1,7 +1,5 @@
-// One thread's import of a few thousand names: reads them, creates them, and queues what follows.
+// One thread's import of about a thousand names: reads them, creates them, and queues what follows.
 #pragma once
-
-#include <deque>
 
 #include "import/entry_writer.h"
 
@@ -9,11 +7,21 @@ namespace canopy::importer {
 
 class ScanRound {
  public:
-  ScanRound(ImportContext& context, XattrReader& xattr_reader)
-      : context_(context), xattr_reader_(xattr_reader), writer_(context) {}
+  ScanRound(ImportContext& context, size_t thread_index, XattrReader& xattr_reader)
+      : context_(context),
+        thread_index_(thread_index),
+        xattr_reader_(xattr_reader),
+        writer_(context) {}
 
-  // Also takes further tasks from the context. Call it once.
-  void run_tasks(ScanTask first_task);
+  // Reads the names and queues their requests. Also takes further tasks from the context. Call it
+  // once.
+  void scan_tasks(ScanTask first_task);
+  // Makes progress without blocking. Returns whether the inodes have been created.
+  bool poll_requests() { return writer_.poll_requests(); }
+  // Waits for the inodes, creates the hard links and pushes the next tasks. A link may wait for any
+  // round that started before this one's `scan_tasks` returned. That cannot deadlock if each thread
+  // finishes its rounds in the order of their start.
+  void finish_tasks();
 
  private:
   Status scan_directory(ScanTask task);
@@ -24,9 +32,10 @@ class ScanRound {
   void push_next_tasks();
 
   ImportContext& context_;
+  const size_t thread_index_;
   XattrReader& xattr_reader_;
   EntryWriter writer_;
-  std::deque<ImportItem> items_;
+  std::vector<ImportItem> items_;  // Never reallocated, because requests point to them.
   std::vector<std::pair<ImportItem*, std::promise<LinkTarget>>> first_names_;
   std::vector<std::pair<ImportItem*, std::shared_future<LinkTarget>>> further_names_;
 };

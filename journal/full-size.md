@@ -20,6 +20,9 @@ That is 16 bytes per entry, used only while a member is behind, and given up at 
 covers about 3.5 million creates, so a restart during a sustained load above about 130,000 creates/s on one shard still
 needs a snapshot (computed, not measured).
 
+With format 2, at ca9c13d, three local servers held 94 million files at 101 resident bytes per file and replica. Killed in turn under 50,000 creates/s and restarted a second later, they had caught up
+23.6, 22.6 and 23.3 s after the kill, with a longest write of 86 ms, at a load average of 30. 0.1 took 22 s, but not in the same series: in an alternating one, each run reached its limit of 240 s while still creating and listing the files.
+
 ## Failover grew with memory
 
 The failover began 143 ms after a SIGKILL. Linux frees a process's memory, which took 115 ms for 9 GiB, before it closes

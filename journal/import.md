@@ -137,7 +137,16 @@ Wrong guesses:
 - *A spread does not help.* That held only while all threads worked in one piece of it.
 - *Threads wait for a parent directory's commit.* They wait for a task for about 20 ms in the whole import.
 
-`ImportEntries` is unchanged. Not measured: separate machines, a cold or remote source, batches of one entry, and bursts during an import of the final version.
+`ImportEntries` is unchanged. Not measured: separate machines, a cold or remote source, and batches of one entry.
+
+The faster command does not lengthen a burst's tail further. Three alternating runs of `feature_benchmark.py`:
+
+| | No import | First version | Final version |
+| --- | --- | --- | --- |
+| Onset p99.9, ms | 6.4, 7.7, 6.9 | 12.5, 17.0, 17.0 | 16.6, 15.4, 14.3 |
+| Longest write, ms | 12.9, 14.5, 15.2 | 25.2, 42.1, 28.6 | 24.3, 38.4, 33.2 |
+| Median write, ms | 2.72, 2.67, 2.65 | 2.86, 2.90, 2.81 | 3.04, 2.96, 3.06 |
+| Million entries imported | 0 | 1.7, 1.7, 1.8 | 2.5, 2.5, 2.4 |
 
 ## Found by the tests
 

@@ -393,7 +393,7 @@ Three tests failed under the sanitizers, each because it lagged behind a deliber
 
 ## Final check of 0.2 on one machine
 
-The load average was 55 to 130 on 32 cores. The checker wrote the fixes above and the test changes below, and nobody else has reviewed them.
+The load average was 55 to 130 on 32 cores. The checker wrote the fixes above and the test changes below, and [another reader](review-of-last-fixes.md) reviewed the fixes.
 
 ### Promises
 
@@ -414,14 +414,24 @@ whose last minute had 17 kills of a mount and 17 of a server. Real power losses 
 
 ### Simulator
 
-The requested 200,000 seeds take 14 core-hours, and **were not reached**.
-
 | Commit | Seeds | Result |
 | --- | --- | --- |
 | b38035f, before the fixes | Over 20,000 from 200,001 | One inconclusive search (221170), not examined |
 | The fixes, before undelete | Over 15,000 from 1 | One inconclusive search (1598), since decided |
 | 970eb57 | Over 20,000 from 1 | One inconclusive search (23160), since decided |
 | 4437e25, the final protocols | Over 30,000 from 1 | All passed |
+| b7c6ed4, the same protocols | 1 to 200,000 | 199,994 passed; **one timeout and five inconclusive searches** |
+
+Seed 59723 exceeds 60 s while one server is slow. It passes every check in a temporary build with a timeout of 900 s. Each of the five searches stops at a result that a nearby call explains,
+which suggests a weakness of the search, but does not prove the whole history linearizable. The last three also exceed the limit of CPU time.
+
+| Seed | The search stops at | Explanation in the history |
+| --- | --- | --- |
+| 119008 | A listing with one more name | A `link` of that name has an unknown outcome. |
+| 120038 | A `stat` of a directory that the model lacks | A `mkdir` with that name, mode and owner has an unknown outcome. |
+| 143889 | A listing with a file's old mode | The `chmod` is concurrent. |
+| 152567 | The same | The `chmod` has an unknown outcome. |
+| 163471 | A link count of 3 instead of 2 | The last `link` returned 3, and the final tree has three names. Four renames have unknown outcomes. |
 
 The random seeds stop and skew clocks, but never enable the read lease. The seeds of `stale_read_test.cc` do, and a test now requires that they find its stale read.
 
@@ -456,4 +466,4 @@ On a new `debootstrap --variant=minbase` root, an ordinary user with sudo cloned
 | `CallsFailWhenMountEndsDuringAppends` hung | The root had no fusectl mount, which the watchdog of a user's mount needs, as `docs/mount.md` says. | Skipped without it; passes with it |
 | `RefusesLanesBeyondLimit` | 252,818 of 327,680 replies in its 60 s, at the lowest priority. Probably a lack of CPU time; not traced. | Unchanged; passed once in 4 s |
 
-Only these tests, and those of the trash and the ports, were repeated there.
+At 17cd4c6, on a new root of that kind without a compiler cache, `make demo` and `make test` passed: 1,712 tests, of which 80 were skipped.

@@ -44,12 +44,20 @@ as a remaining violation, except for reads of a growing file. On NFS it allows 2
 - **One hour each at 13ae94f with the change of 0c6aafe** found no violation (table below). The guests had four emulated cores and a raised priority, on a host with a load average of 50 to 100.
 - **Shorter runs at 9c7bca9 found two violations that those hours had missed,** both in older code. On ext4 (seed 121, 450 crashes of each kind), a write kept the mtime of its predecessor. On NFS (seed 122, a mean fault interval
   of 15 s), a closed append was missing within 8 minutes. [Their causes](mount-contents.md#races-that-the-model-test-found) are races, so a clean hour in a slow guest is weak evidence. Linux 6.1 had none in 16 minutes.
+- **One hour each at ca9c13d, after the last fix of the mount,** found no violation (second table). Nor did an hour of seed 121 on ext4 at b7c6ed4, with 1,015 crashes of each kind.
 
-| The clean hours | Seed | Crashes each of mounts and servers | Moves | Passed rounds | Of `files-0` and `files-1` | Of `permissions` |
+| The hours at 13ae94f | Seed | Crashes each of mounts and servers | Moves | Passed rounds | Of `files-0` and `files-1` | Of `permissions` |
 | --- | --- | --- | --- | --- | --- | --- |
 | ext4 | 111 | 961 | 6,403 | 47,507 | 2,568 | 1,615 |
 | NFS 4.2, Linux 6.12, emulated | 112 | 141 | 271 | 569 | 44 | 1 |
 | ext4, Linux 6.1, emulated | 113 | 148 | 262 | 624 | 28 | 1 |
+
+| The hours at ca9c13d | Seed | Crashes each of mounts and servers | Moves | Passed rounds | Of `files-0` and `files-1` | Of `permissions` |
+| --- | --- | --- | --- | --- | --- | --- |
+| ext4 | 131 | 1,044 | 7,005 | 73,804 | 3,606 | 2,290 |
+| NFS 4.2, Linux 6.12, emulated | 122 | 59 | 272 | 1,576 | 56 | 15 |
+| The same | 132 | 107 | 337 | 1,311 | 48 | 3 |
+| ext4, Linux 6.1, emulated | 133 | 76 | 319 | 1,811 | 55 | 12 |
 
 ## Scripted cases
 

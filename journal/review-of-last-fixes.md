@@ -53,3 +53,16 @@ Five servers and two mounts with `--acl full` ran the workloads below through th
 As a negative control, the ACL workload failed within seconds on mounts with `--acl restrict`.
 
 Not covered: NFS, partitions, power loss, killed mounts, faults of etcd and the controllers, and expiry or eviction in a trash. Client keys and `--acl restrict` were checked only without faults.
+
+## The pass after the last fix
+
+Another model that wrote none of the code made one pass at 16105ea, at a load average of 30, and found **no wrong answer, loss or hang**.
+
+| Check | Result |
+| --- | --- |
+| `make check-promises`, seeds 596 and 1799487188 | 1,083,369 calls and 82 faults of 14 kinds, linearizable without an unknown outcome; 1,202 rounds on mounts, with 17 crashes each of mounts and servers |
+| The mount cases; pjdfstest | As above |
+| Seven imports of 43,374 entries: 1 to 256 threads, killed imports, a killed server, and EDQUOT | Each tree equals the source |
+| Reading 1a13b1e, ca9c13d and the faster import | No defect |
+
+Not covered: NFS, and `import --adopt`.

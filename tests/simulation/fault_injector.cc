@@ -77,8 +77,8 @@ void FaultInjector::start_round(Nanoseconds duration_ns) {
       ++armed_count_;
       continue;
     }
-    cluster_.get_scheduler().schedule_after(random_.draw_log_uniform(kMillisecond, duration_ns),
-                                            [this] { inject_fault(draw_node()); });
+    schedule_action(random_.draw_log_uniform(kMillisecond, duration_ns),
+                    [this] { inject_fault(draw_node()); });
   }
 }
 
@@ -103,7 +103,7 @@ void FaultInjector::handle_trace_point(NodeId node, std::string_view name) {
   const Nanoseconds delay_ns =
       random_.draw_percent(25) ? 0 : random_.draw_log_uniform(20 * kMicrosecond, 4 * kMillisecond);
   const NodeId target = random_.draw_percent(70) ? node : draw_node();
-  cluster_.get_scheduler().schedule_after(delay_ns, [this, target] { inject_fault(target); });
+  schedule_action(delay_ns, [this, target] { inject_fault(target); });
 }
 
 NodeId FaultInjector::draw_node() {
@@ -116,13 +116,20 @@ CrashKind FaultInjector::draw_crash_kind() {
   return random_.draw_percent(70) ? CrashKind::kKill : CrashKind::kPowerLoss;
 }
 
+void FaultInjector::schedule_action(Nanoseconds delay_ns, std::function<void()> action) {
+  cluster_.get_scheduler().schedule_after(
+      delay_ns, [lifetime = std::weak_ptr(lifetime_), action = std::move(action)] {
+        if (!lifetime.expired()) action();
+      });
+}
+
 void FaultInjector::schedule_repair(std::function<void()> repair) {
   const uint64_t id = next_repair_id_++;
   pending_repairs_[id] = std::move(repair);
   const Nanoseconds delay_ns =
       random_.draw_percent(50) ? random_.draw_log_uniform(kMillisecond / 4, max_repair_delay_ns_)
                                : random_.draw_between(0, max_repair_delay_ns_);
-  cluster_.get_scheduler().schedule_after(delay_ns, [this, id] {
+  schedule_action(delay_ns, [this, id] {
     if (const auto entry = pending_repairs_.extract(id)) entry.mapped()();
   });
 }

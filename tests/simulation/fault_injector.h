@@ -32,6 +32,8 @@ class FaultInjector {
   void handle_trace_point(NodeId node, std::string_view name);
   NodeId draw_node();
   CrashKind draw_crash_kind();
+  // Runs `action` after `delay_ns`, unless this instance has been destroyed by then.
+  void schedule_action(Nanoseconds delay_ns, std::function<void()> action);
   // Runs `repair` after a random delay, or in `stop_faults`.
   void schedule_repair(std::function<void()> repair);
   bool can_crash_servers() const;
@@ -80,6 +82,7 @@ class FaultInjector {
   std::optional<ServerId> lost_server_;
   uint32_t full_disk_count_ = 0;
   TracePointCounts fault_counts_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 }  // namespace canopy::simulation

@@ -23,3 +23,8 @@ The pauses used `PTRACE_INTERRUPT`, because `SIGCONT` would end the pauses that 
 | `Deployment.OperationsGuide` | The cluster is healthy within 120 s. | `adaptive_failover = false`, as in the C++ fixture. Its logs showed repeated false failovers, and the backoff of a slow server doubles from 30 s. That cause is inferred; a timeout now prints the status. |
 
 A test of real processes must tolerate a failover at any time.
+
+## Events of a destroyed fault injector
+
+Both instances of `RandomImportTest`, whose seeds start at 1 and 9, failed under AddressSanitizer at 16105ea. The test destroyed its `FaultInjector` while repair events were still scheduled, and they read
+its stack memory. The injector now drops its events when it is destroyed (372342c). The seeds and assertions are unchanged, and pass in all three presets.

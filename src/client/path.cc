@@ -10,10 +10,14 @@ std::string normalize_path(const std::string& path) {
   return "/" + absl::StrJoin(absl::StrSplit(path, '/', is_significant), "/");
 }
 
+void append_component(std::string& path, std::string_view name) {
+  path.append(path.ends_with('/') ? "" : "/").append(name);
+}
+
 std::string join_path(std::string_view directory, std::string_view name) {
   std::string path;
   path.reserve(directory.size() + 1 + name.size());
-  path.append(directory).append(directory.ends_with('/') ? "" : "/").append(name);
+  append_component(path.append(directory), name);
   return path;
 }
 

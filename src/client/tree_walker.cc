@@ -2,35 +2,56 @@
 
 #include <sys/stat.h>
 
+#include <bit>
 #include <utility>
 
 #include "client/directory_reader.h"
 #include "client/path.h"
+#include "client/shared_path.h"
 
 namespace canopy {
 namespace {
 
 // Bounds the work that a traversal queues at a server, ahead of the requests of other clients.
-constexpr size_t kMaxOutstandingCost = 1024;
+constexpr size_t kMaxRoundCost = 1024;
 constexpr size_t kReaddirCost = 16;
+// Each round verifies this many ancestors of a task, every second round twice as many, and so on.
+// Verifying all in each round would take quadratic time in a deep tree.
+constexpr uint64_t kMinVerifiedDepth = 32;
 
 size_t get_cost(Operation operation) { return operation == Operation::kReaddir ? kReaddirCost : 1; }
 
 struct TreeNode {
+  explicit TreeNode(const std::string& top_path) : path(normalize_path(top_path)), name(top_path) {}
+  TreeNode(const std::shared_ptr<TreeNode>& directory, const std::string& entry_name)
+      : parent(directory), path(directory->path, entry_name), name(entry_name) {}
+  // Iterative, because the depth is unbounded.
+  ~TreeNode() {
+    while (parent.use_count() == 1) parent = std::exchange(parent->parent, nullptr);
+  }
+
   std::shared_ptr<TreeNode> parent;
-  std::string path;
+  SharedPath path;
   std::string name;  // The whole path for the top node.
   Handle handle;
+  uint64_t inode_number = 0;
+  uint64_t verified_round = 0;
   uint64_t listed_count = 0;
   size_t pending_count = 1;  // Unfinished children and pages.
   bool has_failed = false;   // It or a descendant remains.
   bool has_reported_error = false;
+  bool is_detached = false;  // `path` no longer leads to this directory.
 };
 
 struct Task {
   std::shared_ptr<TreeNode> node;
   Operation operation = Operation::kStat;
   CookieInterval interval;
+
+  // The node whose handle the request uses; null if it uses the top path.
+  TreeNode* get_directory() const {
+    return operation == Operation::kReaddir ? node.get() : node->parent.get();
+  }
 };
 
 class TreeWalker {
@@ -43,50 +64,94 @@ class TreeWalker {
         is_removing_(is_removing) {}
 
   void traverse_tree(const std::string& path) {
-    tasks_.push_back({std::make_shared<TreeNode>(TreeNode{nullptr, normalize_path(path), path})});
-    while (!tasks_.empty() || outstanding_cost_ > 0) {
-      for (; !tasks_.empty() && outstanding_cost_ < kMaxOutstandingCost; tasks_.pop_back()) {
-        submit_task(tasks_.back());
+    tasks_.push_back({std::make_shared<TreeNode>(path)});
+    while (!tasks_.empty() && !has_timed_out_) {
+      std::vector<Task> tasks;
+      for (size_t cost = 0; !tasks_.empty() && cost < kMaxRoundCost; tasks_.pop_back()) {
+        cost += get_cost(tasks_.back().operation);
+        tasks.push_back(std::move(tasks_.back()));
       }
-      client_.wait_until([&] { return !completions_->empty(); });
-      for (auto& [task, response] : std::exchange(*completions_, {})) {
-        outstanding_cost_ -= get_cost(task.operation);
-        handle_response(task, response);
-        // Every remaining task could take another whole timeout.
-        if (response.error == kOutcomeUnknown) return;
-      }
+      verify_directories(tasks);
+      if (!has_timed_out_) execute_tasks(std::move(tasks));
     }
   }
 
  private:
-  using Completions = std::vector<std::pair<Task, Response>>;
-
-  void submit_task(const Task& task) {
-    const TreeNode& node = *task.node;
-    Request request{
-        .operation = task.operation, .cookie = task.interval.cookie, .credentials = credentials_};
-    if (task.operation == Operation::kStat) request.flags = kSkipDirectoryTimes;
-    if (task.operation == Operation::kReaddir) {
+  Request make_request(const TreeNode& node, Operation operation, uint64_t cookie = 0) const {
+    Request request{.operation = operation, .cookie = cookie, .credentials = credentials_};
+    if (operation == Operation::kStat) request.flags = kSkipDirectoryTimes;
+    if (operation == Operation::kReaddir) {
       request.location.base = node.handle;
     } else {
       request.location = {node.parent ? node.parent->handle : Handle(), node.name};
     }
-    outstanding_cost_ += get_cost(task.operation);
-    client_.get_core().submit_request(client_.get_cache(), std::move(request),
-                                      [completions = completions_, task](Response response) {
-                                        completions->emplace_back(task, std::move(response));
-                                      });
+    return request;
+  }
+
+  // Sets `is_detached` for the directories of `tasks`, whose handles follow a rename. Looks up each
+  // ancestor by itself, because a longer path would follow a symlink that has replaced one.
+  void verify_directories(const std::vector<Task>& tasks) {
+    const uint64_t max_depth = kMinVerifiedDepth << std::countr_zero(++round_);
+    std::vector<TreeNode*> nodes;
+    std::vector<Request> lookups;
+    for (const Task& task : tasks) {
+      TreeNode* node = task.get_directory();
+      for (uint64_t depth = 0; depth < max_depth && node != nullptr && !node->is_detached;
+           ++depth, node = node->parent.get()) {
+        if (std::exchange(node->verified_round, round_) == round_) continue;
+        nodes.push_back(node);
+        lookups.push_back(make_request(*node, Operation::kStat));
+      }
+    }
+    const std::vector<Response> responses = client_.execute_requests(std::move(lookups));
+    for (size_t index = 0; index < nodes.size() && !has_timed_out_; ++index) {
+      const Response& response = responses[index];
+      if (response.error == 0 && response.attributes.inode_number == nodes[index]->inode_number)
+        continue;
+      nodes[index]->is_detached = true;
+      handle_error(*nodes[index], response.error != 0 ? response.error : ENOENT);
+    }
+    for (const Task& task : tasks) inherit_detachment(task.get_directory(), max_depth);
+  }
+
+  static void inherit_detachment(TreeNode* node, uint64_t max_depth) {
+    const TreeNode* ancestor = node;
+    while (ancestor != nullptr && !ancestor->is_detached && --max_depth > 0)
+      ancestor = ancestor->parent.get();
+    if (ancestor == nullptr || !ancestor->is_detached) return;
+    for (; node != ancestor; node = node->parent.get()) node->is_detached = true;
+  }
+
+  void execute_tasks(std::vector<Task> tasks) {
+    std::vector<Task> started_tasks;
+    std::vector<Request> requests;
+    for (Task& task : tasks) {
+      const TreeNode& node = *task.node;
+      if (!node.is_detached && !(node.parent && node.parent->is_detached)) {
+        requests.push_back(make_request(node, task.operation, task.interval.cookie));
+        started_tasks.push_back(std::move(task));
+      } else if (task.operation == Operation::kReaddir) {
+        release_directory(task.node);
+      } else {
+        finish_node(node);
+      }
+    }
+    std::vector<Response> responses = client_.execute_requests(std::move(requests));
+    for (size_t index = 0; index < responses.size() && !has_timed_out_; ++index)
+      handle_response(started_tasks[index], responses[index]);
+  }
+
+  void handle_error(TreeNode& node, int error) {
+    has_timed_out_ = error == kOutcomeUnknown;
+    const bool is_removed = error == ENOENT || error == ESTALE;
+    if ((is_removed && node.parent) || std::exchange(node.has_reported_error, true)) return;
+    node.has_failed = true;
+    observer_.on_error(node.path.build_string(), error);
   }
 
   void handle_response(const Task& task, Response& response) {
     const std::shared_ptr<TreeNode>& node = task.node;
-    if (response.error != 0) {
-      const bool is_removed = response.error == ENOENT || response.error == ESTALE;
-      if ((!is_removed || !node->parent) && !std::exchange(node->has_reported_error, true)) {
-        node->has_failed = true;
-        observer_.on_error(node->path, response.error);
-      }
-    }
+    if (response.error != 0) handle_error(*node, response.error);
     if (task.operation == Operation::kReaddir) {
       handle_page(node, task.interval.end_cookie, response);
     } else if (task.operation == Operation::kStat && response.error == 0) {
@@ -97,8 +162,10 @@ class TreeWalker {
   }
 
   void handle_attributes(const std::shared_ptr<TreeNode>& node, const Response& response) {
-    if (!node->parent) observer_.on_entry(node->path, response.attributes.mode & S_IFMT);
+    if (!node->parent)
+      observer_.on_entry(node->path.build_string(), response.attributes.mode & S_IFMT);
     node->handle = response.handle;
+    node->inode_number = response.attributes.inode_number;
     if (S_ISDIR(response.attributes.mode)) {
       tasks_.push_back({node, Operation::kReaddir});
     } else if (is_removing_) {
@@ -111,14 +178,13 @@ class TreeWalker {
     clip_page(page, end_cookie);
     directory->listed_count += page.entries.size();
     if (page.next_cookie != 0) queue_pages(directory, {page.next_cookie, end_cookie});
+    const std::string path = directory->path.build_string();
     for (const DirectoryEntry& entry : page.entries) {
-      std::string path = join_path(directory->path, entry.name);
-      observer_.on_entry(path, entry.file_type);
+      observer_.on_entry(join_path(path, entry.name), entry.file_type);
       if (!S_ISDIR(entry.file_type) && !is_removing_) continue;
       ++directory->pending_count;
-      tasks_.push_back(
-          {std::make_shared<TreeNode>(TreeNode{directory, std::move(path), entry.name}),
-           S_ISDIR(entry.file_type) ? Operation::kStat : Operation::kUnlink});
+      tasks_.push_back({std::make_shared<TreeNode>(directory, entry.name),
+                        S_ISDIR(entry.file_type) ? Operation::kStat : Operation::kUnlink});
     }
     release_directory(directory);
   }
@@ -152,8 +218,8 @@ class TreeWalker {
   const TreeObserver& observer_;
   const bool is_removing_;
   std::vector<Task> tasks_;  // A stack: depth first keeps it small.
-  size_t outstanding_cost_ = 0;
-  std::shared_ptr<Completions> completions_ = std::make_shared<Completions>();
+  uint64_t round_ = 0;
+  bool has_timed_out_ = false;  // Every remaining task could take another whole timeout.
 };
 
 }  // namespace

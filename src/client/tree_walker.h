@@ -17,7 +17,8 @@ struct TreeObserver {
 
 // Reports `path` and everything below it, each directory before its contents, without following
 // symlinks. An entry that exists throughout the call is reported once; one that is removed
-// concurrently is not an error. Uses handles, so paths may exceed kMaxPathSize.
+// concurrently is not an error. Uses handles, so paths may exceed kMaxPathSize. Skips the rest of
+// a directory that is renamed meanwhile, and reports ENOENT if that is `path` itself.
 void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
                const TreeObserver& observer);
 // Like `walk_tree`, and removes everything that it reports.

@@ -253,7 +253,8 @@ Status DataDirectory::remove_object(uint64_t inode_number) const {
 
 void DataDirectory::list_objects(absl::FunctionRef<void(uint64_t, const fs::path&)> visit) const {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
-    if (entry.is_symlink() || entry.is_directory()) continue;
+    if (entry.is_symlink() || entry.is_directory() || entry.path() == path_ / kImportLockName)
+      continue;
     const fs::path path = "." / entry.path().lexically_relative(path_);
     uint64_t inode_number = 0;
     const bool is_object =

@@ -18,6 +18,9 @@ inline Status get_call_status(ssize_t result) {
   return {result >= 0 ? 0 : errno == ESTALE ? EIO : errno};
 }
 
+// A file in the cluster's subdirectory. A running import locks one byte of it.
+inline constexpr const char* kImportLockName = "import.lock";
+
 enum class StorageKind : uint8_t {
   kLocal,  // All mounts share one page cache.
   kNfs,    // Objects bypass the host's page cache, which NFS does not keep coherent.
@@ -64,8 +67,8 @@ class DataDirectory {
   Status sync_object_name(uint64_t inode_number) const;
   // Succeeds if the object does not exist.
   Status remove_object(uint64_t inode_number) const;
-  // Calls `visit` for each file but `id`, with the inode number 0 if it is no object. Throws
-  // std::system_error.
+  // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
+  // object. Throws std::system_error.
   void list_objects(absl::FunctionRef<void(uint64_t, const std::filesystem::path&)> visit) const;
   Result<struct statvfs> read_usage() const;
 

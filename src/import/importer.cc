@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 
+#include "import/import_exclusion.h"
 #include "import/object_transfer.h"
 #include "import/scan_round.h"
 #include "io/configuration.h"
@@ -36,7 +37,7 @@ SourceEntry read_source_root(const ImportOptions& options) {
   SourceEntry root = get_or_throw(read_source_entry(directory.get()), path);
   XattrReader reader(/*may_change_working_directory=*/false);
   throw_on_error(reader.select_directory(directory).error, path);
-  root.xattrs = get_or_throw(reader.read_xattrs(".", options.skipped_xattr_prefixes), path);
+  throw_on_error(reader.read_xattrs(".", options.skipped_xattr_prefixes, root).error, path);
   return root;
 }
 
@@ -74,33 +75,36 @@ void restrict_to_root(RequestPipeline& pipeline, const Handle& handle, const std
   throw_on_error(pipeline.execute_request(request).error, path);
 }
 
-// Marks the destination as an unfinished import, and returns its handle.
-Handle prepare_destination(RequestPipeline& pipeline, const ImportOptions& options) {
-  const std::string& path = options.destination;
+// Accepts an existing directory.
+Response create_destination(RequestPipeline& pipeline, const std::string& path) {
   Response directory = pipeline.execute_request(
       {.operation = Operation::kMkdir, .location = {{}, path}, .mode = S_IRWXU});
   if (directory.error == EEXIST)
     directory = pipeline.execute_request({Operation::kStat, {{}, path}});
   throw_on_error(directory.error, path);
   throw_on_error(S_ISDIR(directory.attributes.mode) ? 0 : ENOTDIR, path);
+  return directory;
+}
 
-  Request request{.operation = Operation::kGetXattr,
-                  .location = {directory.handle, {}},
-                  .name = kImportXattrName};
+// Marks the destination as an unfinished import of this run, and returns the mark.
+std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& options,
+                             const Handle& handle) {
+  const std::string& path = options.destination;
+  Request request{
+      .operation = Operation::kGetXattr, .location = {handle, {}}, .name = kImportXattrName};
   const Response mark = pipeline.execute_request(request);
   if (mark.error == ENODATA) {
-    throw_on_error(is_directory_empty(pipeline, directory.handle, path) ? 0 : ENOTEMPTY, path);
-    request.operation = Operation::kSetXattr;
-    request.flags = kExclusive;
-    request.value = options.source;
-    throw_on_error(pipeline.execute_request(request).error, path);
-  } else if (mark.value != options.source) {
+    throw_on_error(is_directory_empty(pipeline, handle, path) ? 0 : ENOTEMPTY, path);
+  } else if (get_marked_source(mark.value) != options.source) {
     throw_on_error(mark.error, path);
-    throw std::runtime_error(
-        fmt::format("{:?} holds an unfinished import of {:?}", path, mark.value));
+    throw std::runtime_error(fmt::format("{:?} holds an unfinished import of {:?}", path,
+                                         get_marked_source(mark.value)));
   }
-  restrict_to_root(pipeline, directory.handle, path);
-  return directory.handle;
+  request.operation = Operation::kSetXattr;
+  request.flags = mark.error == ENODATA ? kExclusive : kMustExist;
+  request.value = make_import_mark(options.source);
+  throw_on_error(pipeline.execute_request(request).error, path);
+  return request.value;
 }
 
 // Gives the destination the attributes of `root`, unless there is a problem. Returns whether it
@@ -215,8 +219,14 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
 
   RequestPipeline pipeline(options);
   check_data_directory(pipeline, data);
-  const auto root = std::make_shared<ImportDirectory>(ImportDirectory{
-      options.source, source.id, source.mtime_ns, prepare_destination(pipeline, options)});
+  const Response destination = create_destination(pipeline, options.destination);
+  const FileDescriptor lock =
+      lock_destination(data, destination.attributes.inode_number, options.destination);
+  add_mark_check(options, destination.handle,
+                 mark_destination(pipeline, options, destination.handle));
+  restrict_to_root(pipeline, destination.handle, options.destination);
+  const auto root = std::make_shared<ImportDirectory>(
+      ImportDirectory{options.source, source.id, source.mtime_ns, destination.handle});
   context.tasks.push_scans(0, {{root}});
   run_workers(context);
   std::vector<ImportedFile> files = context.hard_links.take_remaining_files();

@@ -10,7 +10,7 @@
 
 namespace canopy::importer {
 
-// On the destination of an unfinished import. Its value is the path of the source.
+// On the destination of an unfinished import. See make_import_mark.
 inline constexpr const char* kImportXattrName = "trusted.canopy.import";
 
 // Runs the requests concurrently, and returns their responses in order.

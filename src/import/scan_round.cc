@@ -1,6 +1,7 @@
 #include "import/scan_round.h"
 
 #include "base/check.h"
+#include "import/import_exclusion.h"
 #include "import/object_transfer.h"
 
 namespace canopy::importer {
@@ -18,7 +19,8 @@ bool has_several_links(const SourceEntry& source) {
 bool is_import_output(const ImportContext& context, const SourceEntry& source) {
   return source.id == context.data_directory_id ||
          std::ranges::any_of(source.xattrs, [&](const Xattr& xattr) {
-           return xattr.name == kImportXattrName && xattr.value == context.options.source;
+           return xattr.name == kImportXattrName &&
+                  get_marked_source(xattr.value) == context.options.source;
          });
 }
 
@@ -81,9 +83,7 @@ Status ScanRound::scan_directory(ScanTask task) {
 Result<SourceEntry> ScanRound::read_entry(const FileDescriptor& directory,
                                           const std::string& name) {
   ASSIGN_OR_RETURN(entry, read_source_entry(directory.get(), name));
-  ASSIGN_OR_RETURN(xattrs,
-                   xattr_reader_.read_xattrs(name, context_.options.skipped_xattr_prefixes));
-  entry.xattrs = std::move(xattrs);
+  RETURN_IF_ERROR(xattr_reader_.read_xattrs(name, context_.options.skipped_xattr_prefixes, entry));
   return std::move(entry);
 }
 

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "model/acl.h"
 #include "model/key.h"
 
 namespace canopy::importer {
@@ -36,6 +37,19 @@ Result<std::string> read_xattr_bytes(absl::FunctionRef<ssize_t(char*, size_t)> r
   if (size < 0) return Status{errno == ERANGE ? kSourceChanged : errno};
   bytes.resize(size);
   return bytes;
+}
+
+// Without `acl`, a named user gets the group or the other bits, and a member of a named group gets
+// the other bits. The group bits of `mode` are the mask.
+uint32_t compute_mode_without_acl(uint32_t mode, const Acl& acl) {
+  const uint32_t mask = (mode & S_IRWXG) >> 3;
+  for (const AclEntry& entry : acl) {
+    const uint32_t denied = S_IRWXO & ~(entry.permissions & mask);
+    if (entry.tag == AclTag::kOwningGroup || entry.tag == AclTag::kNamedUser)
+      mode &= ~(denied << 3);
+    if (entry.is_named()) mode &= ~denied;
+  }
+  return mode;
 }
 
 }  // namespace
@@ -114,26 +128,30 @@ Status XattrReader::select_directory(const FileDescriptor& directory) {
   return {};
 }
 
-Result<std::vector<Xattr>> XattrReader::read_xattrs(
-    const std::string& name, const std::vector<std::string>& skipped_prefixes) {
+Status XattrReader::read_xattrs(const std::string& name,
+                                const std::vector<std::string>& skipped_prefixes,
+                                SourceEntry& entry) {
   const std::string path = path_prefix_ + name;
-  std::vector<Xattr> xattrs;
   Result<std::string> list = read_xattr_bytes(
       [&](char* bytes, size_t size) { return llistxattr(path.c_str(), bytes, size); });
-  if (list.get_status().error == EOPNOTSUPP) return xattrs;
+  if (list.get_status().error == EOPNOTSUPP) return {};
   RETURN_IF_ERROR(list.get_status());
   for (const auto part : absl::StrSplit(list.get_value(), '\0', absl::SkipEmpty())) {
     std::string xattr_name(part);
-    if (std::ranges::any_of(skipped_prefixes,
-                            [&](const auto& prefix) { return xattr_name.starts_with(prefix); })) {
-      continue;
-    }
+    const bool is_skipped = std::ranges::any_of(
+        skipped_prefixes, [&](const auto& prefix) { return xattr_name.starts_with(prefix); });
+    if (is_skipped && xattr_name != kAccessAclXattr) continue;
     ASSIGN_OR_RETURN(value, read_xattr_bytes([&](char* bytes, size_t size) {
                        return lgetxattr(path.c_str(), xattr_name.c_str(), bytes, size);
                      }));
-    xattrs.push_back({std::move(xattr_name), std::move(value)});
+    if (is_skipped) {
+      ASSIGN_OR_RETURN(acl, decode_acl(value));
+      entry.mode = compute_mode_without_acl(entry.mode, acl);
+    } else {
+      entry.xattrs.push_back({std::move(xattr_name), std::move(value)});
+    }
   }
-  return xattrs;
+  return {};
 }
 
 }  // namespace canopy::importer

@@ -42,9 +42,10 @@ class XattrReader {
 
   // `directory` must stay open during the following reads.
   Status select_directory(const FileDescriptor& directory);
-  // Omits the xattrs whose name starts with one of `skipped_prefixes`.
-  Result<std::vector<Xattr>> read_xattrs(const std::string& name,
-                                         const std::vector<std::string>& skipped_prefixes);
+  // Sets the xattrs of `entry`, without those whose name starts with one of `skipped_prefixes`. If
+  // that omits the access ACL, reduces the mode so that it grants nothing that the ACL denied.
+  Status read_xattrs(const std::string& name, const std::vector<std::string>& skipped_prefixes,
+                     SourceEntry& entry);
 
  private:
   const bool has_own_working_directory_;

@@ -277,6 +277,33 @@ TEST_F(ImportTest, UnfinishedImportIsPrivateAndBelongsToItsSource) {
   verify_import();
 }
 
+TEST_F(ImportTest, RefusesSecondRunOnOneDestination) {
+  write_file("file", "contents");
+  run_after_creation("/imported/file", [&] {
+    importer::ImportOptions second = options;
+    importer::ImportCounters second_counters;
+    EXPECT_THAT([&] { importer::import_tree(second, data, second_counters); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("is still running")));
+    second.destination = "/other";
+    EXPECT_TRUE(importer::import_tree(second, data, second_counters));
+  });
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportTest, RunThatLostItsLockChangesNothing) {
+  write_file("file", "contents");
+  run_after_creation("/imported/file", [&] {
+    fs::remove(data.get_path() / "import.lock");  // Has the effect of an expired NFS lease.
+    importer::ImportCounters second_counters;
+    EXPECT_TRUE(importer::import_tree(options, data, second_counters));
+  });
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("has superseded")));
+  problems.clear();
+  verify_import();
+}
+
 TEST_F(ImportTest, ResumptionReplacesChangedFiles) {
   for (const char* name : {"same", "longer", "becomes_directory"}) write_file(name, "old");
   fs::create_directories(source / "a/b");
@@ -368,6 +395,35 @@ TEST_F(ImportTest, KeepsAclsAndGrantsNothingForAFailedOne) {
   }
   EXPECT_EQ(cluster.require_success({Operation::kListXattr, {{}, "/imported/d/plain"}}).value, "");
   verify_cluster(cluster);
+}
+
+TEST_F(ImportTest, SkippedAclGrantsNoFurtherAccess) {
+  using enum AclTag;
+  const std::vector<std::tuple<std::string, Acl, uint32_t>> cases{
+      {"mask", {{kOwner, 6}, {kNamedUser, 6, 1}, {kOwningGroup, 0}, {kMask, 6}, {kOther, 0}}, 0600},
+      {"user", {{kOwner, 6}, {kNamedUser, 0, 1}, {kOwningGroup, 4}, {kMask, 4}, {kOther, 4}}, 0600},
+      {"group",
+       {{kOwner, 6}, {kOwningGroup, 4}, {kNamedGroup, 2, 1}, {kMask, 4}, {kOther, 6}},
+       0640},
+      {"grant",
+       {{kOwner, 6}, {kNamedUser, 6, 1}, {kOwningGroup, 4}, {kMask, 6}, {kOther, 4}},
+       0644},
+      {".", {{kOwner, 7}, {kNamedUser, 1, 1}, {kOwningGroup, 5}, {kMask, 5}, {kOther, 5}}, 0711}};
+  const std::string xattr_name(kAccessAclXattr);
+  for (const auto& [name, acl, expected_mode] : cases) {
+    if (name != ".") write_file(name, "");
+    const std::string value = encode_acl(acl);
+    ASSERT_EQ(setxattr((source / name).c_str(), xattr_name.c_str(), value.data(), value.size(), 0),
+              0);
+  }
+  options.skipped_xattr_prefixes = {"system."};
+  EXPECT_TRUE(run_import());
+  for (const auto& [name, acl, expected_mode] : cases) {
+    const Attributes attributes =
+        cluster.require_success(make_stat("/imported/" + name)).attributes;
+    EXPECT_EQ(attributes.mode & ACCESSPERMS, expected_mode) << name;
+    EXPECT_EQ(attributes.acl_summary, 0) << name;
+  }
 }
 
 TEST_F(ImportTest, LinksNamesAcrossConcurrentRounds) {

@@ -42,9 +42,10 @@ bool is_durable(const KeyedMessage& message) {
 
 }  // namespace
 
-KeyRouter::KeyRouter(ShardContext& context, const RangeOwnership& ownership,
-                     PeerMessenger& messenger, RedoChannels& channels)
+KeyRouter::KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
+                     RedoChannels& channels)
     : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels) {
+  ownership.set_change_observer(std::bind_front(&KeyRouter::release_held_messages, this));
   const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
   context.get_state().scan_range(Table::kParked, parked.begin, parked.end,
                                  [&](std::string_view key, std::string_view value) {

@@ -49,18 +49,16 @@ inline bool is_routable(Ownership owner, ShardId shard, uint64_t generation) {
 // enter a local queue.
 class KeyRouter {
  public:
-  KeyRouter(ShardContext& context, const RangeOwnership& ownership, PeerMessenger& messenger,
+  KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
             RedoChannels& channels);
 
   template <typename Body>
   void send_to_key(std::string_view key, const Body& body, KeyedType type = Body::kType) {
     send_message({type, 0, 0, key, encode(body)});
   }
-  // Forwards `message`, or holds it until the handoff of its key arrives. Requires that this shard
-  // does not own the key.
+  // Forwards `message`, or holds it until the row of its key changes: by the handoff, or by a hint
+  // if a failover has undone that handoff. Requires that this shard does not own the key.
   void forward_message(const KeyedMessage& message);
-  // Releases the held messages for the keys in `range`. Call after its import.
-  void release_held_messages(const KeyRange& range);
   // A released message is still durable, so it may wait for a later turn.
   bool has_released_messages() const { return !released_messages_.empty(); }
   // Moves the oldest one to the local queue, and returns its size.
@@ -85,6 +83,7 @@ class KeyRouter {
 
   void send_message(KeyedMessage message);
   void hold_message(const KeyedMessage& message);
+  void release_held_messages(const KeyRange& range);
 
   ShardContext& context_;
   const RangeOwnership& ownership_;

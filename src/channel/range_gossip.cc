@@ -26,8 +26,6 @@ void RangeGossip::announce_range(const KeyRange& range) {
 void RangeGossip::handle_hints(ShardId sender, const RangeHints& hints) {
   for (const RangeRowView& hint : hints.rows) {
     std::vector<RangeRow> parts = ownership_.learn_hint(hint);
-    // A message may be held for a handoff that a failover has undone.
-    for (const RangeRow& part : parts) router_.release_held_messages(part.range);
     if (hints.is_broadcast) parts = {hint.copy_row()};
     for (RangeRow& part : parts) {
       changes_.push_back({std::move(part), hints.subtree_size, /*is_committed=*/true});

@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "channel/key_router.h"
+#include "channel/peer_messenger.h"
+#include "channel/range_ownership.h"
 #include "channel/retransmit_timer.h"
 
 namespace canopy {
@@ -36,9 +37,8 @@ CANOPY_EXTENSIBLE_FIELDS(RangeHintsAck, epoch, sequence)
 // exports) spread through a slow, periodic scan of the map.
 class RangeGossip {
  public:
-  RangeGossip(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
-              KeyRouter& router)
-      : context_(context), ownership_(ownership), messenger_(messenger), router_(router) {}
+  RangeGossip(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger)
+      : context_(context), ownership_(ownership), messenger_(messenger) {}
 
   void announce_range(const KeyRange& range);
   void handle_hints(ShardId sender, const RangeHints& hints);
@@ -92,7 +92,6 @@ class RangeGossip {
   ShardContext& context_;
   RangeOwnership& ownership_;
   PeerMessenger& messenger_;
-  KeyRouter& router_;
   std::map<ShardId, Neighbor> neighbors_;
   uint32_t known_shard_count_ = 0;  // From which `neighbors_` was computed.
   uint64_t last_sequence_ = 0;

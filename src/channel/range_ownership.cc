@@ -113,6 +113,7 @@ void RangeOwnership::assign_row(const RangeRow& row) {
     }
     return true;
   });
+  if (change_observer_) change_observer_(row.range);
 }
 
 }  // namespace canopy

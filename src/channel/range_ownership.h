@@ -1,6 +1,7 @@
 // A shard's durable range map.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "channel/shard_context.h"
@@ -17,6 +18,11 @@ class RangeOwnership {
  public:
   // In a new cluster, shard 0 owns the whole key space.
   explicit RangeOwnership(ShardContext& context);
+
+  // `observer` is called after each change of the map, with the range that has changed.
+  void set_change_observer(std::function<void(const KeyRange&)> observer) {
+    change_observer_ = std::move(observer);
+  }
 
   const RangeMap& get_map() const { return map_; }
   bool owns_key(std::string_view key) const;
@@ -47,6 +53,7 @@ class RangeOwnership {
 
   ShardContext& context_;
   RangeMap map_;
+  std::function<void(const KeyRange&)> change_observer_;
   mutable RangeRowView last_owned_row_;  // Consecutive lookups usually hit the same row.
 };
 

@@ -16,7 +16,7 @@ struct ShardTransport {
   RedoChannels channels{context, messenger};
   RangeOwnership ownership{context};
   KeyRouter router{context, ownership, messenger, channels};
-  RangeGossip gossip{context, ownership, messenger, router};
+  RangeGossip gossip{context, ownership, messenger};
   HintPublisher hint_publisher{context};
   UrgentHintBroadcaster urgent_hints{context, ownership, messenger, hint_publisher, clocks};
 };

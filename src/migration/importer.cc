@@ -28,7 +28,6 @@ void import_handoff(ShardTransport& transport, RetryTable& retries, const Handof
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
   transport.ownership.record_import(row);
   context.counters.imported_record_count += handoff.record_count;
-  transport.router.release_held_messages(row.range);
 }
 
 }  // namespace canopy

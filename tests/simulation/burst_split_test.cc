@@ -272,5 +272,63 @@ TEST_F(BurstSplitTest, NewPrimarySupersedesTheHintsOfAnUndoneSplit) {
   restart_server(0);
 }
 
+// An importer of an undone split learns the owner from the urgent hints of the next split.
+TEST(UndoneSplitTest, RenamesThatWaitForItsHandoffsFinish) {
+  SimulatedCluster cluster({.server_count = kServerCount, .records_history = false});
+  constexpr ShardId kExporter = 3;
+  constexpr int kRenameCount = 60;
+  for (const char* path : {"/job", "/source"}) cluster.require_success(make_mkdir(path));
+  for (int index = 0; index < kRenameCount; ++index)
+    cluster.require_success(make_create(fmt::format("/source/{}", index)));
+  cluster.move_subtree("/job", kExporter);
+  cluster.require_success(make_create("/job/first"));
+  cluster.run_for(2 * kSecond);
+  int next_index = 0;
+  const auto send_creates_until_broadcast = [&] {
+    const uint64_t initial_count = cluster.get_trace_point_count("hints.broadcast");
+    while (cluster.get_trace_point_count("hints.broadcast") == initial_count) {
+      ASSERT_LT(++next_index, 20'000);
+      cluster.get_client().submit_request(
+          make_create(fmt::format("/job/f{}", next_index)), [](const Response&) {}, next_index);
+      cluster.run_for(20 * kMicrosecond);
+    }
+  };
+
+  NetworkFabric& network = cluster.get_network();
+  const FilterId filter = network.add_filter(FilterAction::kHold, [](const MessageView& message) {
+    return message.traffic_class == TrafficClass::kReplication &&
+           message.sender == make_server_node(kExporter);
+  });
+  ASSERT_NO_FATAL_FAILURE(send_creates_until_broadcast());
+  cluster.run_for(2 * kMillisecond);
+  std::vector<Future<Response>> renames(kRenameCount);
+  for (int index = 0; index < kRenameCount; ++index) {
+    renames[index] = cluster.get_client().start_request(
+        make_rename(fmt::format("/source/{}", index), fmt::format("/job/r{}", index)));
+  }
+  cluster.run_for(10 * kMillisecond);
+  ASSERT_GT(cluster.get_trace_point_count("router.held_durable"), 0);
+  ASSERT_EQ(cluster.get_trace_point_count("router.forwarded_durable"), 0);
+  cluster.crash_server(kExporter);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_cluster_map().shards[kExporter].primary != kExporter; }));
+  // Gossip needs other shards as relays, and urgent hints do not.
+  const NodeId primary = make_server_node(cluster.get_cluster_map().shards[kExporter].primary);
+  const FilterId gossip_filter =
+      network.add_filter(FilterAction::kHold, [&](const MessageView& message) {
+        return message.traffic_class == TrafficClass::kShard && message.sender != primary &&
+               message.destination != primary;
+      });
+  ASSERT_NO_FATAL_FAILURE(send_creates_until_broadcast());
+  cluster.run_for(5 * kMillisecond);
+  network.remove_filter(gossip_filter);
+  network.remove_filter(filter);
+  cluster.restart_server(kExporter);
+
+  for (const Future<Response>& rename : renames)
+    EXPECT_EQ(cluster.wait_for_response(rename).error, 0);
+  verify_cluster(cluster);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -346,9 +346,9 @@ class Shard::Components : public BalancerHost {
   WritePauses write_pauses_{transport_.context, scheduler_};
   ProbeResponder probe_responder_{transport_, scheduler_, records_, write_pauses_};
   Gatherer gatherer_{transport_, scheduler_};
-  RetryTable retries_{transport_.context, transport_.clocks,
-                      settings_.transaction.retry_retention_ns};
   ClientLimiter limiter_{transport_.context, settings_.transaction};
+  RetryTable retries_{transport_.context, transport_.clocks, limiter_,
+                      settings_.transaction.retry_retention_ns};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_};
   Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_};
   TransactionDriver driver_{

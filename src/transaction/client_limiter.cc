@@ -76,22 +76,39 @@ void ClientLimiter::remove_waiting_task(const Task& task) {
   if (task.charge.has_page_gather) subtract_usage(page_gather_counts_, client, 1);
 }
 
-Nanoseconds ClientLimiter::compute_next_refill_time(NodeId client) const {
+Nanoseconds ClientLimiter::compute_refill_duration() const {
   const bool is_full =
       context_.get_state().get_record_count(Table::kRetry) >= kFullRetryTableRecordCount;
   const auto bucket_size =
       static_cast<int64_t>(is_full ? kMaxAddedLaneCountIfFull : settings_.max_client_lane_count);
+  return settings_.retry_retention_ns / bucket_size;
+}
+
+Nanoseconds ClientLimiter::compute_next_refill_time(NodeId client) const {
   const auto entry = lane_refill_times_ns_.find(client);
   return std::max(turn_time_ns_, entry == lane_refill_times_ns_.end() ? 0 : entry->second) +
-         settings_.retry_retention_ns / bucket_size;
+         compute_refill_duration();
 }
 
 bool ClientLimiter::may_add_lane(NodeId client) const {
   return compute_next_refill_time(client) <= turn_time_ns_ + settings_.retry_retention_ns;
 }
 
-void ClientLimiter::record_added_lane(NodeId client) {
+void ClientLimiter::record_added_lane(NodeId client, std::string lane_key) {
   lane_refill_times_ns_.insert_or_assign(client, compute_next_refill_time(client));
+  lane_charges_.insert_or_assign(std::move(lane_key),
+                                 LaneCharge{client, compute_refill_duration()});
+}
+
+void ClientLimiter::record_exported_lane(std::string_view lane_key) {
+  const auto charge = lane_charges_.extract(std::string(lane_key));
+  if (!charge) return;
+  const auto entry = lane_refill_times_ns_.find(charge.mapped().client);
+  if (entry != lane_refill_times_ns_.end()) entry->second -= charge.mapped().refill_duration_ns;
+}
+
+void ClientLimiter::record_expired_lane(std::string_view lane_key) {
+  lane_charges_.erase(std::string(lane_key));
 }
 
 void ClientLimiter::finish_turn(Nanoseconds now_ns) {

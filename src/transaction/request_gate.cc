@@ -161,7 +161,7 @@ void RequestGate::log_response(const Transaction& transaction, std::string_view 
   retries_.put_record(request.id.request, {request.anchor, request.id.request.sequence,
                                            request.logical_time_ms, response});
   if (state.get_record_count(Table::kRetry) > record_count) {
-    limiter_.record_added_lane(transaction.route.client);
+    limiter_.record_added_lane(transaction.route.client, make_lane_key(request.id.request));
   }
 }
 

@@ -112,6 +112,7 @@ std::vector<KeyValue> RetryTable::export_records(const KeyRange& range) {
         mark_trace_point(record.response.empty() ? "retry.exported_pending" : "retry.exported");
         records.push_back({std::string(lane_key), std::string(*value)});
         context_.store.erase_record(Table::kRetry, lane_key);
+        limiter_.record_exported_lane(lane_key);
       });
   return records;
 }
@@ -131,7 +132,7 @@ void RetryTable::import_records(const std::vector<KeyValue>& records) {
 
 Nanoseconds RetryTable::expire_records(Nanoseconds now_ns) {
   return sweeper_.sweep_table(
-      now_ns, retention_ns_ / 8, [&](std::string_view, std::string_view value) {
+      now_ns, retention_ns_ / 8, [&](std::string_view lane_key, std::string_view value) {
         const auto record = decode<RetryRecord>(value);
         if (record.response.empty() || record.logical_time_ms + retention_ns_ / kMillisecond >=
                                            clocks_.get_logical_time_ms()) {
@@ -139,6 +140,7 @@ Nanoseconds RetryTable::expire_records(Nanoseconds now_ns) {
         }
         mark_trace_point("retry.expired");
         clocks_.raise_retry_watermark(record.logical_time_ms + 1);
+        limiter_.record_expired_lane(lane_key);
         return true;
       });
 }

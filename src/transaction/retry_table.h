@@ -3,6 +3,7 @@
 
 #include "channel/shard_transport.h"
 #include "transaction/anchor_index.h"
+#include "transaction/client_limiter.h"
 #include "transaction/table_sweeper.h"
 
 namespace canopy {
@@ -21,8 +22,9 @@ std::string make_lane_key(const RequestId& request);
 
 class RetryTable {
  public:
-  RetryTable(ShardContext& context, ShardClocks& clocks, Nanoseconds retention_ns)
-      : context_(context), clocks_(clocks), retention_ns_(retention_ns) {}
+  RetryTable(ShardContext& context, ShardClocks& clocks, ClientLimiter& limiter,
+             Nanoseconds retention_ns)
+      : context_(context), clocks_(clocks), limiter_(limiter), retention_ns_(retention_ns) {}
 
   // The record of the lane of `request`, whatever its sequence. Valid until the table changes.
   std::optional<RetryRecord> find_record(const RequestId& request) const;
@@ -59,6 +61,7 @@ class RetryTable {
 
   ShardContext& context_;
   ShardClocks& clocks_;
+  ClientLimiter& limiter_;
   const Nanoseconds retention_ns_;
   AnchorIndex index_;
   std::optional<std::string> scan_cursor_;  // Set while `index_` is incomplete.

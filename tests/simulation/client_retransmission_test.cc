@@ -123,5 +123,15 @@ TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {
   EXPECT_GT(get_trace_point_count("transaction.refused_over_limit"), 0);
 }
 
+TEST_F(LaneLimitTest, MovesDoNotExhaustTheLimitOfAClientThatReusesItsLanes) {
+  for (size_t round = 0; round < 8; ++round) {
+    const std::string directory = fmt::format("/a/{}", round);
+    require_success(make_mkdir(directory));
+    create_files(directory + "/f", kLaneLimit / 2);
+    ASSERT_EQ(get_trace_point_count("transaction.refused_over_limit"), 0) << "round=" << round;
+    move_subtree(directory, kShardB);
+  }
+}
+
 }  // namespace
 }  // namespace canopy::simulation

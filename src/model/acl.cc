@@ -1,5 +1,6 @@
 #include "model/acl.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -144,6 +145,8 @@ bool has_consistent_acls(const Inode& inode) {
 
 bool is_granted_by_acl(std::string_view value, const Attributes& attributes,
                        const Credentials& user, uint32_t access) {
+  // A search of the list for each entry would take half a million steps per path component.
+  const absl::flat_hash_set<uint32_t> groups(user.groups.begin(), user.groups.end());
   bool has_matched_group = false;
   for (size_t index = 0; index < count_entries(value); ++index) {
     const AclEntry entry = read_entry(value, index);
@@ -152,7 +155,7 @@ bool is_granted_by_acl(std::string_view value, const Attributes& attributes,
     if (entry.tag == AclTag::kOther) return !has_matched_group && (access & ~attributes.mode) == 0;
     if (entry.tag != AclTag::kOwningGroup && entry.tag != AclTag::kNamedGroup) continue;
     const uint32_t gid = entry.is_named() ? entry.id : attributes.gid;
-    if (gid != user.gid && std::ranges::find(user.groups, gid) == user.groups.end()) continue;
+    if (gid != user.gid && !groups.contains(gid)) continue;
     if (is_granted) return true;
     has_matched_group = true;
   }

@@ -39,6 +39,16 @@ class PathCache {
       return path == key.path && base == key.base && user == key.user &&
              root_inode_number == key.root_inode_number;
     }
+    // Of the members whose size a user controls.
+    size_t count_variable_bytes() const {
+      size_t byte_count = base.size() + path.size() + user.groups.size() * sizeof(uint32_t) +
+                          stamp.buckets.size() * sizeof(uint16_t);
+      if (user.approval && user.approval->inodes)
+        byte_count += user.approval->inodes->size() * sizeof(InodePermissions);
+      for (const Xattr& xattr : directory.inode.xattrs)
+        byte_count += sizeof(Xattr) + xattr.name.size() + xattr.value.size();
+      return byte_count;
+    }
   };
 
   // The entry that holds the resolution of the key with this hash, or else the one to replace.
@@ -47,6 +57,7 @@ class PathCache {
     return set.entries[set.find_way(hash)];
   }
   void store_entry(uint64_t hash, std::shared_ptr<const Resolution> resolution) {
+    if (resolution->count_variable_bytes() > kMaxEntryBytes) return;
     Set& set = sets_[hash % kSetCount];
     const size_t way = set.find_way(hash);
     if (way == set.oldest_way) set.oldest_way = (way + 1) % kWayCount;
@@ -80,6 +91,7 @@ class PathCache {
 
  private:
   static constexpr size_t kSetCount = 16384;
+  static constexpr size_t kMaxEntryBytes = 2048;
   static constexpr size_t kWayCount = 3;
   static constexpr size_t kControlBlockSize = 16;
   static constexpr size_t kTypicalStringSize = 48;

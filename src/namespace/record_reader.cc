@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the work for the handle of a file that is renamed again and again.
 constexpr int kMaxForwardingCount = 1024;
+// Each missing grant restarts a walk, so its work is quadratic in the depth.
+constexpr uint64_t kMaxAncestorCount = 4096;
 
 Result<std::string_view> read_value(Execution& execution, std::string_view key, ReadMode mode) {
   return mode == ReadMode::kShared ? execution.read_shared_record(key) : execution.read_record(key);
@@ -71,6 +73,7 @@ Result<std::optional<InodeAddress>> find_ancestor(Execution& execution, const No
   uint64_t marked_inode_number = 0;
   for (uint64_t depth = 1; ancestor.inode_number != inode_number; ++depth) {
     if (ancestor.inode_number == kRootInodeNumber) return std::optional<InodeAddress>();
+    if (depth == kMaxAncestorCount) return Status{ENAMETOOLONG};
     if (ancestor.inode_number == marked_inode_number) return Status{EIO};
     if (std::has_single_bit(depth)) marked_inode_number = ancestor.inode_number;
     ASSIGN_OR_RETURN(node, read_addressed_node(execution, ancestor, ReadMode::kShared));

@@ -30,7 +30,8 @@ inline Result<Node> read_entry_node(Execution& execution, const Entry& entry) {
 }
 // Fails with ESTALE.
 Result<Node> read_addressed_node(Execution& execution, InodeAddress address, ReadMode mode);
-// Whether `directory` is `inode_number` or lies below it.
+// Whether `directory` is `inode_number` or lies below it. Fails with ENAMETOOLONG if
+// its nearest 4,096 ancestors do not decide that.
 Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number);
 // The same, with the address of `inode_number` for true.
 Result<std::optional<InodeAddress>> find_ancestor(Execution& execution, const Node& directory,

@@ -19,6 +19,7 @@ namespace canopy {
 struct ReadStamp {
   uint64_t version = 0;
   uint64_t digest = 0;         // The sum of the hashes of the values.
+  uint64_t byte_count = 0;     // Of the values.
   EntryNumber last_write = 0;  // Of any record that was read.
   absl::InlinedVector<uint16_t, 20> buckets;
 };

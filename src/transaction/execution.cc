@@ -13,6 +13,7 @@ constexpr int kMaxGrantWaitCount = 6;
 constexpr uint32_t kMismatchesPerFailure = 4;
 constexpr uint64_t kWorkBytesPerRead = 32;
 constexpr size_t kMaxScannedBytes = 1 << 20;
+constexpr size_t kMaxSharedReadBytes = 4 << 20;
 
 }  // namespace
 
@@ -43,6 +44,14 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
 }
 
 Result<std::string_view> Execution::read_shared_record(std::string_view key) {
+  ASSIGN_OR_RETURN(value, find_shared_record(key));
+  shared_byte_count_ += value.size();
+  if (stamp_ != nullptr) stamp_->byte_count += value.size();
+  if (shared_byte_count_ > kMaxSharedReadBytes) return Status{ENAMETOOLONG};
+  return value;
+}
+
+Result<std::string_view> Execution::find_shared_record(std::string_view key) {
   if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr) {
     are_reads_reusable_ = false;  // A carried value is valid for its transaction only.
     return read_record(key);
@@ -184,9 +193,11 @@ bool Execution::end_stamp() {
 
 bool Execution::reuse_reads(const ReadStamp& stamp) {
   if (has_used_probe_ || !transaction_.keys_to_lock.empty() ||
+      shared_byte_count_ + stamp.byte_count > kMaxSharedReadBytes ||
       !sources_.changes.is_current(stamp)) {
     return false;
   }
+  shared_byte_count_ += stamp.byte_count;
   read_digest_ += stamp.digest;
   add_dependency(stamp.last_write);
   return true;

@@ -60,7 +60,8 @@ class Execution {
 
   // Reads a record that the operation may write, or that changes too often for a grant.
   Result<std::string_view> read_record(std::string_view key);
-  // Reads a record that rarely changes, through a grant if it is remote.
+  // Reads a record that rarely changes, through a grant if it is remote. Fails with ENAMETOOLONG
+  // once the run has read over 4 MiB in this way: a run is not divided among turns.
   Result<std::string_view> read_shared_record(std::string_view key);
   // Whether this run is blocked as the first to wait for a reply.
   bool has_started_fetch() const {
@@ -143,6 +144,7 @@ class Execution {
 
  private:
   Status block_execution(Blocker blocker);
+  Result<std::string_view> find_shared_record(std::string_view key);
   std::string_view record_read(std::string_view key, std::string_view value);
   void add_dependency(EntryNumber write);
   Status check_no_earlier_probe();
@@ -165,7 +167,8 @@ class Execution {
   bool are_reads_reusable_ = true;
   uint32_t read_count_ = 0;
   uint64_t read_digest_ = 0;
-  EntryNumber last_write_ = 0;  // That the local reads have seen.
+  uint64_t shared_byte_count_ = 0;  // Includes reused reads, so that no result depends on a cache.
+  EntryNumber last_write_ = 0;      // That the local reads have seen.
   ReadStamp* stamp_ = nullptr;
   Nanoseconds time_ns_ = 0;
   Blocker blocker_;

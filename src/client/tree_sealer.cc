@@ -8,6 +8,7 @@
 #include <span>
 
 #include "client/path.h"
+#include "client/shared_path.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -20,7 +21,7 @@ constexpr size_t kMaxOutstandingListingCount = 32;
 constexpr Nanoseconds kOpenWriterTimeoutNs = 4 * kOpenWriterScanIntervalNs;
 
 struct TreeEntry {
-  std::string path;
+  SharedPath path;
   Location location;  // The handle of its directory, and its name.
   Handle handle;
   Attributes attributes;
@@ -63,7 +64,7 @@ class LinkCounter {
     for (const auto& [inode_number, file] : files_) {
       const uint32_t link_count = file.entry.attributes.link_count;
       if (file.name_count >= link_count) continue;
-      throw TreeSealError(file.entry.path, EXDEV,
+      throw TreeSealError(file.entry.path.build_string(), EXDEV,
                           fmt::format("{} of its {} hard links are outside the tree",
                                       link_count - file.name_count, link_count));
     }
@@ -81,7 +82,7 @@ class LinkCounter {
 class TreeSealer {
  public:
   TreeSealer(BlockingClient& client, const Credentials& credentials, const std::string& path)
-      : client_(client), credentials_(credentials), top_{normalize_path(path)} {
+      : client_(client), credentials_(credentials), top_{SharedPath(normalize_path(path))} {
     const Response top =
         execute_at_top({Operation::kStat, {{}, path + "/"}, {}, kSkipDirectoryTimes});
     top_.handle = top.handle;
@@ -129,9 +130,9 @@ class TreeSealer {
           [](const TreeEntry& entry) { return make_mount_request(entry.handle, GetTreeSeal{}); },
           [&](const TreeEntry& entry, const Response& response) {
             if (response.error == ESTALE) return;
-            if (response.error != 0) throw_error(entry.path, response.error);
+            if (response.error != 0) throw_error(entry.path.build_string(), response.error);
             const TreeSeal seal = decode<TreeSealStatus>(response.value).seal;
-            if (seal.is_top()) trees.push_back({entry.path, seal.state});
+            if (seal.is_top()) trees.push_back({entry.path.build_string(), seal.state});
             if (seal.sealed_child_count > 0) ancestors.push_back(entry);
           });
       level = std::move(ancestors);
@@ -147,13 +148,13 @@ class TreeSealer {
 
   void require_top() const {
     const uint64_t tree = top_.attributes.sealed_tree;
-    if (tree != 0 && tree != get_tree()) throw_error(top_.path, EROFS);
+    if (tree != 0 && tree != get_tree()) throw_error(top_.path.build_string(), EROFS);
   }
 
   Response execute_at_top(Request request) {
     request.credentials = credentials_;
     Response response = client_.execute_request(std::move(request));
-    if (response.error != 0) throw_error(top_.path, response.error);
+    if (response.error != 0) throw_error(top_.path.build_string(), response.error);
     return response;
   }
 
@@ -202,11 +203,11 @@ class TreeSealer {
     const auto add_children = [&](const Page& page, Response& response) {
       const TreeEntry& directory = *page.directory;
       if (response.error != 0 && response.error != ESTALE)
-        throw_error(directory.path, response.error);
+        throw_error(directory.path.build_string(), response.error);
       if (response.next_cookie != 0) next_pages.push_back({&directory, response.next_cookie});
       for (DirectoryEntry& entry : response.entries) {
         if (!entry.attributes) continue;
-        children.push_back({join_path(directory.path, entry.name),
+        children.push_back({{directory.path, entry.name},
                             {directory.handle, entry.name},
                             std::move(entry.handle),
                             *entry.attributes});
@@ -228,10 +229,10 @@ class TreeSealer {
       for (const TreeEntry& entry : level) {
         const Attributes& attributes = entry.attributes;
         if (attributes.sealed_tree != 0 && attributes.sealed_tree != get_tree())
-          throw TreeSealError(entry.path, EBUSY, "belongs to another sealed tree");
+          throw TreeSealError(entry.path.build_string(), EBUSY, "belongs to another sealed tree");
         if (credentials_.uid != 0 && credentials_.uid != attributes.uid)
-          throw_error(entry.path, EPERM);
-        if (attributes.writer_count > 0) throw_error(entry.path, ETXTBSY);
+          throw_error(entry.path.build_string(), EPERM);
+        if (attributes.writer_count > 0) throw_error(entry.path.build_string(), ETXTBSY);
         links.add_entry(entry);
       }
     }
@@ -249,7 +250,7 @@ class TreeSealer {
           return request;
         },
         [&](TreeEntry& entry, const Response& response) {
-          if (response.error != 0) throw_error(entry.path, response.error);
+          if (response.error != 0) throw_error(entry.path.build_string(), response.error);
           entry.attributes = response.attributes;
         });
     client_.report_progress(fmt::format("updated {} entries", updated_count_ += entries.size()));
@@ -284,7 +285,7 @@ class TreeSealer {
     const Nanoseconds start_ns = client_.get_monotonic_ns();
     while (true) {
       TreeSealStatus status = fetch_status();
-      if (status.seal.version != seal_.version) throw_error(top_.path, ECANCELED);
+      if (status.seal.version != seal_.version) throw_error(top_.path.build_string(), ECANCELED);
       if (status.holders.empty()) return;
       client_.report_progress(fmt::format("waiting for {} or more mounts, such as session {}",
                                           status.holders.size(), status.holders.front()));

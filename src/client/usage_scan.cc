@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "client/path.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -10,8 +9,8 @@ namespace canopy {
 UsageScan::UsageScan(BlockingClient& client, Credentials credentials, const std::string& path,
                      const Response& top, ErrorHandler on_error)
     : client_(client), credentials_(std::move(credentials)), on_error_(std::move(on_error)) {
-  tasks_.push_back(
-      {std::make_shared<Directory>(Directory{path, top.handle, top.attributes.quota_flags})});
+  tasks_.push_back({std::make_shared<Directory>(
+      Directory{SharedPath(path), top.handle, top.attributes.quota_flags})});
 }
 
 void UsageScan::advance_scan(size_t max_outstanding_count) {
@@ -50,7 +49,7 @@ void UsageScan::handle_response(const Task& task, Response& response) {
   Directory& directory = *task.directory;
   if (response.error != 0) {
     has_timed_out_ = response.error == kOutcomeUnknown;
-    if (response.error != ESTALE) on_error_(directory.path, response.error);
+    if (response.error != ESTALE) on_error_(directory.path.build_string(), response.error);
     return;
   }
   if (task.is_flag_update) {
@@ -82,8 +81,8 @@ void UsageScan::add_entry(const Directory& parent, DirectoryEntry& entry) {
   }
   usage_.add_inode(attributes);
   if (!is_directory) return;
-  Directory child{join_path(parent.path, entry.name), std::move(entry.handle),
-                  attributes.quota_flags};
+  Directory child{
+      {parent.path, std::move(entry.name)}, std::move(entry.handle), attributes.quota_flags};
   tasks_.push_back({std::make_shared<Directory>(std::move(child)),
                     {},
                     updates_flags_ && is_quota_flag_outdated(attributes, parent.quota_flags)});

@@ -5,6 +5,7 @@
 
 #include "client/blocking_client.h"
 #include "client/directory_reader.h"
+#include "client/shared_path.h"
 #include "model/usage.h"
 
 namespace canopy {
@@ -34,7 +35,7 @@ class UsageScan {
 
  private:
   struct Directory {
-    std::string path;
+    SharedPath path;
     Handle handle;
     uint8_t quota_flags = 0;
     uint64_t listed_count = 0;

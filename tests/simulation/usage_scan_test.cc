@@ -1,6 +1,8 @@
 #include "client/usage_scan.h"
 
+#include "client/tree_sealer.h"
 #include "simulation/scripted_fixture.h"
+#include "support/heap_size.h"
 
 namespace canopy::simulation {
 namespace {
@@ -76,6 +78,41 @@ TEST_F(UsageScanTest, ReportsUnreadableDirectoryAndContinues) {
 TEST_F(UsageScanTest, SaturatesByteCount) {
   for (const char* path : {"/a/0", "/a/1", "/a/2"}) create_sized_file(path, INT64_MAX);
   EXPECT_EQ(scan_usage("/").byte_count, UINT64_MAX);
+}
+
+// Each of the 1,000 deepest directories has a path of 100 kB.
+class DeepTreeScanTest : public UsageScanTest {
+ protected:
+  static constexpr size_t kDepth = 400;
+  static constexpr size_t kLeafCount = 1000;
+  static constexpr size_t kMaxHeapGrowthBytes = 40 << 20;
+
+  DeepTreeScanTest() {
+    Request mkdir = make_mkdir(std::string(kMaxNameSize, 'n'));
+    mkdir.location.base = require_success(make_stat("/a")).handle;
+    for (size_t depth = 0; depth < kDepth; ++depth)
+      mkdir.location.base = require_success(mkdir).handle;
+    std::vector<Request> requests(kLeafCount, mkdir);
+    for (size_t index = 0; index < kLeafCount; ++index)
+      requests[index].location.path = std::to_string(index);
+    require_all_successes(requests);
+    client.set_progress_observer([this, initial_bytes = get_heap_bytes()](std::string_view) {
+      heap_growth_bytes =
+          std::max(initial_bytes + heap_growth_bytes, get_heap_bytes()) - initial_bytes;
+    });
+  }
+
+  size_t heap_growth_bytes = 0;
+};
+
+TEST_F(DeepTreeScanTest, UsageScanStoresNoWholePaths) {
+  EXPECT_EQ(scan_usage("/a").inode_count, kDepth + kLeafCount);
+  EXPECT_LT(heap_growth_bytes, kMaxHeapGrowthBytes);
+}
+
+TEST_F(DeepTreeScanTest, SealStoresNoWholePaths) {
+  EXPECT_TRUE(seal_tree(client, {}, "/a"));
+  EXPECT_LT(heap_growth_bytes, kMaxHeapGrowthBytes);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "cli/command.h"
+#include "cli/decimal_options.h"
 #include "io/configuration.h"
 #include "io/tls_network.h"
 
@@ -28,6 +29,7 @@ void run_command(int argument_count, char** arguments) {
   // Subcommands inherit `fallthrough`, which lets --config follow them.
   program.fallthrough()->require_subcommand(1);
   CommandGroup::add_all_commands(program, global_options);
+  make_integer_options_decimal(program);
   try {
     program.parse(argument_count, arguments);
   } catch (const CLI::Success& help_or_version) {

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "cli/command.h"
+#include "cli/decimal_options.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
 #include "io/cpu_affinity.h"
@@ -76,6 +77,7 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
       fuse_options.push_back(option);
     }
   }
+  make_integer_options_decimal(parser);
   parser.parse(own_options);
   return fuse_options;
 }

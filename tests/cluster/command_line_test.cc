@@ -60,5 +60,26 @@ TEST_F(CommandLineTest, UpReportsMissingEtcd) {
   EXPECT_THAT(up.wait_for_exit(), fails_with(1, "cannot run etcd: No such file"));
 }
 
+TEST_F(CommandLineTest, ReadsNumbersWithLeadingZerosAsDecimal) {
+  // As octal numbers, these would be in range.
+  EXPECT_THAT(run_canopy({"trash", "enable", "/d", "--days", "04000"}),
+              fails_with(2, "Value 4000"));
+  EXPECT_THAT(run_canopy({"mount", get_scratch().get_path(), "-o", "session-timeout=04000"}),
+              fails_with(2, "Value 4000"));
+
+  start_cluster(3);
+  check_canopy({"fs", "mkdir", "-m", "0750", "/d"});
+  EXPECT_THAT(check_canopy({"fs", "stat", "/d"}), testing::HasSubstr("drwxr-x---"));
+  EXPECT_THAT(run_canopy({"server", "drain", "010"}).errors, testing::ContainsRegex("[ =]10"));
+  EXPECT_THAT(run_canopy({"subtree", "move", "/d", "--to", "010"}).errors,
+              testing::ContainsRegex("[ =]10"));
+  check_canopy({"trash", "enable", "/d", "--days", "090"});
+  EXPECT_THAT(check_canopy({"trash", "status", "/d"}), testing::HasSubstr("90"));
+  check_canopy({"fs", "create", "/d/010"});
+  check_canopy({"fs", "rm", "/d/010"});
+  EXPECT_THAT(check_canopy({"trash", "purge", "/d", "--older-than", "09h"}),
+              testing::HasSubstr("purged: 0"));
+}
+
 }  // namespace
 }  // namespace canopy

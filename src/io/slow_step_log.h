@@ -20,8 +20,14 @@ class SlowStepLog {
   }
 
  private:
+  // Asks once, because a client's thread may outlive spdlog's static objects.
+  static bool has_debug_level() {
+    static const bool is_debug = spdlog::should_log(spdlog::level::debug);
+    return is_debug;
+  }
+
   const char* step_;
-  bool is_enabled_ = spdlog::should_log(spdlog::level::debug);
+  bool is_enabled_ = has_debug_level();
   std::chrono::steady_clock::time_point start_ =
       is_enabled_ ? std::chrono::steady_clock::now() : std::chrono::steady_clock::time_point();
 };

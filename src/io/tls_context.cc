@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "io/certificates.h"
+#include "io/openssl_guard.h"
 
 namespace canopy {
 namespace {
@@ -41,6 +42,11 @@ void check_unexpired(bool is_unexpired, std::string_view key, const std::filesys
   throw ConfigurationError(fmt::format("{} {} has expired; {}", key, file.string(), kExpiryAdvice));
 }
 
+void free_context(SSL_CTX* context) {
+  const OpenSslGuard guard;
+  if (guard.is_usable()) SSL_CTX_free(context);
+}
+
 }  // namespace
 
 void load_tls_files(SSL_CTX* context, const TlsFiles& files) {
@@ -63,7 +69,10 @@ void load_tls_files(SSL_CTX* context, const TlsFiles& files) {
                   files.certificate_file);
 }
 
-TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext(const TlsFiles& files) {
+  const OpenSslGuard guard;
+  guard.require_usable();
+  context_.reset(SSL_CTX_new(TLS_method()), free_context);
   set_protocol_parameters(context_.get());
   load_tls_files(context_.get(), files);
   try {

@@ -4,7 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include "base/check.h"
+#include "io/openssl_guard.h"
 
 namespace canopy {
 namespace {
@@ -69,13 +69,20 @@ ConnectionError make_alert_error(int description, bool is_peer_authenticated) {
   return make_protocol_error(alert, is_peer_authenticated);
 }
 
+void free_session(SSL* ssl) {
+  const OpenSslGuard guard;
+  if (guard.is_usable()) SSL_free(ssl);
+}
+
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, Side side, uint64_t max_records_per_key)
-    : ssl_(SSL_new(context.get_native_handle()), SSL_free),
-      max_records_per_key_(max_records_per_key) {
-  BIO* bio = BIO_new(get_bio_method());
-  CHECK_INVARIANT(ssl_ && bio, "cannot create a TLS session: {}", take_openssl_error());
+    : ssl_(nullptr, free_session), max_records_per_key_(max_records_per_key) {
+  const OpenSslGuard guard;
+  guard.require_usable();
+  ssl_.reset(SSL_new(context.get_native_handle()));
+  BIO* bio = ssl_ ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) throw ConnectionError("cannot create a TLS session: " + take_openssl_error());
   SSL_set_bio(ssl_.get(), bio, bio);
   if (side == Side::kAcceptor) {
     SSL_set_accept_state(ssl_.get());
@@ -86,6 +93,8 @@ TlsSession::TlsSession(const TlsContext& context, Side side, uint64_t max_record
 }
 
 bool TlsSession::advance_handshake(std::string_view& input, ByteQueue& output) {
+  const OpenSslGuard guard;
+  guard.require_usable();
   bio_buffers = {input, &output};
   const bool is_finished = SSL_do_handshake(ssl_.get()) == 1;
   if (!is_finished && !SSL_want_read(ssl_.get())) throw_error();
@@ -94,6 +103,8 @@ bool TlsSession::advance_handshake(std::string_view& input, ByteQueue& output) {
 }
 
 bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
+  const OpenSslGuard guard;
+  if (!guard.is_usable()) return false;
   if (!answers_.is_empty()) output.append(answers_.take_contents().get_bytes());
   bio_buffers = {{}, &output};
   if (record_count_ >= max_records_per_key_ &&
@@ -110,6 +121,8 @@ bool TlsSession::encrypt_bytes(std::string_view plaintext, ByteQueue& output) {
 }
 
 void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext) {
+  const OpenSslGuard guard;
+  guard.require_usable();
   bio_buffers = {ciphertext, &answers_};
   // Without read-ahead, libssl holds at most one record, so no call is needed to find the end.
   for (size_t pending_size = 0; pending_size + bio_buffers.input.size() > 0;
@@ -125,12 +138,22 @@ void TlsSession::decrypt_bytes(std::string_view ciphertext, ByteQueue& plaintext
 }
 
 void TlsSession::write_final_alert(ByteQueue& output) {
+  const OpenSslGuard guard;
+  if (!guard.is_usable()) return;
   output.append(answers_.take_contents().get_bytes());
   bio_buffers = {{}, &output};
   if (SSL_shutdown(ssl_.get()) < 0) ERR_clear_error();
 }
 
+CertificateExpiry TlsSession::get_expiry() const {
+  const OpenSslGuard guard;
+  guard.require_usable();
+  return find_first_expiry(*ssl_);
+}
+
 Identity TlsSession::get_peer_identity() const {
+  const OpenSslGuard guard;
+  guard.require_usable();
   try {
     return read_identity(*SSL_get0_peer_certificate(ssl_.get()));
   } catch (const std::invalid_argument& error) {

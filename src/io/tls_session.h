@@ -17,6 +17,7 @@ class TlsSession {
   enum class Side : bool { kInitiator, kAcceptor };
 
   // libssl never updates a key by itself. RFC 8446, section 5.5, allows 2^24.5 records per key.
+  // Throws ConnectionError.
   TlsSession(const TlsContext& context, Side side, uint64_t max_records_per_key = 1 << 23);
 
   // Removes handshake records from `input`. Returns whether the handshake has finished; what then
@@ -30,7 +31,7 @@ class TlsSession {
 
   Identity get_peer_identity() const;  // Throws ConnectionError.
   // The first expiry among the certificates of both sides and of their CA.
-  CertificateExpiry get_expiry() const { return find_first_expiry(*ssl_); }
+  CertificateExpiry get_expiry() const;
   // Returns false, and encrypts nothing, after a failure or while a handshake message of the peer
   // is incomplete.
   [[nodiscard]] bool encrypt_bytes(std::string_view plaintext, ByteQueue& output);

@@ -81,7 +81,8 @@ std::string make_inode_key(std::string_view record_key, uint64_t inode_number) {
 }
 
 const std::string& get_root_inode_key() {
-  static const std::string key = make_inode_key(make_record_key({}), kRootInodeNumber);
+  // Never destroyed, because a client's thread may run during the exit of its program.
+  static const auto& key = *new std::string(make_inode_key(make_record_key({}), kRootInodeNumber));
   return key;
 }
 

@@ -1,0 +1,43 @@
+#include "io/openssl_guard.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include <memory>
+#include <mutex>
+
+#include "base/check.h"
+#include "io/connection_error.h"
+
+namespace canopy {
+namespace {
+
+constinit std::shared_mutex openssl_mutex;
+constinit bool is_cleaned_up = false;
+
+// Runs when the library is loaded. So the exit handler of OpenSSL runs after the destructor of a
+// global ClusterConnection, which waits for its requests.
+[[gnu::constructor]] void register_process_handlers() {
+  const auto record_cleanup = [] {
+    const std::lock_guard lock(openssl_mutex);
+    is_cleaned_up = true;
+  };
+  // The lock names its holder by a thread id that does not exist in the child.
+  const int error = pthread_atfork([] { openssl_mutex.lock(); }, [] { openssl_mutex.unlock(); },
+                                   [] { std::construct_at(&openssl_mutex); });
+  CHECK_INVARIANT(
+      error == 0 && OPENSSL_init_crypto(0, nullptr) == 1 && OPENSSL_atexit(record_cleanup) == 1,
+      "cannot register the handlers of fork and OPENSSL_cleanup: error={}", error);
+}
+
+}  // namespace
+
+OpenSslGuard::OpenSslGuard() : lock_(openssl_mutex) {}
+
+bool OpenSslGuard::is_usable() const { return !is_cleaned_up; }
+
+void OpenSslGuard::require_usable() const {
+  if (!is_usable()) throw ConnectionError("the process has called OPENSSL_cleanup");
+}
+
+}  // namespace canopy

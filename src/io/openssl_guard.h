@@ -1,0 +1,24 @@
+// Orders the OpenSSL calls of the library's threads with a fork or an exit of the program.
+#pragma once
+
+#include <shared_mutex>
+
+namespace canopy {
+
+// While one exists, fork and OPENSSL_cleanup wait. So a child process inherits no lock that OpenSSL
+// has taken, of its own or of libc. Guards may be nested. No callback of the program may run under
+// one.
+class OpenSslGuard {
+ public:
+  OpenSslGuard();
+
+  // False after OPENSSL_cleanup: no OpenSSL function may be called then.
+  bool is_usable() const;
+  // Throws ConnectionError unless is_usable.
+  void require_usable() const;
+
+ private:
+  std::shared_lock<std::shared_mutex> lock_;
+};
+
+}  // namespace canopy

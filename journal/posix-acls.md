@@ -55,7 +55,7 @@ A burst under a default ACL computes one SHA-256 per create. `tests/benchmarks/f
 
 The onset does not differ, and the CPU time rises by 1 to 2%. The longest write was higher in all three pairs; the cause was not investigated.
 
-A [kernel's approval](mount-permissions.md) now names the digest that the kernel has checked for that thread. If it differs from the inode's, the
+A [kernel's approval](mount-permissions.md) now names the digest that the kernel has checked, if it has only ever received one. If it differs from the inode's, the
 servers evaluate the ACL for a change, and the mount does for a lookup or an open. A `restrict` mount is the case in which it always differs.
 
 ## Tests and mistakes

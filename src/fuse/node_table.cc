@@ -177,32 +177,22 @@ KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   return entry == names_.end() ? 0 : entry->second;
 }
 
-void NodeTable::report_permissions(pid_t thread, KernelNodeId node,
-                                   const InodePermissions& permissions) {
+void NodeTable::report_permissions(KernelNodeId node, const InodePermissions& permissions) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
-  if (entry != nodes_.end()) entry->second.permissions.add_report(thread, permissions);
+  if (entry != nodes_.end()) entry->second.permissions.add_attribute_report(permissions);
 }
 
-void NodeTable::report_acl(pid_t thread, KernelNodeId node, const InodePermissions& permissions) {
+void NodeTable::report_acl(KernelNodeId node, const InodePermissions& permissions) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
-  if (entry != nodes_.end()) entry->second.acl.add_report(thread, permissions);
+  if (entry != nodes_.end()) entry->second.permissions.add_acl_report(permissions);
 }
 
-std::vector<InodePermissions> NodeTable::list_checked_permissions(
-    pid_t thread, std::span<const KernelNodeId> nodes) const {
+ReportedPermissions NodeTable::get_reported_permissions(KernelNodeId node) const {
   const std::lock_guard lock(mutex_);
-  std::vector<InodePermissions> result;
-  for (const KernelNodeId node : nodes) {
-    const auto entry = nodes_.find(node);
-    if (entry == nodes_.end()) continue;
-    auto checked = entry->second.permissions.find_checked_permissions(thread);
-    if (!checked) continue;
-    checked->acl_digest = entry->second.acl.find_checked_acl_digest(thread, checked->mode);
-    result.push_back(*checked);
-  }
-  return result;
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? ReportedPermissions{} : entry->second.permissions;
 }
 
 Status NodeTable::add_open(KernelNodeId node) {

@@ -14,12 +14,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <sys/types.h>
 
 #include <array>
 #include <atomic>
 #include <functional>
 #include <mutex>
-#include <span>
 
 #include "base/result.h"
 #include "fuse/reported_permissions.h"
@@ -95,12 +95,10 @@ class NodeTable {
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
 
-  // See ReportedPermissions. All ignore nodes without references. report_acl precedes a reply with
-  // an access ACL, and takes empty `permissions` for the absence of one.
-  void report_permissions(pid_t thread, KernelNodeId node, const InodePermissions& permissions);
-  void report_acl(pid_t thread, KernelNodeId node, const InodePermissions& permissions);
-  std::vector<InodePermissions> list_checked_permissions(pid_t thread,
-                                                         std::span<const KernelNodeId> nodes) const;
+  // See ReportedPermissions. A node without references has no reports.
+  void report_permissions(KernelNodeId node, const InodePermissions& permissions);
+  void report_acl(KernelNodeId node, const InodePermissions& permissions);
+  ReportedPermissions get_reported_permissions(KernelNodeId node) const;
 
   // All opens of a regular file share one page cache. So this fails with ESTALE if the file is open
   // through another node; the kernel then repeats its lookup, which yields that node.
@@ -118,7 +116,6 @@ class NodeTable {
     KernelNodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
-    ReportedPermissions acl;  // The kernel caches it separately.
   };
 
   struct InodeNodes {

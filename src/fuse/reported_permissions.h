@@ -1,10 +1,10 @@
-// Tracks the mode and the owner against which the kernel checks the permissions of one node.
+// Tracks the mode, owner and access ACL against which the kernel checks permissions on one node.
+//
+// The kernel discards the attributes of a reply if a write, a notification or another reply has
+// completed since the request. So it may have any value that was ever reported.
 #pragma once
 
-#include <sys/types.h>
-
 #include <optional>
-#include <vector>
 
 #include "canopy/types.h"
 
@@ -12,19 +12,19 @@ namespace canopy::fuse {
 
 class ReportedPermissions {
  public:
-  // Call before a reply to `thread` that has `permissions`.
-  void add_report(pid_t thread, const InodePermissions& permissions);
-  // What the kernel has checked for the current request of `thread`. Returns std::nullopt if that
-  // may be an earlier report, because the latest one was a reply to another thread.
-  std::optional<InodePermissions> find_checked_permissions(pid_t thread) const;
-  // For reports of ACLs: the digest of the one that the kernel has checked together with `mode`.
-  // Returns 0 for none, and a value that matches no inode if it may be an earlier one.
-  uint64_t find_checked_acl_digest(pid_t thread, uint32_t mode) const;
+  // Call before a reply with the mode and owner of `permissions`. Ignores their `acl_digest`.
+  void add_attribute_report(InodePermissions permissions);
+  // Call before a reply with the access ACL of an inode that has `permissions`, or its absence.
+  void add_acl_report(const InodePermissions& permissions);
+  // Returns std::nullopt unless all reports agree. `acl_digest` is 0 if no ACL was reported.
+  std::optional<InodePermissions> find_checked_permissions() const;
+  // Of the last add_attribute_report.
+  uint32_t get_latest_mode() const { return latest_ ? latest_->mode : 0; }
 
  private:
   std::optional<InodePermissions> latest_;
-  // The recent recipients of `latest_`. Empty if no other value was ever reported.
-  std::vector<pid_t> recipients_;
+  std::optional<uint64_t> acl_digest_;
+  bool has_changed_ = false;
 };
 
 }  // namespace canopy::fuse

@@ -38,8 +38,7 @@ Status check_acl(const Credentials& user, const Inode& inode, uint32_t access) {
                              compute_named_permissions(inode);
     return {(access & ~allowed) == 0 ? 0 : EACCES};
   }
-  const std::string_view acl = find_stored_acl(inode, kAccessAclXattr);
-  return {is_granted_by_acl(acl, attributes, user, access) ? 0 : EACCES};
+  return {is_granted_to_ids(user, inode, access) ? 0 : EACCES};
 }
 
 }  // namespace
@@ -111,16 +110,22 @@ Status check_access(const Credentials& user, const Inode& inode, uint32_t access
     const bool is_executable =
         inode.is_directory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     allowed = R_OK | W_OK | (is_executable ? X_OK : 0);
-  } else if (user.uid == attributes.uid) {
-    allowed >>= 6;
   } else if (uses_acl && get_acl_digest(attributes) != 0) {
     return check_acl(user, inode, access);
-  } else if (attributes.gid != 0 && has_approval) {
+  } else if (user.uid != attributes.uid && attributes.gid != 0 && has_approval) {
     allowed |= allowed >> 3;  // Only the kernel is certain of the caller's groups.
-  } else if (is_in_group(user, attributes.gid)) {
-    allowed >>= 3;
+  } else {
+    return {is_granted_to_ids(user, inode, access) ? 0 : EACCES};
   }
   return {(access & ~allowed) == 0 ? 0 : EACCES};
+}
+
+bool is_granted_to_ids(const Credentials& user, const Inode& inode, uint32_t access) {
+  const Attributes& attributes = inode.attributes;
+  if (is_subject_to_acl(user.uid, attributes) && get_acl_digest(attributes) != 0)
+    return is_granted_by_acl(find_stored_acl(inode, kAccessAclXattr), attributes, user, access);
+  const int shift = user.uid == attributes.uid ? 6 : is_in_group(user, attributes.gid) ? 3 : 0;
+  return (access & ~(attributes.mode >> shift)) == 0;
 }
 
 Status check_may_delete(const Credentials& user, const Inode& directory, const Inode& victim,

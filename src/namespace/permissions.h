@@ -24,6 +24,10 @@ Credentials intersect_groups(const Credentials& left, const Credentials& right);
 inline bool is_executable_setgid(uint32_t mode) {
   return (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
 }
+// Whether fs.protected_hardlinks lets a user who may read and write an inode with `mode` link it.
+inline bool is_safe_link_source(uint32_t mode) {
+  return S_ISREG(mode) && (mode & S_ISUID) == 0 && !is_executable_setgid(mode);
+}
 bool may_keep_setgid(const Credentials& user, const Attributes& attributes);
 // Each removes the set-ID bits and the xattr security.capability as Linux does, and returns whether
 // `inode` changed. The first is for a write, truncate or fallocate of a regular file, also one that
@@ -37,6 +41,8 @@ uint32_t compute_unprivileged_mode(const Credentials& user, const Attributes& at
 inline Status check_unsealed(const Inode& inode) { return {inode.is_sealed() ? EROFS : 0}; }
 // `access` is a set of R_OK, W_OK and X_OK. Fails with EROFS or EACCES.
 Status check_access(const Credentials& user, const Inode& inode, uint32_t access);
+// Whether the mode or the ACL of `inode` grants `access` to `user`, without any privilege.
+bool is_granted_to_ids(const Credentials& user, const Inode& inode, uint32_t access);
 // Whether `user` may add an entry to `directory`. Fails with EROFS or EACCES.
 inline Status check_may_create(const Credentials& user, const Inode& directory) {
   return check_access(user, directory, W_OK | X_OK);

@@ -2,16 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "namespace/permissions.h"
-
 namespace canopy::fuse {
 namespace {
-
-// An access ACL, which may be empty, and the attributes of the same version of its inode.
-struct AccessAcl {
-  Attributes attributes;
-  std::string value;
-};
 
 void warn_of_unchecked_acl(const KernelRequest& request) {
   if (does_kernel_check_acls(request) ||
@@ -22,8 +14,19 @@ void warn_of_unchecked_acl(const KernelRequest& request) {
       "mode does; mount with --acl full");
 }
 
-// The ACL that belongs to `attributes`, or to a later version of the inode.
-Result<AccessAcl> fetch_access_acl(KernelRequest& request, Attributes attributes) {
+std::string make_minimal_acl(uint32_t mode) {
+  const auto make_entry = [](AclTag tag, uint32_t bits) {
+    return AclEntry{tag, static_cast<uint16_t>(bits & S_IRWXO)};
+  };
+  return encode_acl({make_entry(AclTag::kOwner, mode >> 6),
+                     make_entry(AclTag::kOwningGroup, mode >> 3),
+                     make_entry(AclTag::kOther, mode)});
+}
+
+}  // namespace
+
+Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,
+                                   Attributes attributes) {
   AclCache& cache = get_connection(request.native).acls;
   while (const uint64_t digest = get_acl_digest(attributes)) {
     if (const std::optional<std::string> cached = cache.find_acl(digest)) {
@@ -31,7 +34,7 @@ Result<AccessAcl> fetch_access_acl(KernelRequest& request, Attributes attributes
       return AccessAcl{attributes, std::move(value)};
     }
     warn_of_unchecked_acl(request);
-    const uint64_t inode_number = request.nodes.get_inode_number(request.node);
+    const uint64_t inode_number = request.nodes.get_inode_number(node);
     Result<Response> result = request.execute_at(
         inode_number, {.operation = Operation::kGetXattr, .name = std::string(kAccessAclXattr)});
     if (result.get_status().error != ENODATA) {
@@ -47,21 +50,6 @@ Result<AccessAcl> fetch_access_acl(KernelRequest& request, Attributes attributes
   return AccessAcl{attributes};
 }
 
-std::string make_minimal_acl(uint32_t mode) {
-  const auto make_entry = [](AclTag tag, uint32_t bits) {
-    return AclEntry{tag, static_cast<uint16_t>(bits & S_IRWXO)};
-  };
-  return encode_acl({make_entry(AclTag::kOwner, mode >> 6),
-                     make_entry(AclTag::kOwningGroup, mode >> 3),
-                     make_entry(AclTag::kOther, mode)});
-}
-
-std::vector<InodePermissions> list_checked_permissions(const KernelRequest& request) {
-  return request.nodes.list_checked_permissions(request.get_thread(), {&request.node, 1});
-}
-
-}  // namespace
-
 Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number,
                                    std::string_view name) {
   // A permission check follows a getattr, and a getxattr(2) of a path follows a lookup.
@@ -74,21 +62,19 @@ Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number
                                                                  .name = std::string(name)}));
     return std::move(response.value);
   }
-  ASSIGN_OR_RETURN(acl, fetch_access_acl(request, attributes));
+  ASSIGN_OR_RETURN(acl, fetch_access_acl(request, request.node, attributes));
   if (!does_kernel_check_acls(request)) {
     if (acl.value.empty()) return Status{ENODATA};
     return std::move(acl.value);
   }
-  request.nodes.report_acl(
-      request.get_thread(), request.node,
-      acl.value.empty() ? InodePermissions{} : get_inode_permissions(acl.attributes));
+  request.nodes.report_acl(request.node, get_inode_permissions(acl.attributes));
   if (!acl.value.empty()) return std::move(acl.value);
   // The kernel would fall back on an earlier mode, whose group bits may be the mask of a removed
   // ACL.
-  const std::vector<InodePermissions> checked = list_checked_permissions(request);
-  if (!checked.empty() && (checked.front().mode & ~acl.attributes.mode & ACCESSPERMS) != 0) {
+  const uint32_t reported_mode =
+      request.nodes.get_reported_permissions(request.node).get_latest_mode();
+  if ((reported_mode & ~acl.attributes.mode & ACCESSPERMS) != 0)
     return make_minimal_acl(acl.attributes.mode);
-  }
   return Status{ENODATA};
 }
 
@@ -108,20 +94,6 @@ Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request c
   }
   if (change.value.size() > make_minimal_acl(0).size()) warn_of_unchecked_acl(request);
   return request.refresh_inode(inode_number, std::move(change)).get_status();
-}
-
-Status check_acl_access(KernelRequest& request, const Attributes& attributes, uint32_t access) {
-  if (get_acl_digest(attributes) == 0 || request.is_from_mount_process()) return {};
-  Credentials user = request.make_approved_user();
-  if (user.approval) user.approval->inodes = list_checked_permissions(request);
-  // Without the ACL, this succeeds for root, for the owner and for what the kernel has checked.
-  if (check_access(user, Inode{attributes}, access).is_ok()) return {};
-  user.groups = request.get_user().groups;
-  ASSIGN_OR_RETURN(acl, fetch_access_acl(request, attributes));
-  return check_access(user,
-                      {.attributes = acl.attributes,
-                       .xattrs = {{std::string(kAccessAclXattr), std::move(acl.value)}}},
-                      access);
 }
 
 Request apply_umask(const KernelRequest& request, Request creation) {

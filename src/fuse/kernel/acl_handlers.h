@@ -9,18 +9,24 @@
 
 namespace canopy::fuse {
 
+// An access ACL, which may be empty, and the attributes of the same version of its inode.
+struct AccessAcl {
+  Attributes attributes;
+  std::string value;
+};
+
 inline bool does_kernel_check_acls(const KernelRequest& request) {
   return (get_connection(request.native).features & kPosixAcl) != 0;
 }
 
+// The ACL of `node` that belongs to `attributes`, or to a later version of its inode.
+Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,
+                                   Attributes attributes);
 // The value of the ACL xattr `name`, for a getxattr(2) or for the kernel's permission check.
 Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number,
                                    std::string_view name);
 // Executes `change`, a kSetXattr or kRemoveXattr of an ACL.
 Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request change);
-// Checks `access` to the request's node, which has `attributes`, against its access ACL, unless the
-// kernel has done so. Fails with EACCES.
-Status check_acl_access(KernelRequest& request, const Attributes& attributes, uint32_t access);
 // Applies the caller's umask to `creation`, so that the parent's default ACL can override it.
 Request apply_umask(const KernelRequest& request, Request creation);
 

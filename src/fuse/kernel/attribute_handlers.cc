@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/kernel/acl_handlers.h"
+#include "fuse/kernel/authorization.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/sealed_replies.h"
 
@@ -40,6 +41,11 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
   if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
   ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
                                                : report_description_size(request, info));
+  if (info == nullptr) {
+    RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
+      return prefetch.check_predicted_access(request, attributes);
+    }));
+  }
   return request.send_attributes(convert_attributes(attributes));
 }
 
@@ -126,7 +132,7 @@ Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char
   if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
   if (std::string_view(name).starts_with("user.")) {
     RETURN_IF_ERROR(
-        check_acl_access(request, request.file_system.inodes.find_attributes(inode_number), R_OK));
+        check_node_access(request, request.file_system.inodes.find_attributes(inode_number), R_OK));
   }
   ASSIGN_OR_RETURN(response, request.execute_at(inode_number,
                                                 {.operation = Operation::kGetXattr, .name = name}));

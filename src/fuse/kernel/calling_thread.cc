@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -138,7 +139,33 @@ std::optional<SystemCall> read_arguments(pid_t thread, FileDescriptor& file) {
   return call;
 }
 
+uint32_t convert_open_flags(uint64_t flags) {
+  if ((flags & O_PATH) != 0) return 0;
+  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) |
+         ((flags & O_ACCMODE) != O_RDONLY ? W_OK : 0);
+}
+
 }  // namespace
+
+uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
+  switch (call.number) {
+    case SYS_faccessat:
+    case SYS_faccessat2:
+      return call.arguments[2] & S_IRWXO;
+    case SYS_chdir:
+      return X_OK;
+    case SYS_openat:
+      return S_ISFIFO(mode) ? convert_open_flags(call.arguments[2]) : 0;
+#ifdef SYS_open
+    case SYS_access:
+      return call.arguments[1] & S_IRWXO;
+    case SYS_open:
+      return S_ISFIFO(mode) ? convert_open_flags(call.arguments[1]) : 0;
+#endif
+    default:
+      return 0;
+  }
+}
 
 bool has_termination_signal(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));

@@ -40,6 +40,10 @@ struct SystemCall {
 // `proc_file` stays open between the calls for one thread; it is closed at first.
 std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file);
 
+// The R_OK, W_OK and X_OK bits that `call` needs for an inode with `mode` at the end of its path.
+// Returns 0 if another request follows the kernel's check, as for the open of a regular file.
+uint32_t get_target_access(const SystemCall& call, uint32_t mode);
+
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "fuse/kernel/acl_handlers.h"
+#include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "namespace/permissions.h"
 
@@ -92,15 +92,30 @@ Status KernelRequest::check_caller() const {
 
 bool KernelRequest::is_from_mount_process() const { return tgkill(getpid(), get_thread(), 0) == 0; }
 
-const Credentials& KernelRequest::get_user() {
-  if (user_) return *user_;
-  Credentials& user = user_.emplace();
-  user.uid = fuse_req_ctx(native)->uid;
-  user.gid = fuse_req_ctx(native)->gid;
+Result<const ThreadCredentials*> KernelRequest::read_credentials() {
+  if (!credentials_) {
+    ASSIGN_OR_RETURN(credentials, read_thread_credentials(get_thread(), fuse_req_ctx(native)->uid));
+    credentials_ = std::move(credentials);
+  }
+  return &*credentials_;
+}
+
+Result<std::vector<uint32_t>> KernelRequest::read_groups() {
+  Credentials user{.uid = fuse_req_ctx(native)->uid};
+  if (is_root(user) && file_system.squashes_root) return user.groups;
+  ASSIGN_OR_RETURN(credentials, read_credentials());
+  user.groups = credentials->groups;
+  if (file_system.squashes_root) squash_root(user);
+  return std::move(user.groups);
+}
+
+Credentials KernelRequest::get_user() {
+  Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
   if (!is_root(user)) {
-    std::array<gid_t, kMaxGroupCount> groups;
-    const int count = fuse_req_getgroups(native, groups.size(), groups.data());
-    user.groups.assign(groups.begin(), groups.begin() + std::clamp<int>(count, 0, groups.size()));
+    if (Result<std::vector<uint32_t>> groups = read_groups(); groups.get_status().is_ok()) {
+      const uint32_t gid = file_system.inodes.find_attributes(nodes.get_inode_number(node)).gid;
+      user.groups = limit_groups(std::move(groups.get_value()), {gid});
+    }
   }
   if (file_system.squashes_root) squash_root(user);
   return user;
@@ -117,20 +132,15 @@ Credentials KernelRequest::make_approved_user() const {
 
 Status KernelRequest::check_access(const Attributes& attributes, uint32_t access) {
   RETURN_IF_ERROR(check_caller());
-  if ((access & W_OK) != 0 && attributes.sealed_tree != 0) return {EROFS};
-  if (get_acl_digest(attributes) != 0) return check_acl_access(*this, attributes, access);
-  if (!file_system.squashes_root) return {};
-  return canopy::check_access(make_approved_user(), Inode{attributes}, access);
+  return check_node_access(*this, attributes, access);
 }
 
 Status KernelRequest::add_credentials(Request& request) {
   const bool is_fstat = request.operation == Operation::kStat && request.location.path.empty();
   if (!is_fstat) RETURN_IF_ERROR(check_caller());
-  Credentials& user = request.credentials = make_approved_user();
-  if (is_mutation(request.operation) && user.approval) {
-    user.groups = get_user().groups;
-    user.approval->inodes = nodes.list_checked_permissions(get_thread(), checked_nodes_);
-  }
+  ASSIGN_OR_RETURN(user, is_mutation(request.operation) ? authorize_change(*this, request)
+                                                        : make_approved_user());
+  request.credentials = std::move(user);
   return {};
 }
 
@@ -199,7 +209,7 @@ Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
 }
 
 Status KernelRequest::send_attributes(const struct stat& attributes, double timeout_s) const {
-  nodes.report_permissions(get_thread(), node, get_permissions(attributes));
+  nodes.report_permissions(node, get_permissions(attributes));
   return send_reply(*this, fuse_reply_attr, &attributes, timeout_s);
 }
 
@@ -221,7 +231,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   }
   const LookupContext context{get_thread(), found.node_version, found.is_retriable};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
-  nodes.report_permissions(get_thread(), added, get_permissions(attributes.get_value()));
+  nodes.report_permissions(added, get_permissions(attributes.get_value()));
   return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
 }
 

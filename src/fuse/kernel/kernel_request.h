@@ -9,6 +9,7 @@
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/kernel/path_prefetch.h"
+#include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
 #include "io/system_clock.h"
 
@@ -49,20 +50,21 @@ class KernelRequest : public Caller, public PageCache {
   Status check_caller() const;
   // Whether the caller is a thread of this mount, as in update_parent_dentries.
   bool is_from_mount_process() const;
-  // The caller's ids. The groups come from /proc and may be incomplete.
-  const Credentials& get_user();
+  // Reads /proc at most once per request. Fails as read_thread_credentials does.
+  Result<const ThreadCredentials*> read_credentials();
+  // All supplementary groups of the caller, after root squash. Fails in the same way.
+  Result<std::vector<uint32_t>> read_groups();
+  // The caller as the user of a write. Not for permission checks: the groups may be incomplete,
+  // which can only make the write remove a set-group-ID bit.
+  Credentials get_user();
   // Without groups, and with an approval of every inode unless the caller is squashed.
   Credentials make_approved_user() const;
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }
-  // Checks what the kernel does not: seals, root squash and ACLs that it has not seen. `access` is
-  // a set of R_OK, W_OK and X_OK. Fails with EROFS or EACCES.
+  // check_caller and check_node_access.
   Status check_access(const Attributes& attributes, uint32_t access);
-  // Declares that the kernel has checked this request against the mode of `checked`, as it has
-  // against that of `node`.
-  void add_checked_node(KernelNodeId checked) { checked_nodes_.push_back(checked); }
 
-  // The servers do not repeat the kernel's permission checks, unless `request` is a change and a
-  // mode or an owner differs from what the kernel has checked.
+  // A change gets its credentials from authorize_change. For any other request the servers check
+  // only root squash, so check_node_access must precede it.
   Result<Response> execute_as_caller(Request request);
   // The same, with the handle of `inode_number` as the base of the request's location.
   Result<Response> execute_at(uint64_t inode_number, Request request);
@@ -92,7 +94,8 @@ class KernelRequest : public Caller, public PageCache {
   }
 
   fuse_req_t native;
-  KernelNodeId node;  // The one that the request is addressed to.
+  KernelNodeId node;                    // The one that the request is addressed to.
+  KernelNodeId destination_parent = 0;  // Of a link or a rename.
   FileSystem& file_system;
   NodeTable& nodes;
 
@@ -100,9 +103,8 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  absl::InlinedVector<KernelNodeId, 4> checked_nodes_{node};
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
-  std::optional<Credentials> user_;
+  std::optional<ThreadCredentials> credentials_;
 };
 
 struct stat convert_attributes(const Attributes& attributes);

@@ -22,8 +22,6 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
   request.nodes.begin_lookup(request.get_thread(), entry_name);
-  RETURN_IF_ERROR(
-      check_acl_access(request, request.file_system.inodes.find_attributes(directory), X_OK));
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
   if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
@@ -83,7 +81,7 @@ Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId no
 Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId parent_node,
                    const char* name) {
   ASSIGN_OR_RETURN(parent, find_node_inode(request, parent_node));
-  request.add_checked_node(parent_node);
+  request.destination_parent = parent_node;
   const Status status =
       add_entry(request, inode_number, {parent_node, name},
                 {.operation = Operation::kLink, .destination = {parent.handle, name}});
@@ -96,7 +94,6 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
   const KernelNodeId node = request.nodes.find_named_node({request.node, name});
-  request.add_checked_node(node);
   RETURN_IF_ERROR(request.execute_at(directory, {kOperation, {{}, name}}).get_status());
   // The kernel marks the node as dead, but the directory may return from the trash.
   if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
@@ -107,9 +104,7 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
                      KernelNodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
   ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
-  request.add_checked_node(new_parent_node);
-  request.add_checked_node(request.nodes.find_named_node({request.node, name}));
-  request.add_checked_node(request.nodes.find_named_node({new_parent_node, new_name}));
+  request.destination_parent = new_parent_node;
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;

@@ -3,7 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
-#include "fuse/kernel/kernel_request.h"
+#include "fuse/kernel/authorization.h"
 #include "model/client_messages.h"
 
 namespace canopy::fuse {
@@ -85,6 +85,8 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (is_entry && (pending_paths_.empty() || pending_paths_.front().directory != inode_number))
     pending_paths_.assign(paths.begin(), paths.end());
   const bool is_new_call = !is_same_call && !paths.empty() && !paths_.empty();
+  starts_pending_path_ =
+      !pending_paths_.empty() && pending_paths_.front().directory == inode_number;
   checked_directory_ = inode_number;
   call_ = std::move(call);
   paths_ = std::move(paths);
@@ -112,6 +114,21 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
                             : std::optional(skipped->result.get_value().inode.attributes);
 }
 
+Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attributes& attributes) {
+  if (paths_.empty()) return {};
+  const bool is_directory = S_ISDIR(attributes.mode);
+  const auto is_in_directory = [&](const Lookup& lookup) {
+    return lookup.directory == attributes.inode_number;
+  };
+  if (is_directory && (starts_pending_path_ || std::ranges::any_of(lookups_, is_in_directory))) {
+    RETURN_IF_ERROR(check_node_access(request, attributes, X_OK));
+    for (Lookup& lookup : lookups_) lookup.is_search_checked |= is_in_directory(lookup);
+  }
+  const uint32_t access = get_target_access(*call_, attributes.mode);
+  if (access == 0 || (is_directory && target_ != attributes.inode_number)) return {};
+  return check_node_access(request, attributes, access);
+}
+
 bool PathPrefetch::has_current_attributes(const KernelRequest& request, uint64_t inode_number) {
   return !paths_.empty() && !paths_.front().path.empty() && attributes_.contains(inode_number) &&
          call_ == read_system_call(request.get_thread(), proc_file_);
@@ -131,6 +148,8 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
     *this = {};
   }
   auto lookup = std::ranges::find_if(lookups_, is_requested);
+  if (lookup == lookups_.end() || !lookup->is_search_checked)
+    RETURN_IF_ERROR(check_node_access(request, directory.attributes, X_OK));
   if (lookup == lookups_.end()) {
     // After a wrong prediction, neither shows which getattr is the last.
     if (may_return_times()) lookups_.clear();

@@ -55,10 +55,16 @@ class PathPrefetch {
                                                     const KnownInode& inode);
   // Whether the getattr of a directory may be the one whose times the system call returns.
   bool may_return_times() const { return !call_ || call_->is_stat; }
+  // Precedes the reply to a getattr with `attributes`, which the kernel may discard. Checks the
+  // access that the system call is known to need, with the errors of check_node_access.
+  Status check_predicted_access(KernelRequest& request, const Attributes& attributes);
 
   // Whether the caller's current system call has stored the inode's attributes in the InodeTable.
   bool has_current_attributes(const KernelRequest& request, uint64_t inode_number);
 
+  // Checks the search permission unless check_predicted_access has done so. That is preferable:
+  // after a refused lookup, some kernels invalidate the dentry for all users, and detach mounts
+  // below it.
   Result<LookupResult> lookup_name(KernelRequest& request, const KnownInode& directory,
                                    const std::string& name);
   // Records attributes that were fetched during the current request.
@@ -69,6 +75,7 @@ class PathPrefetch {
     uint64_t directory = 0;
     std::string name;
     Result<LookupResult> result;
+    bool is_search_checked = false;
   };
 
   // Appends the lookups of `names` to `lookups_`, up to the first that fails. Returns the last.
@@ -84,7 +91,8 @@ class PathPrefetch {
   bool needs_times(const KernelRequest& request, uint64_t directory) const;
 
   FileDescriptor proc_file_;
-  uint64_t checked_directory_ = 0;  // Of the last getattr, until the next lookup.
+  uint64_t checked_directory_ = 0;    // Of the last getattr, until the next lookup.
+  bool starts_pending_path_ = false;  // Whether the inode of the last getattr did.
   std::optional<SystemCall> call_;
   std::vector<InnerPath> paths_;  // Of `call_`. The first starts at the entry.
   uint64_t node_version_ = 0;     // NodeTable::get_version() during the last getattr.

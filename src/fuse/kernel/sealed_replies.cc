@@ -1,6 +1,7 @@
 #include "fuse/kernel/sealed_replies.h"
 
 #include "fuse/kernel/acl_handlers.h"
+#include "fuse/kernel/authorization.h"
 #include "fuse/kernel/rename_ancestry.h"
 
 namespace canopy::fuse {
@@ -84,6 +85,8 @@ std::optional<Status> try_sealed_lookup(KernelRequest& request, uint64_t directo
                                     request.make_approved_user());
   if (!hit || (hit->inode && has_dentry_elsewhere(request, name, hit->inode->attributes)))
     return std::nullopt;
+  RETURN_IF_ERROR(
+      check_node_access(request, request.file_system.inodes.find_attributes(directory), X_OK));
   return send_entry(request, name, *hit, node_version);
 }
 

@@ -8,15 +8,13 @@ namespace {
 
 // fs.protected_hardlinks=1.
 bool may_link(const Credentials& user, const Inode& inode) {
-  const uint32_t mode = inode.attributes.mode;
   // A kernel's approval must cover the ACL.
   if (get_acl_digest(inode.attributes) != 0 && user.uid != inode.attributes.uid &&
       !check_access(user, inode, R_OK | W_OK).is_ok()) {
     return false;
   }
-  return has_owner_rights(user, inode) ||
-         (S_ISREG(mode) && (mode & S_ISUID) == 0 && !is_executable_setgid(mode) &&
-          check_access(user, inode, R_OK | W_OK).is_ok());
+  return has_owner_rights(user, inode) || (is_safe_link_source(inode.attributes.mode) &&
+                                           check_access(user, inode, R_OK | W_OK).is_ok());
 }
 
 }  // namespace

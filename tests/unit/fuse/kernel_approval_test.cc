@@ -16,17 +16,17 @@ Credentials make_user(std::optional<std::vector<InodePermissions>> approved_inod
   return {.uid = 10, .gid = 10, .approval = KernelApproval{std::move(approved_inodes)}};
 }
 
-TEST(KernelApprovalTest, ChangedPermissionsCountOnlyForThreadsThatHaveReceivedThem) {
+TEST(KernelApprovalTest, ChangedPermissionsNeverCountAsChecked) {
   const InodePermissions before{5, 0644, 10, 10};
   const InodePermissions after{5, 0644, 11, 10};
   ReportedPermissions reported;
-  reported.add_report(1, before);
-  EXPECT_EQ(reported.find_checked_permissions(2), before);
-  reported.add_report(2, after);
-  EXPECT_EQ(reported.find_checked_permissions(1), std::nullopt);
-  EXPECT_EQ(reported.find_checked_permissions(2), after);
-  reported.add_report(1, after);
-  EXPECT_EQ(reported.find_checked_permissions(1), after);
+  reported.add_attribute_report(before);
+  reported.add_attribute_report(before);
+  EXPECT_EQ(reported.find_checked_permissions(), before);
+  for (const InodePermissions& permissions : {after, after, before}) {
+    reported.add_attribute_report(permissions);
+    EXPECT_EQ(reported.find_checked_permissions(), std::nullopt);
+  }
 }
 
 TEST(KernelApprovalTest, DoesNotCoverAChangedModeOrAReplacedEntry) {
@@ -48,21 +48,25 @@ Inode make_inode_with_acl(uint32_t owner, AclEntry named_user) {
   return inode;
 }
 
-TEST(KernelApprovalTest, CoversOnlyTheAclThatTheThreadHasReceived) {
+TEST(KernelApprovalTest, CoversOnlyAnAclThatHasAlwaysBeenReported) {
   const Inode before = make_inode_with_acl(20, {AclTag::kNamedUser, 6, 10});
   const Inode after = make_inode_with_acl(20, {AclTag::kNamedUser, 0, 10});
   ReportedPermissions reported;
-  const auto check_write = [&](pid_t thread) {
-    InodePermissions checked = get_inode_permissions(after.attributes);
-    checked.acl_digest = reported.find_checked_acl_digest(thread, checked.mode);
+  const auto check_write = [&] {
+    const InodePermissions checked =
+        reported.find_checked_permissions().value_or(InodePermissions{});
     return check_access(make_user({{checked}}), after, W_OK).error;
   };
-  EXPECT_EQ(check_write(1), EACCES);
-  reported.add_report(1, get_inode_permissions(before.attributes));
-  EXPECT_EQ(check_write(1), EACCES);
-  reported.add_report(2, get_inode_permissions(after.attributes));
-  EXPECT_EQ(check_write(1), EACCES);
-  EXPECT_EQ(check_write(2), 0);  // The kernel has permitted it, so the caller has a capability.
+  reported.add_attribute_report(get_inode_permissions(after.attributes));
+  const ReportedPermissions without_acl = reported;
+  EXPECT_EQ(check_write(), EACCES);
+  reported.add_acl_report(get_inode_permissions(before.attributes));
+  EXPECT_EQ(check_write(), EACCES);
+  reported.add_acl_report(get_inode_permissions(after.attributes));
+  EXPECT_EQ(check_write(), EACCES);
+  reported = without_acl;
+  reported.add_acl_report(get_inode_permissions(after.attributes));
+  EXPECT_EQ(check_write(), 0);  // The kernel has permitted it, so the caller has a capability.
 }
 
 TEST(KernelApprovalTest, MaskAloneGivesAClientKeyNoAccessToAFileOfRoot) {

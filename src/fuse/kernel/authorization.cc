@@ -1,0 +1,235 @@
+#include "fuse/kernel/authorization.h"
+
+#include <linux/capability.h>
+
+#include "fuse/kernel/acl_handlers.h"
+#include "namespace/permissions.h"
+
+namespace canopy::fuse {
+namespace {
+
+// What Linux requires of a caller for one inode of a change.
+struct Requirement {
+  uint32_t access = 0;
+  std::optional<int> owner_capability;  // Unless the caller owns the inode.
+};
+
+struct CheckedNode {
+  KernelNodeId node = 0;
+  Attributes attributes;
+  Requirement requirement;
+  // A concurrent lookup can give the name of an entry to another node than the kernel has checked.
+  bool is_entry = false;
+};
+
+uint32_t get_caller_uid(const KernelRequest& request) { return fuse_req_ctx(request.native)->uid; }
+
+Attributes find_node_attributes(const KernelRequest& request, KernelNodeId node) {
+  return request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node));
+}
+
+// Whether the caller has `capability`, and it applies to an inode with `attributes`.
+Result<bool> has_capability(KernelRequest& request, int capability, const Attributes& attributes,
+                            bool needs_mapped_gid = true) {
+  if (request.file_system.squashes_root &&
+      (get_caller_uid(request) == 0 || attributes.uid == 0 || attributes.gid == 0)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(credentials, request.read_credentials());
+  if (!credentials->has_capability(capability)) return false;
+  if (credentials->is_overridden) return true;
+  ASSIGN_OR_RETURN(is_uid_mapped, is_id_mapped(request.get_thread(), "uid_map", attributes.uid));
+  if (!is_uid_mapped || !needs_mapped_gid) return is_uid_mapped;
+  return is_id_mapped(request.get_thread(), "gid_map", attributes.gid);
+}
+
+Result<bool> may_override_access(KernelRequest& request, const Attributes& attributes,
+                                 uint32_t access) {
+  if (!check_access(Credentials{}, Inode{attributes}, access).is_ok()) return false;
+  ASSIGN_OR_RETURN(may_override, has_capability(request, CAP_DAC_OVERRIDE, attributes));
+  const uint32_t read_access = S_ISDIR(attributes.mode) ? R_OK | X_OK : R_OK;
+  if (may_override || (access & ~read_access) != 0) return may_override;
+  return has_capability(request, CAP_DAC_READ_SEARCH, attributes);
+}
+
+bool is_granted_for_any_groups(Credentials user, const Attributes& attributes, uint32_t access) {
+  // An inode without the value of its ACL grants nothing to a user who is subject to it.
+  const Inode inode{attributes};
+  if (!is_granted_to_ids(user, inode, access)) return false;
+  user.gid = attributes.gid;
+  return is_granted_to_ids(user, inode, access);
+}
+
+bool is_checked_by_kernel(const KernelRequest& request, const Attributes& attributes) {
+  const std::optional<InodePermissions> checked =
+      request.nodes.get_reported_permissions(request.node).find_checked_permissions();
+  InodePermissions current = get_inode_permissions(attributes);
+  if (checked && !is_subject_to_acl(get_caller_uid(request), attributes))
+    current.acl_digest = checked->acl_digest;
+  return checked == current;
+}
+
+// For a change that either `access` or the rights of the owner permit.
+Result<Requirement> require_access_or_ownership(KernelRequest& request,
+                                                const Attributes& attributes, uint32_t access) {
+  if (get_caller_uid(request) == attributes.uid) return Requirement{};
+  ASSIGN_OR_RETURN(acts_as_owner,
+                   has_capability(request, CAP_FOWNER, attributes, /*needs_mapped_gid=*/false));
+  return acts_as_owner ? Requirement{.owner_capability = CAP_FOWNER} : Requirement{access};
+}
+
+// For the node of `request`, which has `attributes`.
+Result<Requirement> get_target_requirement(KernelRequest& request, const Request& change,
+                                           const Attributes& attributes) {
+  const Requirement ownership{.owner_capability = CAP_FOWNER};
+  switch (change.operation) {
+    case Operation::kSetattr:
+      if (((change.flags & kSetUid) != 0 && change.uid != kUnchangedId) ||
+          ((change.flags & kSetGid) != 0 && change.gid != kUnchangedId)) {
+        return Requirement{.owner_capability = CAP_CHOWN};
+      }
+      if ((change.flags & kSetAtimeNow) != 0 && (change.flags & kSetMtimeNow) != 0)
+        return require_access_or_ownership(request, attributes, W_OK);
+      return (change.flags & ~(kSetUid | kSetGid)) != 0 ? ownership : Requirement{};
+    case Operation::kSetXattr:
+    case Operation::kRemoveXattr:
+      if (is_acl_xattr(change.name)) return ownership;
+      if (!change.name.starts_with("user.")) return Requirement{};
+      if (S_ISDIR(attributes.mode) && (attributes.mode & S_ISVTX) != 0)
+        return Requirement{W_OK, CAP_FOWNER};
+      return Requirement{W_OK};
+    case Operation::kLink:
+      if (!is_safe_link_source(attributes.mode)) return ownership;
+      return require_access_or_ownership(request, attributes, R_OK | W_OK);
+    default:
+      return Requirement{W_OK | X_OK};
+  }
+}
+
+// For an entry that is removed from its directory. `changes_parent` is set if it enters another.
+CheckedNode describe_entry(const KernelRequest& request, const EntryName& name,
+                           bool changes_parent) {
+  const KernelNodeId node = request.nodes.find_named_node(name);
+  CheckedNode entry{node, find_node_attributes(request, node), {}, /*is_entry=*/true};
+  const Attributes parent = find_node_attributes(request, name.parent);
+  if ((parent.mode & S_ISVTX) != 0 && parent.uid != get_caller_uid(request))
+    entry.requirement.owner_capability = CAP_FOWNER;
+  if (changes_parent && S_ISDIR(entry.attributes.mode)) entry.requirement.access = W_OK;
+  return entry;
+}
+
+Result<std::vector<CheckedNode>> list_checked_nodes(KernelRequest& request, const Request& change) {
+  const Attributes attributes = find_node_attributes(request, request.node);
+  ASSIGN_OR_RETURN(requirement, get_target_requirement(request, change, attributes));
+  std::vector<CheckedNode> nodes{{request.node, attributes, requirement}};
+  const KernelNodeId new_parent = request.destination_parent;
+  if (new_parent != 0)
+    nodes.push_back({new_parent, find_node_attributes(request, new_parent), {W_OK | X_OK}});
+  const bool is_rename = change.operation == Operation::kRename;
+  const bool changes_parent = is_rename && new_parent != request.node;
+  if (is_rename || change.operation == Operation::kUnlink || change.operation == Operation::kRmdir)
+    nodes.push_back(describe_entry(request, {request.node, change.location.path}, changes_parent));
+  if (is_rename) {
+    nodes.push_back(describe_entry(request, {new_parent, change.destination.path},
+                                   changes_parent && (change.flags & kExchange) != 0));
+  }
+  std::erase_if(nodes, [](const CheckedNode& checked) { return checked.attributes.mode == 0; });
+  return nodes;
+}
+
+// Fails with EACCES or EPERM unless the caller meets the requirement of `checked`. Returns whether
+// that is sufficient: the owner may not make every chown, for example.
+Result<bool> check_requirement(KernelRequest& request, const CheckedNode& checked) {
+  const auto& [access, owner_capability] = checked.requirement;
+  if (access != 0)
+    RETURN_IF_ERROR(check_access_by_credentials(request, checked.node, checked.attributes, access));
+  if (!owner_capability) return access != 0;
+  ASSIGN_OR_RETURN(is_capable, has_capability(request, *owner_capability, checked.attributes,
+                                              checked.is_entry || owner_capability == CAP_CHOWN));
+  if (!is_capable && get_caller_uid(request) != checked.attributes.uid) return Status{EPERM};
+  return is_capable;
+}
+
+// The servers give uid 0 every capability, so only the mount can refuse root for lack of one.
+Status check_root_requirement(KernelRequest& request, CheckedNode checked) {
+  const std::optional<int> capability = checked.requirement.owner_capability;
+  if (checked.node == request.node && capability) {
+    ASSIGN_OR_RETURN(credentials, request.read_credentials());
+    // No getattr precedes an fchmod, fchown or futimens.
+    if (!credentials->has_capability(*capability)) {
+      ASSIGN_OR_RETURN(current,
+                       request.refresh_inode(request.nodes.get_inode_number(checked.node)));
+      checked.attributes = current;
+    }
+  }
+  if (checked.node == request.node && is_checked_by_kernel(request, checked.attributes)) return {};
+  return check_requirement(request, checked).get_status();
+}
+
+// Returns the permissions of `checked` for which the servers may skip their check, if any.
+Result<std::optional<InodePermissions>> approve_node(KernelRequest& request,
+                                                     const CheckedNode& checked) {
+  std::optional<InodePermissions> approved;
+  if (!checked.is_entry)
+    approved = request.nodes.get_reported_permissions(checked.node).find_checked_permissions();
+  ASSIGN_OR_RETURN(credentials, request.read_credentials());
+  const bool omits_groups = credentials->groups.size() > kMaxGroupCount;
+  const InodePermissions current = get_inode_permissions(checked.attributes);
+  if (!omits_groups && (credentials->capabilities == 0 || approved == current)) return approved;
+  Result<bool> is_sufficient = check_requirement(request, checked);
+  const int error = is_sufficient.get_status().error;
+  if (error == 0) return is_sufficient.get_value() ? current : approved;
+  // Unless they lack groups, the servers decide on a refusal, because they have the current inode.
+  if (omits_groups || (error != EACCES && error != EPERM)) return Status{error};
+  return approved;
+}
+
+}  // namespace
+
+Status check_node_access(KernelRequest& request, const Attributes& attributes, uint32_t access) {
+  // With an approval of every inode, this checks only seals and root squash.
+  const Status status = check_access(request.make_approved_user(), Inode{attributes}, access);
+  if (status.error == EROFS) return status;
+  if ((status.is_ok() && is_checked_by_kernel(request, attributes)) ||
+      request.is_from_mount_process()) {
+    return {};
+  }
+  return check_access_by_credentials(request, request.node, attributes, access);
+}
+
+Status check_access_by_credentials(KernelRequest& request, KernelNodeId node,
+                                   const Attributes& attributes, uint32_t access) {
+  Credentials user = request.make_approved_user();
+  if (is_granted_for_any_groups(user, attributes, access)) return {};
+  ASSIGN_OR_RETURN(may_override, may_override_access(request, attributes, access));
+  if (may_override) return {};
+  ASSIGN_OR_RETURN(groups, request.read_groups());
+  user.groups = std::move(groups);
+  ASSIGN_OR_RETURN(acl, fetch_access_acl(request, node, attributes));
+  const Inode inode{.attributes = acl.attributes,
+                    .xattrs = {{std::string(kAccessAclXattr), std::move(acl.value)}}};
+  return {is_granted_to_ids(user, inode, access) ? 0 : EACCES};
+}
+
+Result<Credentials> authorize_change(KernelRequest& request, const Request& change) {
+  Credentials user = request.make_approved_user();
+  if (!is_root(user) && !user.approval) return user;  // Squashed root.
+  ASSIGN_OR_RETURN(nodes, list_checked_nodes(request, change));
+  if (is_root(user)) {
+    for (const CheckedNode& checked : nodes)
+      RETURN_IF_ERROR(check_root_requirement(request, checked));
+    return user;
+  }
+  ASSIGN_OR_RETURN(groups, request.read_groups());
+  std::vector<uint32_t> relevant_gids{change.gid};
+  user.approval->inodes.emplace();
+  for (const CheckedNode& checked : nodes) {
+    ASSIGN_OR_RETURN(approved, approve_node(request, checked));
+    if (approved) user.approval->inodes->push_back(*approved);
+    relevant_gids.push_back(checked.attributes.gid);
+  }
+  user.groups = limit_groups(std::move(groups), relevant_gids);
+  return user;
+}
+
+}  // namespace canopy::fuse

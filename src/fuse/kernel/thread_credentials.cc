@@ -1,0 +1,81 @@
+#include "fuse/kernel/thread_credentials.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <iterator>
+#include <sstream>
+
+#include "io/files.h"
+#include "io/system_clock.h"
+#include "model/client_messages.h"
+
+namespace canopy::fuse {
+namespace {
+
+constexpr Nanoseconds kFailureLogIntervalNs = 60 * kSecond;
+
+Result<std::string> read_proc_file(pid_t thread, const char* name) {
+  try {
+    return read_small_file(fmt::format("/proc/{}/{}", thread, name));
+  } catch (const std::system_error& error) {
+    static std::atomic<Nanoseconds> next_log_ns = 0;
+    if (const Nanoseconds now_ns = read_system_clock(CLOCK_MONOTONIC); now_ns >= next_log_ns) {
+      next_log_ns = now_ns + kFailureLogIntervalNs;
+      spdlog::error("calls that need the credentials of thread {} fail: {}", thread, error.what());
+    }
+    const int code = error.code().value();
+    return Status{code == EMFILE || code == ENFILE ? ENFILE : EACCES};
+  }
+}
+
+// The rest of the line of `status` that starts with `name`. The kernel escapes a newline in the
+// name of a thread.
+Result<std::istringstream> find_status_field(const std::string& status, const std::string& name) {
+  const size_t line_index = status.find('\n' + name);
+  if (line_index == std::string::npos) return Status{EACCES};
+  const size_t value_index = line_index + 1 + name.size();
+  return std::istringstream(
+      status.substr(value_index, status.find('\n', value_index) - value_index));
+}
+
+}  // namespace
+
+Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid) {
+  ASSIGN_OR_RETURN(text, read_proc_file(thread, "status"));
+  ASSIGN_OR_RETURN(uids, find_status_field(text, "Uid:"));
+  ASSIGN_OR_RETURN(groups, find_status_field(text, "Groups:"));
+  ASSIGN_OR_RETURN(capabilities, find_status_field(text, "CapEff:"));
+  ThreadCredentials credentials;
+  credentials.groups.assign(std::istream_iterator<uint32_t>(groups), {});
+  if (!groups.eof() || !(capabilities >> std::hex >> credentials.capabilities))
+    return Status{EACCES};
+  // The file system uid is the last one.
+  credentials.is_overridden = !uids.str().ends_with(fmt::format("\t{}", uid));
+  if (credentials.is_overridden) credentials.capabilities = uid == 0 ? UINT64_MAX : 0;
+  return credentials;
+}
+
+Result<bool> is_id_mapped(pid_t thread, const char* map_name, uint32_t id) {
+  ASSIGN_OR_RETURN(text, read_proc_file(thread, map_name));
+  std::istringstream ranges(text);
+  for (uint64_t inner_id = 0, outer_id = 0, count = 0; ranges >> inner_id >> outer_id >> count;) {
+    if (outer_id <= id && id < outer_id + count) return true;
+  }
+  // For the namespace of this process, the outer ids are those of its parent.
+  ASSIGN_OR_RETURN(own_text, read_proc_file(getpid(), map_name));
+  return text == own_text;
+}
+
+std::vector<uint32_t> limit_groups(std::vector<uint32_t> groups,
+                                   const std::vector<uint32_t>& relevant_gids) {
+  if (groups.size() <= kMaxGroupCount) return groups;
+  std::partition(groups.begin(), groups.end(),
+                 [&](uint32_t gid) { return std::ranges::count(relevant_gids, gid) > 0; });
+  groups.resize(kMaxGroupCount);
+  return groups;
+}
+
+}  // namespace canopy::fuse

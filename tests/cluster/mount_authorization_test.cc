@@ -1,0 +1,212 @@
+// A mount refuses what the mode and the ACL forbid, whichever reply its kernel has applied, and
+// also if it cannot read the caller's credentials.
+#include <sys/fsuid.h>
+#include <sys/inotify.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <sys/xattr.h>
+
+#include <numeric>
+#include <thread>
+
+#include "cluster/mount_fixture.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uid_t kOwner = 4001;
+constexpr uid_t kOtherUser = 4002;
+constexpr gid_t kDeniedGroup = 9000;
+
+// Returns 0 or the errno of `call`. Changes the ids of this thread only.
+int call_as_user(uid_t uid, const std::function<int()>& call,
+                 const std::vector<gid_t>& groups = {}) {
+  check_system_call(syscall(SYS_setgroups, groups.size(), groups.data()), "setgroups");
+  setfsgid(uid);
+  setfsuid(uid);
+  const int error = get_errno(call());
+  setfsuid(0);
+  setfsgid(0);
+  return error;
+}
+
+int open_as_user(uid_t uid, const fs::path& path, int flags,
+                 const std::vector<gid_t>& groups = {}) {
+  return call_as_user(
+      uid, [&] { return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, 0666)).get(); },
+      groups);
+}
+
+int unlink_as_user(uid_t uid, const fs::path& path, const std::vector<gid_t>& groups = {}) {
+  return call_as_user(
+      uid, [&] { return unlink(path.c_str()); }, groups);
+}
+
+std::jthread start_loop(std::function<void()> step) {
+  return std::jthread([step = std::move(step)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) step();
+  });
+}
+
+// Each completed write makes the kernel discard the attributes of the replies that it overlaps.
+std::jthread start_writer(const FileDescriptor& file) {
+  write_text(file, "x");
+  return start_loop([&file] { EXPECT_EQ(pwrite(file.get(), "x", 1, 0), 1); });
+}
+
+// The parameter selects the options of the mount on `first`.
+class MountAuthorizationTest : public MountTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "only root can act as other users";
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
+    if (GetParam() == "Default") return;
+    remove_mount(first);
+    add_mount("first", get_options());
+  }
+
+  Arguments get_options() const {
+    if (GetParam() == "Proxied") return {"--passthrough", "off"};
+    if (GetParam() == "Restrict") return {"--acl", "restrict"};
+    if (GetParam() == "ClientKey")
+      return {"--config", get_cluster_directory() / "unprivileged-client.toml"};
+    return {};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Mount, MountAuthorizationTest,
+                         testing::Values("Default", "Proxied", "Restrict", "ClientKey"),
+                         [](const auto& instance) { return instance.param; });
+
+TEST_P(MountAuthorizationTest, RemoteChmodAppliesWhileTheFileIsWritten) {
+  run_script(second, "touch {0..9}; chown 4001:4001 *; chmod 666 *; setfattr -n user.name -v 1 *");
+  for (int index = 0; index < 10; ++index) {
+    const fs::path path = first / std::to_string(index);
+    const FileDescriptor file = open_file(path, O_WRONLY);
+    const std::jthread writer = start_writer(file);
+    ASSERT_EQ(chmod((second / path.filename()).c_str(), 0600), 0);
+    const char* name = path.c_str();
+    EXPECT_EQ(call_as_user(kOtherUser, [&] { return faccessat(AT_FDCWD, name, R_OK, AT_EACCESS); }),
+              EACCES);
+    EXPECT_EQ(call_as_user(kOtherUser, [&] { return getxattr(name, "user.name", nullptr, 0); }),
+              EACCES);
+    EXPECT_EQ(open_as_user(kOtherUser, path, O_RDWR), EACCES);
+    EXPECT_EQ(call_as_user(kOtherUser, [&] { return truncate(name, 0); }), EACCES);
+    EXPECT_EQ(open_as_user(kOwner, path, O_RDWR), 0);
+  }
+}
+
+TEST_P(MountAuthorizationTest, FormerOwnerCannotChangeAFileThatItWrites) {
+  run_script(second, "touch {0..9}; chown 4001:4001 *; chmod 666 *");
+  for (int index = 0; index < 10; ++index) {
+    const fs::path path = second / std::to_string(index);
+    const FileDescriptor file = open_file(first / path.filename(), O_WRONLY);
+    {
+      const std::jthread writer = start_writer(file);
+      ASSERT_EQ(chown(path.c_str(), kOtherUser, kOtherUser), 0);
+      struct stat attributes {};
+      ASSERT_EQ(call_as_user(kOwner, [&] { return fstat(file.get(), &attributes); }), 0);
+    }
+    const std::array<timespec, 2> times{};
+    EXPECT_EQ(call_as_user(kOwner, [&] { return fchmod(file.get(), 04777); }), EPERM);
+    EXPECT_EQ(call_as_user(kOwner, [&] { return fchown(file.get(), kOwner, kOwner); }), EPERM);
+    EXPECT_EQ(call_as_user(kOwner, [&] { return futimens(file.get(), times.data()); }), EPERM);
+    EXPECT_EQ(read_attributes(path).st_mode, S_IFREG | 0666);
+  }
+}
+
+TEST_P(MountAuthorizationTest, ConcurrentLookupDoesNotApproveAnotherVictimInStickyDirectory) {
+  run_script(second, "mkdir -m 1777 tmp");
+  const fs::path path = first / "tmp/lock";
+  const fs::path remote_path = second / "tmp/lock";
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.push_back(start_loop([&] { unlink_as_user(kOtherUser, path); }));
+    threads.push_back(start_loop([&] { open_as_user(kOtherUser, path, O_PATH); }));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+  do {
+    ASSERT_EQ(open_as_user(kOtherUser, remote_path, O_CREAT | O_EXCL), 0);
+    unlink_as_user(kOtherUser, remote_path);
+    ASSERT_EQ(open_as_user(kOwner, remote_path, O_CREAT | O_EXCL), 0);
+    ASSERT_EQ(unlink_as_user(kOtherUser, path), EPERM);
+    ASSERT_EQ(unlink_as_user(kOwner, remote_path), 0);
+  } while (std::chrono::steady_clock::now() < deadline);
+}
+
+TEST_P(MountAuthorizationTest, CapabilitiesApplyAfterPermissionsHaveChanged) {
+  const std::string script = R"(
+    run_with() {
+      setpriv --reuid 4001 --regid 4001 --clear-groups --inh-caps $1 --ambient-caps $1 sh -ec "$2" &&
+        echo "yes: $*" || echo "no: $*"
+    }
+    cd top
+    run_with +chown 'mkdir d d/inner tmp; touch d/file file tmp/file; chmod 1777 tmp;
+                     chmod 700 d d/inner file; chown 4002:4002 d/* d file tmp/file tmp'
+    for capability in -all +dac_read_search +fowner +dac_override +chown; do
+      for command in 'ls d/inner' 'cat file' 'echo >> file' 'chmod 600 file' 'touch -c file' \
+          'touch -cd @1 file' 'setfacl -m u:4003:r file; setfacl -b file' \
+          'setfattr -n user.name -v 1 file' \
+          'mv tmp/file tmp/new; mv tmp/new tmp/file' 'mv d/inner .; mv inner d' 'chown 4003 file'; do
+        run_with $capability "$command"
+      done
+    done)";
+  const fs::path local = get_scratch().get_path() / "local";
+  fs::create_directory(local);
+  for (const fs::path& root : {local, second}) run_script(root, "mkdir top; chown 4001:4001 top");
+  std::string expected = run_script(local, script);
+  // With --acl restrict, only the owner and root can set an ACL.
+  expected.replace(expected.find("yes: +fowner setfacl"), 3, "no");
+  EXPECT_EQ(run_script(first, script), expected);
+}
+
+TEST_P(MountAuthorizationTest, AclDeniesAGroupBeyondTheLimitOfARequest) {
+  run_script(second, R"(mkdir -m 777 denied granted; touch file denied/file; chmod 666 file
+    setfacl -m g:9000:- denied file; setfacl -m g:9001:- granted)");
+  std::vector<gid_t> groups(1100);
+  std::iota(groups.begin(), groups.end(), kDeniedGroup + 1 - groups.size());
+  EXPECT_EQ(open_as_user(kOwner, first / "file", O_RDONLY, groups), EACCES);
+  EXPECT_EQ(open_as_user(kOwner, first / "denied", O_RDONLY, groups), EACCES);
+  EXPECT_EQ(unlink_as_user(kOwner, first / "denied/file", groups), EACCES);
+  run_script(second, "setfacl -m g:9000:rx denied");
+  EXPECT_EQ(open_as_user(kOwner, first / "denied/new", O_CREAT, groups), EACCES);
+  EXPECT_EQ(open_as_user(kOwner, first / "granted/new", O_CREAT, groups), 0);
+}
+
+TEST_P(MountAuthorizationTest, AclDeniesAGroupAtTheDescriptorLimit) {
+  run_script(second, R"(mkdir -m 777 denied files; touch denied/file; setfacl -m g:9000:- denied
+    for index in {0..199}; do echo text > files/$index; done)");
+  const fs::path limited = add_mount("limited", get_options(), {"prlimit", "--nofile=200"});
+  ASSERT_EQ(open_as_user(kOwner, limited / "denied", O_RDONLY), 0);
+  std::vector<FileDescriptor> files;
+  for (char byte = 0; files.empty() || read(files.back().get(), &byte, 1) == 1;) {
+    const fs::path path = limited / "files" / std::to_string(files.size());
+    files.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+  ASSERT_LE(files.size(), 200);
+  const auto is_refusal = testing::AnyOf(EACCES, ENFILE);
+  EXPECT_THAT(open_as_user(kOwner, limited / "denied", O_RDONLY, {kDeniedGroup}), is_refusal);
+  EXPECT_THAT(unlink_as_user(kOwner, limited / "denied/file", {kDeniedGroup}), is_refusal);
+}
+
+class DefaultMountAuthorizationTest : public MountAuthorizationTest {};
+
+INSTANTIATE_TEST_SUITE_P(Mount, DefaultMountAuthorizationTest,
+                         testing::Values("Default", "Proxied"),
+                         [](const auto& instance) { return instance.param; });
+
+TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsFormerFile) {
+  write_text(second / "file", "");
+  EXPECT_EQ(run_script(get_scratch().get_path(), R"(exec 3< first/file; chown 4001 second/file
+    setpriv --bounding-set -all --inh-caps -all python3 -c 'import os; os.fchmod(3, 0o777)' || true
+    stat -c %a second/file)"),
+            "600\n");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "base/check.h"
 #include "controller/placement.h"
 #include "replication/membership.h"
 
@@ -21,6 +22,7 @@ std::vector<ServerId> filter_servers(std::vector<ServerId> servers, Predicate is
 
 template <typename CostFunction>
 ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
+  CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");
   return *absl::c_min_element(
       servers, [&](ServerId left, ServerId right) { return get_cost(left) < get_cost(right); });
 }
@@ -194,9 +196,11 @@ void ShardPlanner::add_shard() {
   count_replicas(entry);
 }
 
-// A lost or drained member, or else a substitute whose preferred member has returned.
+// A lost or drained member, or else a substitute whose preferred member has returned. A shard that
+// lacks members grows first, so that a leaving primary has a member to hand over to.
 std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& entry,
                                                             const ReplicaReport& primary) const {
+  if (entry.members.size() < kMaxMemberCount) return std::nullopt;
   std::vector<ServerId> replaceable = filter_servers(entry.members, [&](ServerId member) {
     return is_drained(member) ||
            (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
@@ -273,7 +277,9 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
                                contains_server(entry.preferred_members, *leaving);
   const bool is_joining_full =
       monitor_.is_up(joining) && !monitor_.has_capacity(joining, CapacityLevel::kShedding);
-  if (is_joining_down || is_leaving_back || is_joining_full || is_drained(joining)) {
+  const bool is_leaving_needed = leaving && entry.members.size() < kMaxMemberCount;
+  if (is_joining_down || is_leaving_back || is_leaving_needed || is_joining_full ||
+      is_drained(joining)) {
     entry.change.reset();
     return fmt::format("server {} no longer joins", joining);
   }

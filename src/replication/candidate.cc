@@ -14,8 +14,10 @@ Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry)
       started_ns_(context.process.detector_clock.read_ns()) {
   mark_trace_point("replication.begin_seal");
   const ReplicaStore& store = context_.store;
-  promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
-                                        store.get_log().get_last_position()};
+  if (contains_server(members_, context_.process.server)) {
+    promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
+                                          store.get_log().get_last_position()};
+  }
   send_seal_requests();
 }
 

@@ -27,8 +27,9 @@ constexpr int kUnpacedVersionCount = 3;
 constexpr size_t kPrimaryChangeCount = 32;
 
 // Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
-bool is_report_ahead(const ServerReport& report, const ClusterMap& map) {
+bool is_report_ahead(ServerId server, const ServerReport& report, const ClusterMap& map) {
   return report.map_version > map.version ||
+         (report.has_used_directory && server >= map.servers.size()) ||
          absl::c_any_of(report.replicas, [&](const ReplicaReport& replica) {
            return replica.shard >= map.shards.size() ||
                   std::max(replica.epoch, replica.last.epoch) > map.shards[replica.shard].epoch;
@@ -98,6 +99,7 @@ class Controller::Components {
     if (now_ns >= check_deadline_ns_) {
       check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
       monitor_.expire_reports();
+      monitor_.track_commit_records(map_);
       needs_plan_ = true;
     }
     if (is_request_pending_) return check_deadline_ns_;
@@ -197,6 +199,7 @@ class Controller::Components {
       if (!is_read) return request_retry();
       // The call may have arrived before the map that revokes its key and closed its connection.
       if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
+      if (!find_server_ahead()) monitor_.discard_superseded_reports(map_);
       try {
         Plan plan = plan_request(call.request);
         if (absl::c_binary_search(plan.map.revoked_key_ids, call.client.key_id) && is_rebuild) {
@@ -294,7 +297,7 @@ class Controller::Components {
 
   std::optional<ServerId> find_server_ahead() const {
     for (const auto& [server, report] : monitor_.get_reports()) {
-      if (is_report_ahead(report, map_)) return server;
+      if (is_report_ahead(server, report, map_)) return server;
     }
     return std::nullopt;
   }
@@ -451,7 +454,10 @@ class Controller::Components {
     monitor_.record_map(map_, next);
     if (previous_version == 0) {
       monitor_.forget_committed_positions();  // They may be those of a cluster that was erased.
-      commit_record_deadline_ns_ = clock_.get_monotonic_ns() + settings_.commit_record_interval_ns;
+      // The records of an existing cluster can have any age.
+      commit_record_deadline_ns_ =
+          clock_.get_monotonic_ns() +
+          (next.version > 1 ? settings_.report_timeout_ns : settings_.commit_record_interval_ns);
     }
     map_ = std::move(next);
     stored_ = current;

@@ -30,8 +30,8 @@ struct ControllerSettings {
   // The replicas of a server that has been down for this long are rebuilt on other servers.
   Nanoseconds replacement_delay_ns = 30 * kSecond;
   // Between records of the shards' committed positions, which reveal old disks. The first commit of
-  // each epoch is recorded at once.
-  Nanoseconds commit_record_interval_ns = 60 * kSecond;
+  // each epoch is recorded at once. A standby waits `report_timeout_ns` longer.
+  Nanoseconds commit_record_interval_ns = 55 * kSecond;
   Nanoseconds retry_interval_ns = 100 * kMillisecond;  // After an etcd error.
   // Allows failovers before the servers' `failure_timeout_ns`, and marks servers as slow.
   bool is_failover_adaptive = true;

@@ -94,12 +94,12 @@ bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_c
         committed.epoch > entry.epoch) {
       continue;
     }
-    const bool is_new_epoch = committed.epoch > entry.committed_epoch;
-    if (!is_new_epoch && !records_all_commits && entry.changed_version != plan.map.version)
-      continue;
+    const bool is_urgent =
+        committed.epoch > entry.committed_epoch || monitor.is_commit_record_overdue(shard);
+    if (!is_urgent && !records_all_commits && entry.changed_version != plan.map.version) continue;
     entry.committed_epoch = committed.epoch;
     entry.committed_index = committed.index;
-    plan.justifies_takeover |= is_new_epoch;
+    plan.justifies_takeover |= is_urgent;
     is_changed = true;
   }
   return is_changed;

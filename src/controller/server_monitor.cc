@@ -3,6 +3,16 @@
 #include "replication/membership.h"
 
 namespace canopy {
+namespace {
+
+// A report from before a registration can arrive after it, and after that of a successor. Only a
+// process that has seen the server's current entry is known to have outlived the one that it names.
+bool may_be_superseded(const ServerReport& report, const ServerEntry& holder) {
+  return report.incarnation != holder.incarnation &&
+         (report.is_registered || report.map_version < holder.changed_version);
+}
+
+}  // namespace
 
 ServerMonitor::ServerMonitor(const ControllerSettings& settings, const Clock& clock)
     : settings_(settings), detector_clock_(clock, get_check_interval_ns()) {}
@@ -72,8 +82,8 @@ void ServerMonitor::expire_reports() {
 
 void ServerMonitor::discard_superseded_reports(const ClusterMap& map) {
   std::erase_if(reports_, [&](const auto& report) {
-    return (report.second.is_registered && report.first < map.servers.size() &&
-            report.second.address != map.servers[report.first].address) ||
+    return (report.first < map.servers.size() &&
+            may_be_superseded(report.second, map.servers[report.first])) ||
            is_contested(report.first, report.second, map);
   });
 }
@@ -95,6 +105,27 @@ const ReplicaReport* ServerMonitor::find_replica(ServerId server, ShardId shard)
 LogPosition ServerMonitor::get_committed_position(ShardId shard) const {
   const auto position = committed_positions_.find(shard);
   return position == committed_positions_.end() ? LogPosition{} : position->second;
+}
+
+void ServerMonitor::track_commit_records(const ClusterMap& map) {
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardEntry& entry = map.shards[shard];
+    const OutdatedRecord current{{entry.committed_epoch, entry.committed_index}, checked_ns_};
+    if (get_committed_position(shard) <= current.position) {
+      outdated_records_.erase(shard);
+      continue;
+    }
+    OutdatedRecord& record = outdated_records_.try_emplace(shard, current).first->second;
+    if (record.position != current.position) record = current;
+  }
+}
+
+// The margin covers the check intervals of both controllers.
+bool ServerMonitor::is_commit_record_overdue(ShardId shard) const {
+  const auto record = outdated_records_.find(shard);
+  return record != outdated_records_.end() &&
+         checked_ns_ - record->second.since_ns >=
+             settings_.commit_record_interval_ns + settings_.report_timeout_ns;
 }
 
 Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {

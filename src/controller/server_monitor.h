@@ -39,9 +39,9 @@ class ServerMonitor {
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
   void expire_reports();
-  // Forgets each process whose id was taken over at another address. It has missed what its
-  // successor acknowledged, so it must never be registered again. Also forgets each new process
-  // that check_claim would not grant its id under `map`. No report is ahead of `map`.
+  // Forgets each process that another one may have replaced. It has missed what its successor
+  // acknowledged, so it must never be registered again. Also forgets each new process that
+  // check_claim would not grant its id under `map`. No report is ahead of `map`.
   void discard_superseded_reports(const ClusterMap& map);
 
   const std::map<ServerId, ServerReport>& get_reports() const { return reports_; }
@@ -63,8 +63,17 @@ class ServerMonitor {
   // The latest one that any primary has reported, even if it is down now.
   LogPosition get_committed_position(ShardId shard) const;
   void forget_committed_positions() { committed_positions_.clear(); }
+  // Call it after expire_reports.
+  void track_commit_records(const ClusterMap& map);
+  // Whether the active controller has failed to record a position of `shard` that this one knows.
+  bool is_commit_record_overdue(ShardId shard) const;
 
  private:
+  struct OutdatedRecord {
+    LogPosition position;      // In the map.
+    Nanoseconds since_ns = 0;  // A later one has been known since then.
+  };
+
   // Whether `report` is from a new process, while the one that `map` names may still be running.
   bool is_contested(ServerId server, const ServerReport& report, const ClusterMap& map) const;
   Nanoseconds get_silence_ns(ServerId server) const;
@@ -78,6 +87,7 @@ class ServerMonitor {
   std::map<ServerId, Nanoseconds> holder_message_ns_;  // From the process that the map named.
   std::map<uint64_t, Nanoseconds> claim_start_ns_;     // By incarnation, while it is contested.
   std::map<ShardId, LogPosition> committed_positions_;
+  std::map<ShardId, OutdatedRecord> outdated_records_;
 };
 
 }  // namespace canopy

@@ -81,12 +81,13 @@ struct ServerReport {
   std::vector<CommitReport> commits;      // Of its serving primaries. A change causes no report.
   std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
   std::optional<ServerLoad> load;         // A change causes no report.
+  bool has_used_directory = false;        // LogStore::is_directory_used.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load)
+                         revoked_key_ids, load, has_used_directory)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {

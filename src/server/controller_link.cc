@@ -16,8 +16,12 @@ bool is_waiting_for_controller(const ReplicaReport& report) {
 }  // namespace
 
 ControllerLink::ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network,
-                               RevocationFile& revocations)
-    : settings_(settings), clock_(clock), network_(network), revocations_(revocations) {
+                               RevocationFile& revocations, LogStore& log_store)
+    : settings_(settings),
+      clock_(clock),
+      network_(network),
+      revocations_(revocations),
+      log_store_(log_store) {
   network_.set_revoked_keys(revocations_.get_key_ids());
 }
 
@@ -35,10 +39,11 @@ std::string ControllerLink::describe_problem() const {
 
 void ControllerLink::check_not_superseded() const {
   if (is_id_refused_) throw SupersededError(refusal_cause_);
-  if (!is_registered_ || map_.servers[settings_.server].address == settings_.address) return;
-  throw SupersededError(fmt::format("the cluster map assigns id {} to address {:?}, not to {}",
-                                    settings_.server, map_.servers[settings_.server].address,
-                                    settings_.address));
+  if (!is_registered_ || has_own_incarnation()) return;
+  throw SupersededError(
+      fmt::format("the cluster map assigns id {} to address {:?}, where another process has "
+                  "replaced this one at {}",
+                  settings_.server, map_.servers[settings_.server].address, settings_.address));
 }
 
 MapChange ControllerLink::apply_update(const MapUpdate& update) {
@@ -59,9 +64,12 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
   if (!is_registered_ && has_own_incarnation()) {
     mark_trace_point("server.complete_registration");
     is_registered_ = true;
+    log_store_.mark_directory_used();
     change.changed_shards.resize(map_.shards.size());
     absl::c_iota(change.changed_shards, 0);
   }
+  // A controller registers only a process that reports its server's current entry.
+  if (!is_registered_) report_deadline_ns_ = 0;
   return change;
 }
 
@@ -129,7 +137,8 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                           .commits = std::move(commits),
                           .revoked_key_ids = map_.version == 0 ? revocations_.get_key_ids()
                                                                : std::vector<uint64_t>(),
-                          .load = std::move(load)});
+                          .load = std::move(load),
+                          .has_used_directory = log_store_.is_directory_used()});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

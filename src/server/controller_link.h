@@ -22,7 +22,7 @@ struct MapChange {
 class ControllerLink {
  public:
   ControllerLink(const ServerSettings& settings, const Clock& clock, Network& network,
-                 RevocationFile& revocations);
+                 RevocationFile& revocations, LogStore& log_store);
 
   const ClusterMap& get_map() const { return map_; }
   // Until then the id may belong to another process, whose connections this one would replace.
@@ -53,6 +53,7 @@ class ControllerLink {
   const Clock& clock_;
   Network& network_;
   RevocationFile& revocations_;
+  LogStore& log_store_;
   ClusterMap map_;
   // A map has named this incarnation. That map was written after the process started, so receiving
   // it is a linearizable read of every shard's epoch.

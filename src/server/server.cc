@@ -47,7 +47,7 @@ class Server::Components {
                        router_.send_to_client(route, message);
                      }},
         cluster_clock_(clock, network),
-        controller_link_(settings_, clock, network, revocations_),
+        controller_link_(settings_, clock, network, revocations_, log_store_),
         publisher_(get_map(), network),
         router_(settings.link_timeout_ns, get_map(), process_) {
     for (RecoveredReplica& replica :

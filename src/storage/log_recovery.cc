@@ -106,7 +106,7 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
   }
   if (!damages.empty() || !directory.has_identity()) directory.initialize_directory();
 
-  RecoveredLog log = {scan.layout, scan.last_checkpoint_number};
+  RecoveredLog log = {scan.layout, scan.last_checkpoint_number, scan.has_records};
   for (ReplicaLoader& loader : load_replicas(directory, scan)) {
     const CatalogRow& row = loader.scanned.row;
     if (loader.damage.empty()) {

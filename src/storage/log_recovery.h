@@ -12,6 +12,7 @@ namespace canopy {
 struct RecoveredLog {
   LogLayout layout;
   uint64_t last_checkpoint_number = 0;  // The highest in any catalog.
+  bool has_records = false;
   std::vector<RecoveredReplica> replicas;
   std::map<ShardId, StoredReplica> stored_replicas;
   std::vector<ShardId> damaged_shards;  // Omitted above; the caller must log their removal.

@@ -59,6 +59,7 @@ class LogScanner {
     layout.end = frame.stream_offset + frame.size;
     for (Decoder decoder(frame.payload); !decoder.is_at_end();) {
       const auto record = decoder.read<LogRecord>();
+      scan_.has_records = true;
       if (const auto* entry = std::get_if<EntryRecord>(&record)) {
         add_entry(*entry, frame.payload_offset + (entry->redo.data() - frame.payload.data()));
       } else {

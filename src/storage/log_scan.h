@@ -26,6 +26,7 @@ struct LogScan {
   LogLayout layout;
   std::map<ShardId, ScannedReplica> replicas;
   uint64_t last_checkpoint_number = 0;  // The highest in any catalog.
+  bool has_records = false;
 };
 
 // Ignores a torn last frame. Throws DamageError if any other required frame is missing or corrupt.

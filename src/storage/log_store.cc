@@ -151,10 +151,17 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
                              {cluster_id, server, static_cast<uint64_t>(clock_.get_wall_ns())});
   RecoveredLog log = recover_log(directory);
   damage_report_ = log.damage_report;
+  is_directory_used_ = log.has_records;
   state_ = std::make_unique<State>(settings_, clock_, std::move(directory), log);
   for (const ShardId shard : log.damaged_shards) state_->add_catalog(shard, {});
+  if (!damage_report_.empty()) mark_directory_used();
   state_->writer.start_sync();  // Replaces a torn frame.
   return std::move(log.replicas);
+}
+
+// Truncation always keeps the last catalog.
+void LogStore::mark_directory_used() {
+  if (!std::exchange(is_directory_used_, true)) state_->add_catalog(std::nullopt, {});
 }
 
 LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t committed_index,

@@ -70,6 +70,11 @@ class LogStore {
   // Describes, for the operator, the damage that recover_replicas found. Empty if there was none.
   const std::string& get_damage_report() const { return damage_report_; }
 
+  // Whether recover_replicas found any record or damage, so that the cluster is not new.
+  bool is_directory_used() const { return is_directory_used_; }
+  // Makes that true, on later starts too, by a record without any other effect.
+  void mark_directory_used();
+
   // Records.
 
   // Discards the replica's entries from `position.index` on, which are not committed, and appends
@@ -136,6 +141,7 @@ class LogStore {
   const Clock& clock_;
   Disk& disk_;
   std::string damage_report_;
+  bool is_directory_used_ = false;
   bool is_space_low_ = false;
   std::unique_ptr<State> state_;  // Created by recover_replicas.
 };

@@ -66,6 +66,40 @@ TEST_F(DiskFaultTest, RefusesDisksThatLackCommitOfPeriodicRecord) {
   expect_refusal_until_disks_are_current(old_disks, /*restarts_controller=*/true);
 }
 
+TEST_F(DiskFaultTest, StandbyRecordsCommitsOnlyWhileActiveControllerIsDown) {
+  options.controller_count = 2;
+  options.controller.commit_record_interval_ns = 3 * kSecond;
+  start_cluster();
+  cluster->run_for(kSecond);
+  const uint64_t takeover_count = count_trace_points("controller.take_over");
+  for (const Nanoseconds pause_ns : {100 * kMillisecond, 7 * kSecond}) {
+    start_writers(1, pause_ns);
+    cluster->run_for(15 * kSecond);
+    stop_writers();
+  }
+  EXPECT_EQ(count_trace_points("controller.take_over"), takeover_count);
+
+  cluster->crash_controller(cluster->get_cluster_map().active_controller);
+  create_files(1);
+  const uint64_t committed_index = get_status(0).committed_index;
+  cluster->run_for(7 * kSecond);
+  EXPECT_GE(get_entry().committed_index, committed_index);
+}
+
+TEST_F(DiskFaultTest, RestartsOfControllerDoNotPostponeCommitRecord) {
+  options.controller.commit_record_interval_ns = 3 * kSecond;
+  start_cluster();
+  cluster->run_for(kSecond);
+  create_files(1);
+  const uint64_t committed_index = get_status(0).committed_index;
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    cluster->crash_controller(0);
+    cluster->restart_controller(0);
+    cluster->run_for(2900 * kMillisecond);
+  }
+  EXPECT_GE(get_entry().committed_index, committed_index);
+}
+
 TEST_F(DiskFaultTest, RefusesTwoOldDisksBesideAnEmptyOne) {
   start_cluster();
   Disks old_disks = copy_disks();

@@ -95,6 +95,11 @@ class ControllerTest : public testing::Test {
     return report;
   }
 
+  // The report of a process that has the current map, and is not registered.
+  ServerReport make_claim(uint64_t incarnation, const char* address) const {
+    return {.incarnation = incarnation, .address = address, .map_version = get_map().version};
+  }
+
   void send_report(ServerId server, const ServerReport& report) {
     controller.handle_message({make_server_node(server), Role::kServer},
                               encode(MessageType::kControl, report));
@@ -247,11 +252,36 @@ TEST_F(ControllerTest, NeverRegistersReplacedProcessAgain) {
   replaced.is_registered = true;
   down_servers.insert(4);
   run_for(3 * kSecond);
-  send_report(4, {.incarnation = 2, .address = "replacement:4"});
+  send_report(4, make_claim(2, "replacement:4"));
   run_turns();
   send_report(4, replaced);
   run_turns();
   EXPECT_EQ(get_map().servers[4].incarnation, 2);
+}
+
+TEST_F(ControllerTest, NeverRegistersReplacedProcessAtSameAddressAgain) {
+  run_for(5 * kSecond);
+  down_servers.insert(4);
+  run_for(3 * kSecond);
+  send_report(4, make_claim(2, "host:4"));
+  run_turns();
+  ServerReport replaced = make_report(4);
+  replaced.is_registered = true;
+  send_report(4, replaced);
+  run_turns();
+  EXPECT_EQ(get_map().servers[4].incarnation, 2);
+}
+
+TEST_F(ControllerTest, IgnoresDelayedClaimOfReplacedProcess) {
+  run_for(5 * kSecond);
+  down_servers.insert(4);
+  run_for(3 * kSecond);
+  const ServerReport delayed_claim = make_claim(2, "host:4");
+  send_report(4, make_claim(3, "host:4"));
+  run_turns();
+  send_report(4, delayed_claim);
+  run_turns();
+  EXPECT_EQ(get_map().servers[4].incarnation, 3);
 }
 
 TEST_F(ControllerTest, RefusesNewProcessWithIdOfRunningServer) {
@@ -261,7 +291,7 @@ TEST_F(ControllerTest, RefusesNewProcessWithIdOfRunningServer) {
     ++incarnation;
     for (int step = 0; step < 4; ++step) {
       controller.handle_disconnect(make_server_node(4), "the peer reconnected");
-      send_report(4, {.incarnation = incarnation, .address = address});
+      send_report(4, make_claim(incarnation, address));
       run_turns();
       run_for(500 * kMillisecond);
       ASSERT_EQ(get_map().servers[4].incarnation, 1);
@@ -275,8 +305,7 @@ TEST_F(ControllerTest, KeepsIdOfServerThatOnlyItsPeersHear) {
   run_for(5 * kSecond);
   for (int step = 0; step < 10; ++step, environment.now_ns += 500 * kMillisecond) {
     for (ServerId server = 0; server < kServerCount; ++server) {
-      send_report(server, server == 4 ? ServerReport{.incarnation = 2, .address = "copy:4"}
-                                      : make_report(server));
+      send_report(server, server == 4 ? make_claim(2, "copy:4") : make_report(server));
     }
     run_turns();
   }

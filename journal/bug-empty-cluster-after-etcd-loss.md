@@ -1,0 +1,17 @@
+# Drained servers started an empty cluster
+
+Found by two models, which tested storage and the operator's tools.
+
+**Symptom.** The three initial servers were drained in favour of added ones. After the loss of etcd's data they reported first, and the controllers
+created a new cluster on them. It was `healthy` and acknowledged writes, and `rebuild-map` was refused.
+
+**Cause.** A controller recognized an earlier cluster only by a replica or by a map in memory. A restarted drained server has neither.
+
+**Fix.** A server reports whether its log has any record, and a controller treats such a server that the map lacks as proof of a lost map. Truncation
+keeps the last catalog record, so this holds for existing directories and needs no new format. A registration, or damage that discards the log, adds
+a catalog to a log without records.
+
+**Limit.** If all initial servers start with empty directories before any other server reports, nothing distinguishes that from an installation.
+The manual's procedure therefore starts empty servers last.
+
+**Tests.** `DrainedServerTest.StartsNoNewCluster*`.

@@ -1,0 +1,73 @@
+// Drained servers in a salvage, and after the loss of etcd's data.
+#include "client/admin/repair.h"
+#include "simulation/operator_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class DrainedServerTest : public OperatorFixture {
+ protected:
+  void replace_initial_servers() {
+    start_with_client(3);
+    create_files(1);
+    for (int index = 0; index < 3; ++index) cluster->add_server();
+    wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
+    for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+    cluster->run_for(kSecond);
+  }
+
+  void expect_no_map_before_rebuild() {
+    for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
+    cluster->run_for(3 * kSecond);
+    ASSERT_EQ(cluster->get_cluster_map().version, 0);
+    for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
+    cluster->run_for(kSecond);
+    call_controller(*client, RebuildMap{6});
+    EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+  }
+};
+
+TEST_F(DrainedServerTest, SurvivorOfSalvageLeavesOnlyAsOneOfThreeMembers) {
+  start_with_client(4);
+  create_files(5);
+  lose_backup_disks();
+  call_controller(*client, SetServerMode{0, ServerMode::kDrained});
+  call_controller(*client, SalvageShards{{}, true});
+  repair_cluster(*client);
+  start_writers(2);
+  wait_until([&] { return !absl::c_linear_search(get_entry().members, 0); });
+  EXPECT_THAT(get_entry().members, UnorderedElementsAre(1, 2, 3));
+}
+
+TEST_F(DrainedServerTest, StartsNoNewClusterOnDrainedServers) {
+  replace_initial_servers();
+  lose_etcd_data();
+  expect_no_map_before_rebuild();
+}
+
+TEST_F(DrainedServerTest, StartsNoNewClusterOnDisksThatNeverHadReplica) {
+  replace_initial_servers();
+  for (const ServerId server : {0, 1, 2}) restart_with_disk(server, {});
+  cluster->run_for(kSecond);
+  lose_etcd_data();
+  expect_no_map_before_rebuild();
+}
+
+TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
+  replace_initial_servers();
+  lose_etcd_data();
+  for (const ServerId server : {0, 1, 2}) {
+    SimulatedDisk::Snapshot files = cluster->get_disk(server).take_snapshot();
+    ASSERT_EQ(files.erase("identity"), 1);
+    restart_with_disk(server, files);
+    cluster->run_for(kSecond);
+    cluster->crash_server(server);
+  }
+  expect_no_map_before_rebuild();
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -41,7 +41,7 @@ median and range. Only the direction is reliable.
 | ACLs on five of them, and on the files | `stat`, µs | 979 (937–1,141) | 686 (549–1,093) |
 | The same | `ls -l`, ms | 147 (133–153) | 138 (112–161) |
 
-`restrict` is the default because it adds no request to a tree without ACLs. With ACLs it is slower, probably because it reads the caller's groups from `/proc`
+`restrict` adds no request to a tree without ACLs, and was the default until that [proved unsafe](bug-acl-ignored-for-fifo-and-socket.md). With ACLs it is slower, probably because it reads the caller's groups from `/proc`
 for each component.
 
 A burst under a default ACL computes one SHA-256 per create. `tests/benchmarks/feature_benchmark.py` at b6967a7, with 16 servers on an idle machine and three alternating runs:

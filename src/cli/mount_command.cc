@@ -23,7 +23,7 @@ struct MountArguments {
   uint32_t session_timeout_s = 30;
   std::string passthrough = "on";
   std::string polling = "on";
-  std::string acl = "restrict";
+  std::string acl = "full";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
 };
@@ -51,9 +51,9 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
   command
-      .add_option("--acl", arguments.acl,
-                  "Whether POSIX ACLs only restrict what the mode permits, or apply in full, which "
-                  "slows path lookups")
+      .add_option(
+          "--acl", arguments.acl,
+          "Whether POSIX ACLs apply in full; restrict is faster, but only for trees without ACLs")
       ->check(CLI::IsMember({"restrict", "full"}))
       ->capture_default_str();
   command.add_option("--subtree", arguments.subtree, "Directory of the cluster to mount")

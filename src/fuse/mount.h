@@ -14,10 +14,9 @@ struct MountOptions {
   std::vector<std::string> fuse_options;  // Such as "ro".
   std::string subtree = "/";              // The cluster's directory that appears at `mount_point`.
   bool allows_passthrough = true;
-  // Lets ACLs grant more than the mode does. It is off because the kernel then sends one more
-  // request per path component, even where no ACL exists. Turn it on for trees with ACLs. See
-  // journal/posix-acls.md.
-  bool has_full_acls = false;
+  // Makes the kernel check ACLs, at the cost of one more request per path component. Without it,
+  // the calls that the kernel decides alone ignore them. See journal/posix-acls.md.
+  bool has_full_acls = true;
   bool allows_polling = true;  // Busy polling; see journal/mount-latency.md.
 };
 

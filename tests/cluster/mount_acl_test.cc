@@ -107,7 +107,7 @@ RandomCall draw_call(std::mt19937_64& random, const std::string& path,
   return calls[random() % calls.size()];
 }
 
-// `second` has --acl full. The parameter selects how `first` is mounted.
+// `second` has the default, --acl full. The parameter selects how `first` is mounted.
 class MountAclTest : public MountTest, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
@@ -118,10 +118,7 @@ class MountAclTest : public MountTest, public testing::WithParamInterface<std::s
     MountTest::SetUp();
     if (IsSkipped()) return;
     fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
-    Arguments options{"--acl", "full"};
-    remove_mount(second);
-    add_mount("second", options);
-    if (is_restricting()) return;
+    Arguments options{"--acl", is_restricting() ? "restrict" : "full"};
     remove_mount(first);
     if (GetParam() == "ClientKey")
       options.insert(options.end(),

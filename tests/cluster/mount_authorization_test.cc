@@ -160,8 +160,8 @@ TEST_P(MountAuthorizationTest, CapabilitiesApplyAfterPermissionsHaveChanged) {
   fs::create_directory(local);
   for (const fs::path& root : {local, second}) run_script(root, "mkdir top; chown 4001:4001 top");
   std::string expected = run_script(local, script);
-  // With --acl restrict, only the owner and root can set an ACL.
-  expected.replace(expected.find("yes: +fowner setfacl"), 3, "no");
+  if (GetParam() == "Restrict")  // Only the owner and root can set an ACL.
+    expected.replace(expected.find("yes: +fowner setfacl"), 3, "no");
   EXPECT_EQ(run_script(first, script), expected);
 }
 
@@ -199,6 +199,30 @@ class DefaultMountAuthorizationTest : public MountAuthorizationTest {};
 INSTANTIATE_TEST_SUITE_P(Mount, DefaultMountAuthorizationTest,
                          testing::Values("Default", "Proxied"),
                          [](const auto& instance) { return instance.param; });
+
+TEST_P(DefaultMountAuthorizationTest, AclAppliesToCallsThatTheKernelDecidesAlone) {
+  sockaddr_un address{AF_UNIX};
+  (first / "socket").native().copy(address.sun_path, sizeof address.sun_path - 1);
+  const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+  const FileDescriptor server(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor client(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(get_errno(bind(server.get(), generic_address, sizeof address)), 0);
+  run_script(second,
+             "mkfifo fifo; mkdir directory; chmod 700 *; chgrp 4002 *; setfacl -m u:4001:rwx *");
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  const auto add_watch = [&] {
+    return inotify_add_watch(watcher.get(), (first / "directory").c_str(), IN_CREATE);
+  };
+  const auto connect_client = [&] {
+    return connect(client.get(), generic_address, sizeof address);
+  };
+  for (const auto& [uid, expected_error] : {std::pair(kOtherUser, EACCES), std::pair(kOwner, 0)}) {
+    EXPECT_EQ(open_as_user(uid, first / "fifo", O_RDWR), expected_error);
+    EXPECT_EQ(open_as_user(uid, first / "directory/.", O_PATH), expected_error);
+    EXPECT_EQ(call_as_user(uid, connect_client), expected_error);
+    EXPECT_EQ(call_as_user(uid, add_watch), expected_error);
+  }
+}
 
 TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsFormerFile) {
   write_text(second / "file", "");

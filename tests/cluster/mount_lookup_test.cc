@@ -90,7 +90,16 @@ TEST_F(MountTest, EveryPathToADirectoryReturnsItsCurrentTimes) {
   }
 }
 
-TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
+// The parameter is the value of --acl.
+class MountLookupCostTest : public MountTest, public testing::WithParamInterface<std::string> {
+ protected:
+  MountLookupCostTest() { common_options = {"--acl", GetParam()}; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Mount, MountLookupCostTest, testing::Values("full", "restrict"),
+                         [](const auto& instance) { return instance.param; });
+
+TEST_P(MountLookupCostTest, PathCostsOneRequestAtAnyDepth) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's path";
   const auto configuration = load_client_configuration(get_client_configuration());
   ClientRuntime runtime(configuration, TlsContext(configuration.tls));
@@ -152,7 +161,7 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
   const FileDescriptor readable = open_file(file, O_RDONLY);
   expect_cost("ACL", 0, [&] {
     EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)),
-              EOPNOTSUPP);
+              GetParam() == "full" ? ENODATA : EOPNOTSUPP);
   });
   const FileDescriptor parent = open_file(directory, O_PATH);
   expect_cost("mkdirat and unlinkat", 6, [&] {

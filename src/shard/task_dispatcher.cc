@@ -89,7 +89,7 @@ void TaskDispatcher::run_ready_work() {
       const std::string encoded = transport_.router.take_local_message();
       route_message(decode<KeyedMessage>(encoded));
     } else if (!scheduler_.has_ready_waiters()) {
-      return;
+      if (!scheduler_.release_overtaken_queries()) return;
     } else if (transport_.context.budget.is_spent()) {
       driver_.defer_suspended_task(scheduler_.take_ready_waiter());
     } else {

@@ -79,7 +79,8 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
       break;
     case Admission::kWaitForCompletion:
       scheduler_.wait_for_event(KeyEvent::kCompleted, task->transaction.client_request.anchor,
-                                begin_wait(*task, WaitCause::kEarlierAttempt, {}));
+                                begin_wait(*task, WaitCause::kEarlierAttempt, {}),
+                                task->transaction.client_request.id.request);
       step = Step::kWait;
       break;
     case Admission::kHandled:
@@ -248,8 +249,14 @@ std::optional<TransactionDriver::Step> TransactionDriver::revoke_grants(Task& ta
 TransactionDriver::Step TransactionDriver::wait_for_lock(Task& task, const Blocker& blocker) {
   mark_trace_point("transaction.met_lock");
   apply_wait_die(task, blocker.holder);
-  scheduler_.wait_for_event(KeyEvent::kUnlocked, blocker.key,
-                            begin_wait(task, WaitCause::kLock, blocker.key));
+  const Waiter waiter = begin_wait(task, WaitCause::kLock, blocker.key);
+  // A lock holder must run at each unlock, to apply wait-die to the next holder.
+  if (blocker.may_lock_key && task.transaction.locks.empty()) {
+    task.queued_key = blocker.key;
+    scheduler_.queue_writer(blocker.key, waiter);
+  } else {
+    scheduler_.wait_for_event(KeyEvent::kUnlocked, blocker.key, waiter);
+  }
   return Step::kWait;
 }
 
@@ -363,6 +370,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
     gate_.finish_transaction(transaction, response, has_writes, execution.get_reply_hint(),
                              relays_reply);
   }
+  if (!task.queued_key.empty()) scheduler_.notify_decision(task.queued_key);
 
   ++context_.counters.operation_count;
   if (has_writes) ++context_.counters.mutation_count;

@@ -35,7 +35,10 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
       pause != nullptr && !is_read_only_ && !transaction_.has_lock_in(get_placement(key))) {
     return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
   }
-  ASSIGN_OR_RETURN(value, lock ? record_read(key, lock->value) : read_local_record(key));
+  const bool may_lock_key =
+      !is_read_only_ || !may_read_optimistically() || !transaction_.keys_to_lock.empty();
+  ASSIGN_OR_RETURN(value,
+                   lock ? record_read(key, lock->value) : read_local_record(key, may_lock_key));
   if (std::none_of(accesses_.begin(), accesses_.end(),
                    [&](const Access& access) { return access.key == key; })) {
     accesses_.push_back({std::string(key), lock != nullptr, !value.empty(), is_traversable(value)});
@@ -262,16 +265,23 @@ std::string_view Execution::record_read(std::string_view key, std::string_view v
 }
 
 // A read that follows a probe's result was not made before the probe, so it cannot be validated.
+// The next run finds the probed record in a grant. Locks would serialize all its readers.
 Status Execution::check_no_earlier_probe() {
   if (!has_used_probe_) return {};
   mark_trace_point("transaction.read_after_probe");
+  const Query query = task_.optimistic_read.gather->query;
+  if (query.kind == QueryKind::kRecord) {
+    task_.optimistic_read = {};
+    return wait_for_grant(query.key);
+  }
   transaction_.failed_read_count = settings_.optimistic_read_count;
   return block_execution({Blocker::Kind::kRunAgain});
 }
 
-Result<std::string_view> Execution::read_local_record(std::string_view key) {
+Result<std::string_view> Execution::read_local_record(std::string_view key, bool may_lock_key) {
   if (const auto holder = sources_.records.find_lock_holder(key)) {
-    return block_execution({Blocker::Kind::kLocked, std::string(key), *holder});
+    return block_execution(
+        {Blocker::Kind::kLocked, std::string(key), *holder, nullptr, may_lock_key});
   }
   // A mutation records them too, because a later read may reuse its stamp.
   if (stamp_ != nullptr || !transaction_.is_mutation()) {

@@ -32,6 +32,7 @@ struct Blocker {
   std::string key;
   TransactionId holder;
   RemoteWait* wait = nullptr;
+  bool may_lock_key = false;  // For kLocked: a later run may lock `key` itself.
 };
 
 // A record that was read with Execution::read_record.
@@ -148,7 +149,7 @@ class Execution {
   std::string_view record_read(std::string_view key, std::string_view value);
   void add_dependency(EntryNumber write);
   Status check_no_earlier_probe();
-  Result<std::string_view> read_local_record(std::string_view key);
+  Result<std::string_view> read_local_record(std::string_view key, bool may_lock_key = false);
   Result<std::string_view> read_remote_record(std::string_view key);
   Status wait_for_grant(std::string_view key);
   Status require_lock(std::string_view key);

@@ -52,6 +52,7 @@ void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder
                   "shard={} locks key={}, which is already locked or not owned", context_.shard,
                   format_key(key));
   context_.store.put_record(Table::kLock, key, encode(holder));
+  scheduler_.notify_lock(key);
 }
 
 void OwnedRecords::handle_unlock(std::string_view key, const Unlock& unlock) {

@@ -151,7 +151,7 @@ void RequestGate::handle_completion(std::string_view anchor, const Completion& c
     retries_.put_record(completion.request,
                         {anchor, record->sequence, record->logical_time_ms, completion.response});
   }
-  scheduler_.notify_event(KeyEvent::kCompleted, anchor);
+  scheduler_.notify_event(KeyEvent::kCompleted, anchor, completion.request);
 }
 
 void RequestGate::log_response(const Transaction& transaction, std::string_view response) {

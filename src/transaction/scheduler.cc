@@ -8,13 +8,6 @@
 namespace canopy {
 namespace {
 
-void extract_key(auto& map, std::string_view key, const auto& consume) {
-  const auto entry = map.find(key);
-  if (entry == map.end()) return;
-  consume(entry->second);
-  map.erase(entry);
-}
-
 void extract_range(auto& map, const KeyRange& range, const auto& consume) {
   auto entry = map.lower_bound(range.begin);
   for (; entry != map.end() && entry->first < range.end; entry = map.erase(entry)) {
@@ -24,15 +17,21 @@ void extract_range(auto& map, const KeyRange& range, const auto& consume) {
 
 }  // namespace
 
-void Scheduler::wait_for_event(KeyEvent event, std::string_view key, Waiter waiter) {
-  waiters_by_event_[static_cast<size_t>(event)][std::string(key)].push_back(waiter);
+void Scheduler::wait_for_event(KeyEvent event, std::string_view key, Waiter waiter,
+                               const RequestId& request) {
+  waiters_by_event_[static_cast<size_t>(event)][std::string(key)][request].push_back(waiter);
 }
 
 void Scheduler::erase_waiters(WaiterPredicate is_stale) {
+  const auto has_empty_value = [](const auto& entry) { return entry.second.empty(); };
   for (auto& waiters_by_key : waiters_by_event_) {
-    for (auto& [key, waiters] : waiters_by_key) std::erase_if(waiters, is_stale);
-    absl::erase_if(waiters_by_key, [](const auto& entry) { return entry.second.empty(); });
+    for (auto& [key, waiters_by_request] : waiters_by_key) {
+      for (auto& [request, waiters] : waiters_by_request) std::erase_if(waiters, is_stale);
+      absl::erase_if(waiters_by_request, has_empty_value);
+    }
+    absl::erase_if(waiters_by_key, has_empty_value);
   }
+  writers_.erase_writers(is_stale);
 }
 
 void Scheduler::block_query(std::string_view locked_key, QueryId id, std::string body) {
@@ -42,19 +41,38 @@ void Scheduler::block_query(std::string_view locked_key, QueryId id, std::string
       true;
 }
 
-void Scheduler::notify_event(KeyEvent event, std::string_view key) {
-  extract_key(waiters_by_event_[static_cast<size_t>(event)], key,
-              [this](std::vector<Waiter>& waiters) { make_all_ready(waiters); });
+void Scheduler::notify_event(KeyEvent event, std::string_view key, const RequestId& request) {
+  auto& waiters_by_key = waiters_by_event_[static_cast<size_t>(event)];
+  if (const auto entry = waiters_by_key.find(key); entry != waiters_by_key.end()) {
+    if (auto waiters = entry->second.extract(request)) make_all_ready(waiters.mapped());
+    if (entry->second.empty()) waiters_by_key.erase(entry);
+  }
   if (event != KeyEvent::kUnlocked) return;
-  extract_key(blocked_queries_, key,
-              [this](const BlockedQueries& queries) { release_queries(queries); });
+  const bool are_writers_first = writers_.notify_unlock(key);
+  const auto queries = blocked_queries_.find(key);
+  if (queries == blocked_queries_.end()) return;
+  if (are_writers_first) {
+    overtaken_queries_.push_back(std::move(queries->second));
+  } else {
+    release_queries(queries->second);
+  }
+  blocked_queries_.erase(queries);
+}
+
+bool Scheduler::release_overtaken_queries() {
+  if (overtaken_queries_.empty()) return false;
+  for (const BlockedQueries& queries : std::exchange(overtaken_queries_, {}))
+    release_queries(queries);
+  return true;
 }
 
 void Scheduler::notify_export(const KeyRange& range) {
   for (auto& waiters_by_key : waiters_by_event_) {
-    extract_range(waiters_by_key, range,
-                  [this](std::vector<Waiter>& waiters) { make_all_ready(waiters); });
+    extract_range(waiters_by_key, range, [this](RequestWaiters& waiters_by_request) {
+      for (auto& [request, waiters] : waiters_by_request) make_all_ready(waiters);
+    });
   }
+  writers_.notify_export(range);
   extract_range(blocked_queries_, range,
                 [this](const BlockedQueries& queries) { release_queries(queries); });
 }
@@ -70,13 +88,17 @@ void Scheduler::notify_blocker(RemoteWait& wait, const TransactionId& blocker) {
 }
 
 void Scheduler::notify_time(Nanoseconds now_ns) {
-  for (; get_next_deadline() <= now_ns; timers_.erase(timers_.begin())) {
+  for (; !timers_.empty() && timers_.begin()->first <= now_ns; timers_.erase(timers_.begin())) {
     make_ready(timers_.begin()->second);
   }
+  writers_.notify_time(now_ns);
   if (now_ns >= next_expiry_scan_ns_) expire_queries(now_ns);
 }
 
-WaitId Scheduler::take_ready_waiter() { return ready_.extract(ready_.begin()).value().wait_id; }
+WaitId Scheduler::take_ready_waiter() {
+  if (ready_.empty()) return writers_.take_admitted_writer();
+  return ready_.extract(ready_.begin()).value().wait_id;
+}
 
 size_t Scheduler::count_blocked_queries() const {
   size_t query_count = 0;

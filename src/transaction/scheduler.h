@@ -4,27 +4,14 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <optional>
 #include <vector>
 
-#include "transaction/transaction.h"
+#include "transaction/writer_queues.h"
 
 namespace canopy {
-
-// Names one suspension of a task. A task can wait for several events under one id. The first one
-// resumes it, which makes the other waiters stale.
-using WaitId = uint64_t;
-
-struct Waiter {
-  TransactionId priority;
-  WaitId wait_id = 0;
-
-  auto operator<=>(const Waiter&) const = default;
-};
-using WaiterPredicate = absl::FunctionRef<bool(const Waiter&)>;
 
 enum class KeyEvent : uint8_t { kUnlocked, kGrantReleased, kCompleted };
 
@@ -51,8 +38,12 @@ class Scheduler {
  public:
   Scheduler(const ShardContext& context, KeyRouter& router) : context_(context), router_(router) {}
 
-  // Makes `waiter` ready at `event`, or when `key` leaves the shard.
-  void wait_for_event(KeyEvent event, std::string_view key, Waiter waiter);
+  // Makes `waiter` ready at `event`, or when `key` leaves the shard. Only kCompleted has a
+  // `request`.
+  void wait_for_event(KeyEvent event, std::string_view key, Waiter waiter,
+                      const RequestId& request = {});
+  // Instead of a wait for kUnlocked; see WriterQueues.
+  void queue_writer(std::string_view key, Waiter waiter) { writers_.add_writer(key, waiter); }
   void wait_until(Nanoseconds deadline_ns, Waiter waiter) { timers_.emplace(deadline_ns, waiter); }
   void make_ready(Waiter waiter) { ready_.insert(waiter); }
   // Considers only the waiters for events.
@@ -61,7 +52,10 @@ class Scheduler {
   // A retransmission adds nothing, and a query that is no longer retransmitted expires.
   void block_query(std::string_view locked_key, QueryId id, std::string body);
 
-  void notify_event(KeyEvent event, std::string_view key);
+  void notify_event(KeyEvent event, std::string_view key, const RequestId& request = {});
+  void notify_lock(std::string_view key) { writers_.notify_lock(key); }
+  // A task that was queued as a writer of `key` has decided.
+  void notify_decision(std::string_view key) { writers_.notify_decision(key); }
   void notify_export(const KeyRange& range);
   void notify_reply(RemoteWait& wait);
   // Lock holders become ready, to apply wait-die to `blocker`.
@@ -69,11 +63,15 @@ class Scheduler {
   // Makes the waiters ready whose deadline has passed, and expires blocked queries.
   void notify_time(Nanoseconds now_ns);
 
-  bool has_ready_waiters() const { return !ready_.empty(); }
-  // Removes the ready waiter of the oldest transaction.
+  bool has_ready_waiters() const { return !ready_.empty() || writers_.has_admitted_writers(); }
+  // Removes the ready waiter of the oldest transaction. Queued writers go last, because they would
+  // block the others again.
   WaitId take_ready_waiter();
+  // Call once no waiter is ready. Returns whether it has added to the router's local queue.
+  bool release_overtaken_queries();
   Nanoseconds get_next_deadline() const {
-    return timers_.empty() ? kNoDeadline : timers_.begin()->first;
+    return std::min(timers_.empty() ? kNoDeadline : timers_.begin()->first,
+                    writers_.get_next_deadline());
   }
   size_t count_blocked_queries() const;
 
@@ -83,6 +81,7 @@ class Scheduler {
     bool is_retransmitted = true;  // Since the last scan for expired queries.
   };
   using BlockedQueries = absl::btree_map<QueryId, BlockedQuery>;
+  using RequestWaiters = absl::btree_map<RequestId, std::vector<Waiter>>;
   template <typename Value>
   using KeyMap = absl::btree_map<std::string, Value, std::less<>>;
 
@@ -92,7 +91,9 @@ class Scheduler {
 
   const ShardContext& context_;
   KeyRouter& router_;
-  std::array<KeyMap<std::vector<Waiter>>, 3> waiters_by_event_;
+  std::array<KeyMap<RequestWaiters>, 3> waiters_by_event_;
+  WriterQueues writers_{context_};
+  std::vector<BlockedQueries> overtaken_queries_;
   KeyMap<BlockedQueries> blocked_queries_;  // By locked key.
   absl::btree_multimap<Nanoseconds, Waiter> timers_;
   absl::btree_set<Waiter> ready_;

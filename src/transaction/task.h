@@ -36,6 +36,7 @@ struct Task {
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
   WaitId wait_id = 0;                        // Of the current or last suspension.
+  std::string queued_key;                    // Whose writer queue the task was last in, if any.
   // For diagnostics only.
   Nanoseconds first_wait_ns = 0;
   WaitCause wait_cause = WaitCause::kRecovery;
@@ -52,6 +53,7 @@ struct Task {
     expiry_ns = revocation_deadline_ns = first_wait_ns = 0;
     optimistic_read = {};
     fetched_key_hashes.clear();
+    queued_key.clear();
   }
 };
 

@@ -130,6 +130,13 @@ Status execute_rename(OperationContext& context) {
       !check_may_create(context.user, to.directory->inode).is_ok()) {
     execution.declare_read_only();
   }
+  // As in a link, the transaction then decides at an inode that many links may share, without
+  // locking it. An error of the source still takes precedence.
+  if (is_reference(source_entry.value) && !is_traversable(source_entry.value) &&
+      read_entry(execution, *to.directory, to.name, ReadMode::kExclusive).get_status().error ==
+          kBlocked) {
+    return {kBlocked};
+  }
   ASSIGN_OR_RETURN(source_node, read_entry_node(execution, source_entry));
   RETURN_IF_ERROR(read_inode_key(execution, source_node, source_entry.key));
   Side source{std::move(from), std::move(source_entry), std::move(source_node)};

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "model/inode_number.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
 constexpr std::string_view kValuesKey = "clocks";
-constexpr int kInodeShardBits = 16;
 // Bounds how far the logical time of an idle cluster regresses in a restart.
 constexpr Nanoseconds kIdleLogIntervalNs = 30 * kSecond;
 
@@ -79,6 +79,11 @@ void ShardClocks::raise_allocated_inode_count(uint64_t count) {
   values_.allocated_inode_count = std::max(values_.allocated_inode_count, count);
 }
 
+void ShardClocks::skip_lost_inode_numbers(uint64_t min_count) {
+  raise_allocated_inode_count(
+      compute_recovered_inode_count(min_count, context_.clock.get_wall_ns()));
+}
+
 void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
   const Nanoseconds elapsed_ms = (now_ns - advanced_at_ns_) / kMillisecond;
   if (elapsed_ms <= 0) return;
@@ -88,8 +93,12 @@ void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
 
 void ShardClocks::log_values(Nanoseconds now_ns) {
   if (context_.store.get_redo_size() == 0 && now_ns - logged_at_ns_ < kIdleLogIntervalNs) return;
-  context_.store.put_record(Table::kCounters, kValuesKey, encode(values_));
+  store_values();
   logged_at_ns_ = now_ns;
+}
+
+void ShardClocks::store_values() {
+  context_.store.put_record(Table::kCounters, kValuesKey, encode(values_));
 }
 
 }  // namespace canopy

@@ -33,10 +33,14 @@ class ShardClocks {
   void observe_hybrid_time(Nanoseconds hybrid_time_ns);
   void raise_retry_watermark(uint64_t watermark_ms);
   void raise_allocated_inode_count(uint64_t count);
+  // For a restore or a repair. See compute_recovered_inode_count.
+  void skip_lost_inode_numbers(uint64_t min_count);
 
   void advance_logical_time(Nanoseconds now_ns);
   // Call after the turn's last mutation.
   void log_values(Nanoseconds now_ns);
+  // Logs the values even if the turn has no other mutation.
+  void store_values();
 
   struct Values {
     Nanoseconds hybrid_time_ns = 0;

@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include "client/admin/record_scanner.h"
 #include "fuse/settlement.h"
+#include "io/configuration.h"
+#include "model/inode_number.h"
+#include "namespace/operations/sessions.h"
 
 namespace canopy::fuse {
 namespace {
@@ -33,24 +37,41 @@ void ObjectChecker::begin_attempt() {
 }
 
 void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
-  if (!inode.file_state) return;
   const Attributes& attributes = inode.attributes;
+  if (!S_ISREG(attributes.mode)) return;
   const auto object =
       std::ranges::lower_bound(objects_, attributes.inode_number, {}, &ListedObject::inode_number);
   const bool is_listed =
       object != objects_.end() && object->inode_number == attributes.inode_number;
   if (is_listed) object->has_inode = true;
-  const bool matches = is_listed ? object->size == attributes.size : attributes.block_count == 0;
-  if (inode.is_orphan() || (matches && attributes.writer_count == 0)) return;
-  WrittenFile& file =
-      suspected_files_.emplace_back(WrittenFile{{attributes.inode_number, std::string(key)}});
+  const bool matches =
+      is_listed ? inode.file_state && object->size == attributes.size : attributes.block_count == 0;
+  if ((inode.is_orphan() && !inode.retention) || (matches && attributes.writer_count == 0)) return;
+  SuspectedFile& file = suspected_files_.emplace_back();
+  file.address = {attributes.inode_number, std::string(key)};
+  file.is_removed = inode.is_orphan();
+  if (!inode.file_state) return;
+  file.has_file_state = true;
   for (const Writer& writer : inode.file_state->writers)
     file.writers.push_back(writer.registration);
 }
 
+void ObjectChecker::add_record(std::string_view key, std::string_view value) {
+  if (const auto id = find_data_directory_id(key, value)) expected_directory_id_ = id;
+}
+
 void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
-  for (const WrittenFile& file : suspected_files_)
-    check_file(file, tree.format_inode_path(file.address.key), report);
+  if (expected_directory_id_ && expected_directory_id_ != data_.get_id()) {
+    throw ConfigurationError(
+        fmt::format("{} is not this cluster's data directory: its id is {}, expected {}",
+                    data_.get_path().native(), data_.get_id(), *expected_directory_id_));
+  }
+  for (const SuspectedFile& file : suspected_files_)
+    check_file(file,
+               file.is_removed ? fmt::format("<inode {} in the trash>", file.address.inode_number)
+                               : tree.format_inode_path(file.address.key),
+               report);
+  RaiseInodeCounter request;
   // An object is created after its inode and deleted before it.
   for (const ListedObject& object : objects_) {
     if (object.has_inode) continue;
@@ -59,15 +80,33 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
     report.problems.push_back(
         {ProblemKind::kSurplusObject,
          fmt::format("{}: no inode has this object of {} bytes", path.native(), object.size)});
+    const uint64_t count = object.inode_number >> kInodeShardBits;
+    if (count <= kMaxRequestedInodeCount) request.allocated_inode_count = count;
   }
+  // A new file with the inode number of a surplus object would have its contents.
+  if (settles_sizes_ && request.allocated_inode_count > 0)
+    client_.call_all_shards<RestoreState>(request);
   for (const std::filesystem::path& path : unknown_paths_) {
     if (!std::filesystem::exists(path)) continue;
     report.warnings.push_back(path.native() + " is not an object");
   }
 }
 
+bool ObjectChecker::is_in_trash(const InodeAddress& address) {
+  const std::string key = make_inode_key(address.key, address.inode_number);
+  if (shard_statuses_.empty()) shard_statuses_ = client_.call_all_shards(GetShardStatus{});
+  bool has_retention = false;
+  const auto visit = [&](Table, const KeyValue& stored) {
+    Record record = decode_record(stored.value);
+    const Inode* inode = find_any_inode(record);
+    has_retention = inode != nullptr && inode->retention;
+  };
+  scan_records(client_, {{Table::kInode, {key, key + '\0'}}}, visit, shard_statuses_);
+  return has_retention;
+}
+
 // The listing and the snapshot are from different times, so this reads both sides again.
-void ObjectChecker::check_file(const WrittenFile& file, const std::string& path,
+void ObjectChecker::check_file(const SuspectedFile& file, const std::string& path,
                                FsckReport& report) {
   const Request stat{.location = {encode_handle(file.address), {}}};
   Result<Response> before = execute_request(*this, stat);
@@ -76,7 +115,8 @@ void ObjectChecker::check_file(const WrittenFile& file, const std::string& path,
   Result<Response> after = execute_request(*this, stat);
   if (after.get_status().error == ESTALE) return;
   const Attributes attributes = get_or_throw(after, path).attributes;
-  if (attributes.link_count == 0 ||
+  // Once an inode has left the trash, a mount may delete its object.
+  if ((attributes.link_count == 0 && !is_in_trash(file.address)) ||
       attributes.content_version != get_or_throw(before, path).attributes.content_version) {
     return;
   }
@@ -85,15 +125,19 @@ void ObjectChecker::check_file(const WrittenFile& file, const std::string& path,
         {ProblemKind::kMissingObject, fmt::format("{}: inode {} has {} bytes but no object", path,
                                                   attributes.inode_number, attributes.size)});
   }
-  const bool is_mismatched = object && object->size != attributes.size;
+  const bool is_mismatched = object && (object->size != attributes.size || !file.has_file_state);
   if (settles_sizes_) {
     const Status status = WriterEviction(*this, data_).settle_file(*this, file, is_mismatched);
     if (!status.is_ok()) throw std::system_error(status.error, std::generic_category(), path);
   }
   if (!is_mismatched) return;
-  const std::string description = fmt::format("{}: the inode has {} bytes and its object {}", path,
-                                              attributes.size, object->size);
-  if (settles_sizes_) {
+  const std::string description =
+      fmt::format("{}: the inode has {} bytes and its object {}{}", path, attributes.size,
+                  object->size, file.has_file_state ? "" : ", of which the inode has no record");
+  if (attributes.sealed_tree != 0) {
+    report.problems.push_back({ProblemKind::kMismatchedObject,
+                               description + "; unseal its tree, and run `fsck --settle`"});
+  } else if (settles_sizes_) {
     report.warnings.push_back(description + "; settled");
   } else if (attributes.writer_count > 0) {
     report.warnings.push_back(description + "; a mount is writing it, or has crashed");

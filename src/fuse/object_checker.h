@@ -15,6 +15,8 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
 
   void begin_attempt() override;
   void add_inode(std::string_view key, const Inode& inode) override;
+  void add_record(std::string_view key, std::string_view value) override;
+  // Throws ConfigurationError, before any change, if the cluster has another data directory.
   void finish_report(TreeChecker& tree, FsckReport& report) override;
 
  private:
@@ -24,16 +26,24 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
     bool has_inode = false;
   };
 
+  struct SuspectedFile : WrittenFile {
+    bool has_file_state = false;
+    bool is_removed = false;
+  };
+
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
-  void check_file(const WrittenFile& file, const std::string& path, FsckReport& report);
+  bool is_in_trash(const InodeAddress& address);
+  void check_file(const SuspectedFile& file, const std::string& path, FsckReport& report);
 
   BlockingClient& client_;
   const DataDirectory& data_;
   const bool settles_sizes_;
   std::vector<ListedObject> objects_;  // Sorted by inode number. Listed before the snapshot.
   std::vector<std::filesystem::path> unknown_paths_;
-  std::vector<WrittenFile> suspected_files_;
+  std::vector<SuspectedFile> suspected_files_;
+  std::optional<uint64_t> expected_directory_id_;
+  std::vector<ShardStatus> shard_statuses_;  // Fetched once, as a hint for scan_records.
 };
 
 }  // namespace canopy::fuse

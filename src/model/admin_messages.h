@@ -140,17 +140,16 @@ struct DumpOwnedRecords {
 };
 CANOPY_EXTENSIBLE_FIELDS(DumpOwnedRecords, query)
 
-using AdminRequest =
-    NumberedVariant<Alternative<0, GetShardStatus>, Alternative<1, MoveRange>,
-                    Alternative<2, SetPin>, Alternative<3, DumpRecords>,
-                    Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
-                    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>,
-                    Alternative<8, RestoreRecords>, Alternative<9, CancelMoves>,
-                    Alternative<10, GetExportHistory>, Alternative<11, GetShardActivity>,
-                    Alternative<12, GetBlockedRequests>, Alternative<13, SetBalancerPaused>,
-                    Alternative<14, EvictClient>, Alternative<15, DumpOwnedRecords>,
-                    Alternative<17, SpreadDirectory>, Alternative<20, RestoreRecordsPart>,
-                    Alternative<21, EraseRestoredRecords>, Alternative<30, RepairShard>>;
+using AdminRequest = NumberedVariant<
+    Alternative<0, GetShardStatus>, Alternative<1, MoveRange>, Alternative<2, SetPin>,
+    Alternative<3, DumpRecords>, Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
+    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>, Alternative<8, RestoreRecords>,
+    Alternative<9, CancelMoves>, Alternative<10, GetExportHistory>,
+    Alternative<11, GetShardActivity>, Alternative<12, GetBlockedRequests>,
+    Alternative<13, SetBalancerPaused>, Alternative<14, EvictClient>,
+    Alternative<15, DumpOwnedRecords>, Alternative<17, SpreadDirectory>,
+    Alternative<20, RestoreRecordsPart>, Alternative<21, EraseRestoredRecords>,
+    Alternative<22, RaiseInodeCounter>, Alternative<30, RepairShard>>;
 
 struct AdminError {
   bool is_retryable = false;  // The addressed server is not the serving primary.

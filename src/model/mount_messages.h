@@ -14,6 +14,7 @@
 
 namespace canopy {
 
+inline constexpr uint64_t kDefaultSessionTimeoutMs = 30'000;
 inline constexpr uint64_t kMaxSessionTimeoutMs = 3'600'000;
 // Per inode.
 inline constexpr size_t kMaxFileLockCount = 65'536;
@@ -25,6 +26,7 @@ inline constexpr size_t kMaxRegistrationCount = 49'152;  // Also of its writers.
 // bits of those name the partition. A mount keeps its partition for all of its sessions. The other
 // partitions are used only once partition 0 has held kMaxFirstPartitionSize sessions.
 inline constexpr uint32_t kSessionPartitionCount = 128;
+inline constexpr uint64_t kSessionBucketCount = 32;  // The records of a partition after its header.
 inline constexpr size_t kMaxFirstPartitionSize = 256;
 inline constexpr int kSessionPartitionShift = 52;
 constexpr uint32_t get_session_partition(SessionId session) {

@@ -91,6 +91,12 @@ struct SwapRestoreState {
 };
 CANOPY_EXTENSIBLE_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count)
 
+// Sets a lower bound for the shard's inode counter, in any phase. Returns the RestoreState.
+struct RaiseInodeCounter {
+  uint64_t allocated_inode_count = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(RaiseInodeCounter, allocated_inode_count)
+
 // Stores the records that the shard owns, in kLoading. Returns a RestoreRecords with the others.
 struct RestoreRecords {
   uint64_t backup_id = 0;

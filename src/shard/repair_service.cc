@@ -87,10 +87,10 @@ void RepairService::reset_protocols(const RepairCounters& counters) {
     });
     for (const std::string& key : keys) context_.store.erase_record(table, key);
   }
-  end_all_sessions(context_.store);
+  end_all_sessions(context_.store, context_.clock.get_wall_ns());
   clocks_.observe_peer_times(0, counters.logical_time_ms);
   clocks_.raise_retry_watermark(counters.logical_time_ms);
-  clocks_.raise_allocated_inode_count(counters.allocated_inode_count);
+  clocks_.skip_lost_inode_numbers(counters.allocated_inode_count);
 }
 
 }  // namespace canopy

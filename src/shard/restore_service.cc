@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "model/inode_number.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
@@ -44,10 +45,20 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   store_.put_record(Table::kCounters, kStateKey, encode(state_));
   partial_records_ = std::string();
   transport_.clocks.observe_hybrid_time(request.hybrid_time_ns);
-  transport_.clocks.raise_allocated_inode_count(request.allocated_inode_count);
   if (state_.phase == RestorePhase::kLoading) {
+    transport_.clocks.skip_lost_inode_numbers(request.allocated_inode_count);
     store_.erase_range(Table::kDirectoryTime, "", kKeySpaceEnd);
   }
+  return state_;
+}
+
+AdminReply RestoreService::execute_request(const RaiseInodeCounter& request) {
+  if (request.allocated_inode_count > kMaxRequestedInodeCount) {
+    return AdminError{false, fmt::format("allocated_inode_count is {}, expected at most {}",
+                                         request.allocated_inode_count, kMaxRequestedInodeCount)};
+  }
+  transport_.clocks.raise_allocated_inode_count(request.allocated_inode_count);
+  transport_.clocks.store_values();
   return state_;
 }
 

@@ -20,6 +20,7 @@ class RestoreService {
   }
 
   AdminReply execute_request(const SwapRestoreState& request);
+  AdminReply execute_request(const RaiseInodeCounter& request);
   // Both throw DecodeError, with no effect on the store.
   AdminReply execute_request(const RestoreRecords& request);
   AdminReply execute_request(const RestoreRecordsPart& request);

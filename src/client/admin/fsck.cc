@@ -35,6 +35,8 @@ FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
       },
       [&](Table table, std::string_view key, std::string_view value) {
         if (table != Table::kDirectoryTime) checker->add_record(table, key, value);
+        if (table == Table::kInode && inode_checker != nullptr)
+          inode_checker->add_record(key, value);
       });
   FsckReport report = check_replicas(client);
   report.shard_count = client.wait_for_cluster_map().shards.size();

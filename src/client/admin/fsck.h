@@ -24,6 +24,8 @@ class InodeChecker {
   // Voids the inodes added so far.
   virtual void begin_attempt() = 0;
   virtual void add_inode(std::string_view key, const Inode& inode) = 0;
+  // Each record of Table::kInode, which includes the session table.
+  virtual void add_record(std::string_view key, std::string_view value) = 0;
   virtual void finish_report(TreeChecker& tree, FsckReport& report) = 0;
 };
 

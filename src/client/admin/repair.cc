@@ -6,16 +6,20 @@
 #include "channel/redo_channels.h"
 #include "client/admin/server_lifecycle.h"
 #include "client/admin/tree_repair.h"
+#include "model/mount_messages.h"
 
 namespace canopy {
 namespace {
 
 // These exceed what the lost writes can have used, and what peers and clients may have cached.
 constexpr uint64_t kSkippedGenerationCount = 1 << 20;
+constexpr uint64_t kGenerationsPerMapVersion = 1 << 24;
 constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
 // Expires the forwarding records, and exceeds the time of every request that has executed.
 constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
+// Of a mount with the default session timeout, and of its kernel's cache of a sealed tree.
+constexpr Nanoseconds kLeaseDurationNs = kDefaultSessionTimeoutMs / 2 * kMillisecond + 2 * kSecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
 
@@ -33,15 +37,23 @@ class ClusterRepair {
       const RepairCounters stored = send_request(shard).counters;
       counters.logical_time_ms =
           std::max(counters.logical_time_ms, stored.logical_time_ms + kSkippedLogicalTimeMs);
-      counters.allocated_inode_count = std::max(counters.allocated_inode_count,
-                                                stored.allocated_inode_count + kSkippedInodeCount);
+      counters.allocated_inode_count =
+          std::max(counters.allocated_inode_count, stored.allocated_inode_count);
     }
+    const Nanoseconds lease_end_ns = client_.get_monotonic_ns() + kLeaseDurationNs;
+    if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     reset_protocols(counters);
     TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this));
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
     absl::c_move(tree.problems, std::back_inserter(problems));
+    // A mount may rely on a lock or a seal of which no record is left.
+    if (is_any_shard_salvaged() ||
+        std::ranges::count(problems, ProblemKind::kWrongSeal, &FsckProblem::kind) > 0) {
+      client_.report_progress("waiting for the leases of the mounts to end");
+      client_.wait_until([] { return false; }, lease_end_ns);
+    }
     return problems;
   }
 
@@ -50,6 +62,12 @@ class ClusterRepair {
     uint64_t next_sequence = 0;
     MutationBatch batch;
   };
+
+  // Since the last repair that has finished.
+  bool is_any_shard_salvaged() {
+    return absl::c_any_of(client_.wait_for_cluster_map().shards,
+                          [](const ShardEntry& entry) { return entry.salvaged_epoch != 0; });
+  }
 
   RepairStatus send_request(ShardId shard, const std::optional<RepairCounters>& reset = {}) {
     ShardWriter& writer = shards_[shard];
@@ -121,11 +139,13 @@ class ClusterRepair {
       write_record(get_record_table(key), key, "");
     send_batches();
 
+    // The lost writes may include the skip of an earlier repair, which had a lower map version.
+    const uint64_t generation =
+        std::max(resolved.highest_generation + kSkippedGenerationCount,
+                 client_.wait_for_cluster_map().version * kGenerationsPerMapVersion);
     RangeMap merged;
     for (const RangeRow& row : list_clipped_rows(owners_, get_prefix_range(""))) {
-      merged.assign_row(
-          {row.range,
-           {row.ownership.shard, resolved.highest_generation + kSkippedGenerationCount}});
+      merged.assign_row({row.range, {row.ownership.shard, generation}});
     }
     // A stored row extends to the next one, so the last row goes first.
     std::vector<RangeRow> rows = list_clipped_rows(merged, get_prefix_range(""));

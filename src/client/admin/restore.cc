@@ -4,6 +4,7 @@
 #include "client/admin/range_move.h"
 #include "client/admin/record_loader.h"
 #include "client/admin/snapshot_reader.h"
+#include "model/mount_messages.h"
 
 namespace canopy {
 namespace {
@@ -119,9 +120,22 @@ void fence_cluster(BlockingClient& client, const RestoreState& fenced, bool is_r
   refuse_cluster("is not empty, or clients have used it");
 }
 
+std::set<std::string, std::less<>> list_session_bucket_keys() {
+  std::set<std::string, std::less<>> keys;
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    for (uint64_t index = 1; index <= kSessionBucketCount; ++index)
+      keys.insert(make_session_table_key(partition, index));
+  }
+  return keys;
+}
+
+// Omits the sessions, because the old cluster's mounts cannot connect to this one.
 void load_records(BlockingClient& client, const std::filesystem::path& file, uint64_t backup_id) {
   RecordLoader loader(client, backup_id);
-  const auto add_record = std::bind_front(&RecordLoader::add_record, &loader);
+  const auto bucket_keys = list_session_bucket_keys();
+  const auto add_record = [&](Table table, std::string_view key, std::string_view value) {
+    if (table != Table::kInode || !bucket_keys.contains(key)) loader.add_record(table, key, value);
+  };
   if (read_backup_file(file, add_record).backup_id != backup_id) {
     throw std::runtime_error(
         fmt::format("{} was replaced during the restore; {}", file.string(), kAbortAdvice));

@@ -36,6 +36,7 @@ class TreeRepairPlanner {
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
     if (has_seals_) repair_seals(scan);
+    erase_unused_holders();
     return std::move(repair_);
   }
 
@@ -82,8 +83,7 @@ class TreeRepairPlanner {
     if (auto* reference = std::get_if<Reference>(&record)) {
       references_.emplace(key, std::move(*reference));
     } else if (std::holds_alternative<SessionRecord>(record)) {
-      // The session table may be lost, and then issues the ids of the holders again.
-      if (is_holder_key(key)) repair_.writes[std::string(key)].clear();
+      if (is_holder_key(key)) holder_keys_.emplace_back(key);
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       add_removed_inode(std::string(key), removed->inode);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
@@ -333,6 +333,17 @@ class TreeRepairPlanner {
     }
   }
 
+  // The holders of a remaining tree stay, because an unseal must wait for their sessions.
+  void erase_unused_holders() {
+    const bool is_unsealed =
+        std::ranges::count(repair_.problems, ProblemKind::kWrongSeal, &FsckProblem::kind) > 0;
+    for (const std::string& key : holder_keys_) {
+      const auto top = directories_.find(std::string(get_placement(key)));
+      if (is_unsealed || top == directories_.end() || !top->second->inode.seal.is_top())
+        repair_.writes[key].clear();
+    }
+  }
+
   QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
@@ -342,6 +353,7 @@ class TreeRepairPlanner {
   std::map<std::string, uint64_t> entry_counts_;            // By placement.
   std::map<std::string, Reference> references_;             // By entry key.
   std::map<std::string, std::string> removed_directories_;  // Placements by key.
+  std::vector<std::string> holder_keys_;
   std::set<std::string> used_root_names_;
   const Node* lost_and_found_ = nullptr;
   uint64_t last_number_ = 0;

@@ -105,8 +105,10 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
                                 Inode& inode) {
   if (call.object && call.object->size > INT64_MAX) return Status{EINVAL};
   Settlement settlement{.attributes = inode.attributes};
-  if (!inode.file_state) return settlement;
+  if (!inode.file_state && !call.object) return settlement;
   Inode settled = inode;
+  // A restore or a salvage has lost the file's first RegisterWriter.
+  if (!settled.file_state) settled.file_state.emplace();
   settlement.has_conflict = !apply_settlement(context, call, settled);
   if (settlement.has_conflict) mark_trace_point("contents.conflict");
   settlement.is_stored =

@@ -9,19 +9,28 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kHeaderIndex = 0;
-constexpr uint64_t kBucketCount = 32;
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;
 constexpr uint64_t kMaxRenewalsPerMs = 256;
+
+// The sessions of a partition that have one timeout.
+struct TimeoutGroup {
+  uint64_t timeout_ms = 0;
+  uint64_t latest_deadline_ms = 0;
+};
+CANOPY_FIELDS(TimeoutGroup, timeout_ms, latest_deadline_ms)
 
 struct Header {
   uint64_t data_directory_id = 0;  // Only in partition 0.
   uint64_t sequence = 0;
   uint64_t time_ms = 0;          // The time base of deadlines.
   uint64_t logical_time_ms = 0;  // When `time_ms` last advanced.
-  uint64_t timeout_ms = 0;       // Of the last renewal; 0 in format 1.
+  uint64_t timeout_ms = 0;       // The least of `timeout_groups`; 0 in format 1.
   bool has_other_partitions = false;
+  // `sequence` after the last repair. Sessions with an id up to this cannot be renewed.
+  uint64_t start_sequence = 0;
+  std::vector<TimeoutGroup> timeout_groups;
 
   // An outage of the partition, during which no session could be renewed, counts only this much.
   uint64_t get_max_time_step_ms() const {
@@ -29,7 +38,7 @@ struct Header {
   }
 };
 CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
-                     has_other_partitions)
+                     has_other_partitions, start_sequence, timeout_groups)
 
 struct Session {
   SessionId id = 0;
@@ -40,10 +49,36 @@ CANOPY_FIELDS(Session, id, acknowledged_sequence, deadline_ms)
 
 using Bucket = std::vector<Session>;
 
-uint64_t get_bucket_index(SessionId session) { return 1 + session % kBucketCount; }
+uint64_t get_bucket_index(SessionId session) { return 1 + session % kSessionBucketCount; }
 
 Bucket::iterator find_session(Bucket& bucket, SessionId id) {
   return std::ranges::find(bucket, id, &Session::id);
+}
+
+// Skips the ids that lost writes of the header can have issued. They follow the wall clock, because
+// those writes may include an earlier call of this function.
+void restart_sequence(Header& header, uint32_t partition, Nanoseconds wall_ns) {
+  constexpr uint64_t kMaxClockSkewMs = 10'000;
+  constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
+  const uint64_t clock_sequence =
+      get_partition_base(partition) + wall_ns / kMillisecond * kMaxRenewalsPerMs;
+  const bool is_clock_behind =
+      header.sequence > clock_sequence + kMaxClockSkewMs * kMaxRenewalsPerMs;
+  header.start_sequence = header.sequence = is_clock_behind
+                                                ? header.sequence + kSkippedSequenceCount
+                                                : std::max(header.sequence, clock_sequence);
+}
+
+// `sessions` are all that are open.
+void erase_empty_timeout_groups(Header& header, const std::vector<Session>& sessions) {
+  std::erase_if(header.timeout_groups, [&](const TimeoutGroup& group) {
+    return std::ranges::all_of(sessions, [&](const Session& session) {
+      return session.deadline_ms > group.latest_deadline_ms;
+    });
+  });
+  if (header.timeout_groups.empty()) return;
+  header.timeout_ms =
+      std::ranges::min(header.timeout_groups, {}, &TimeoutGroup::timeout_ms).timeout_ms;
 }
 
 // The records of one partition during one run of an operation.
@@ -61,9 +96,11 @@ class Partition {
     write_mount_record(execution_, make_session_table_key(index_, record_index), value);
   }
 
+  // A restored header has the logical time of another cluster, which can be in the future.
   bool is_clock_stale(const Header& header) const {
-    return execution_.get_logical_time_ms() >
-           header.logical_time_ms + header.get_max_time_step_ms() / 2;
+    const uint64_t now_ms = execution_.get_logical_time_ms();
+    return now_ms < header.logical_time_ms ||
+           now_ms - header.logical_time_ms > header.get_max_time_step_ms() / 2;
   }
 
   void advance_clock(Header& header) const {
@@ -73,11 +110,12 @@ class Partition {
       header.time_ms += std::min(now_ms - previous_ms, header.get_max_time_step_ms());
   }
 
-  // Stores `renewed`, if any, and removes the overdue sessions. Returns those that remain.
-  Result<std::vector<Session>> update_sessions(const Header& header,
+  // Stores `renewed`, if any, and removes the overdue sessions. Returns those that remain. The
+  // caller stores `header`.
+  Result<std::vector<Session>> update_sessions(Header& header,
                                                const std::optional<Session>& renewed = {}) {
     std::vector<Session> sessions;
-    for (uint64_t index = 1; index <= kBucketCount; ++index) {
+    for (uint64_t index = 1; index <= kSessionBucketCount; ++index) {
       ASSIGN_OR_RETURN(bucket, read_record<Bucket>(index));
       const bool holds_renewed = renewed && index == get_bucket_index(renewed->id);
       if (holds_renewed) {
@@ -90,6 +128,7 @@ class Partition {
       if (holds_renewed || expired_count > 0) write_record(index, bucket);
       sessions.insert(sessions.end(), bucket.begin(), bucket.end());
     }
+    erase_empty_timeout_groups(header, sessions);
     return sessions;
   }
 
@@ -118,20 +157,23 @@ Result<bool> redirect_mount(OperationContext& context, Partition& partition, Hea
 
 }  // namespace
 
-void end_all_sessions(LoggedStore& store) {
-  constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
+void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns) {
   for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
-    for (uint64_t index = 1; index <= kBucketCount; ++index) {
-      const std::string key = make_session_table_key(partition, index);
-      if (store.get_state().find_value(Table::kInode, key)) store.erase_record(Table::kInode, key);
-    }
     const std::string key = make_session_table_key(partition, kHeaderIndex);
     const auto value = store.get_state().find_value(Table::kInode, key);
     if (!value) continue;
     auto header = decode_payload_record<Header>(*value);
-    header.sequence += kSkippedSequenceCount;
+    if (header.sequence == 0) continue;  // The first session starts it.
+    restart_sequence(header, partition, wall_ns);
     store.put_record(Table::kInode, key, encode_payload_record(header));
   }
+}
+
+std::optional<uint64_t> find_data_directory_id(std::string_view key, std::string_view value) {
+  static const std::string header_key = make_session_table_key(0, kHeaderIndex);
+  if (key != header_key) return std::nullopt;
+  const auto header = decode_payload_record<Header>(value);
+  return header.sequence == 0 ? std::nullopt : std::optional(header.data_directory_id);
 }
 
 Result<bool> is_session_open(Execution& execution, SessionId session) {
@@ -155,26 +197,27 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
       context.response.value = encode(SessionStatus{.data_directory_id = header.data_directory_id});
       return {};
     }
-  } else if (header.sequence == 0) {
-    // Above the ids of an earlier header that was lost with its shard.
-    header.sequence =
-        get_partition_base(index) + execution.get_logical_time_ms() * kMaxRenewalsPerMs;
+  } else {
     header.has_other_partitions = true;
   }
+  if (header.sequence == 0) restart_sequence(header, index, execution.get_time_ns());
   if (call.session == 0) {
     ASSIGN_OR_RETURN(is_redirected, redirect_mount(context, partition, header));
     if (is_redirected) return {};
   }
   ++header.sequence;
-  header.timeout_ms = call.timeout_ms;
   partition.advance_clock(header);
-  partition.write_record(kHeaderIndex, header);
 
   ASSIGN_OR_RETURN(is_open, is_session_open(execution, call.session));
-  const Session renewed{is_open ? call.session : header.sequence,
-                        is_open ? call.acknowledged_sequence : header.sequence,
+  const bool is_renewable = is_open && call.session > header.start_sequence;
+  const Session renewed{is_renewable ? call.session : header.sequence,
+                        is_renewable ? call.acknowledged_sequence : header.sequence,
                         header.time_ms + call.timeout_ms};
+  std::erase_if(header.timeout_groups,
+                [&](const TimeoutGroup& group) { return group.timeout_ms == call.timeout_ms; });
+  header.timeout_groups.push_back({call.timeout_ms, renewed.deadline_ms});
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header, renewed));
+  partition.write_record(kHeaderIndex, header);
   context.response.value = encode(
       SessionStatus{.session = renewed.id,
                     .data_directory_id = call.data_directory_id,
@@ -206,8 +249,9 @@ Status execute_call(OperationContext& context, const CheckSession& call) {
   ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
   if (!partition.is_clock_stale(header)) return {};
   partition.advance_clock(header);
+  RETURN_IF_ERROR(partition.update_sessions(header).get_status());
   partition.write_record(kHeaderIndex, header);
-  return partition.update_sessions(header).get_status();
+  return {};
 }
 
 Status execute_call(OperationContext& context, const InspectPartition& call) {

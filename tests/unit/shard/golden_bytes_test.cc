@@ -413,6 +413,7 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("00000203", Reference{.address = {}, .file_type = 2, .created_ns = 3});
   expect_bytes("016102", Forwarding{.entry_key = "a", .logical_time_ms = 2});
   expect_bytes("0161", SessionRecord{.payload = "a"});
+  expect_bytes("0101", RaiseInodeCounter{.allocated_inode_count = 1});
   expect_bytes("020102", RepairCounters{.logical_time_ms = 1, .allocated_inode_count = 2});
   expect_bytes("09010201630102000001", RepairShard{.repair_id = 1,
                                                    .sequence = 2,
@@ -739,6 +740,7 @@ TEST(GoldenBytesTest, Alternatives) {
                             RestoreRecords, CancelMoves, GetExportHistory, GetShardActivity,
                             GetBlockedRequests, SetBalancerPaused, EvictClient, DumpOwnedRecords,
                             RestoreRecordsPart, EraseRestoredRecords, RepairShard>());
+  expect_bytes("0116", list_numbers<AdminRequest, RaiseInodeCounter>());
   expect_bytes(
       "0d000102030405060708090a141e",
       list_numbers<AdminReply, AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <map>
@@ -70,6 +71,9 @@ std::vector<std::string> list_server_addresses(const ClusterMap& map) {
 
 void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   check_key_directory(session, arguments);
+  // Otherwise two commands could issue one name, of which `revoke` would find only one key.
+  const FileDescriptor lock = open_file(arguments.key_directory, O_RDONLY | O_DIRECTORY);
+  check_system_call(flock(lock.get(), LOCK_EX), "cannot lock the directory of --keys");
   const std::filesystem::path output = arguments.output_directory;
   if (exists(arguments.get_certificate_file())) {
     throw std::runtime_error(

@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "cluster/access_fixture.h"
@@ -147,6 +148,19 @@ TEST_F(KeyCommandsTest, LimitsRejectionWarnings) {
     if (line.find("does not accept") != std::string::npos) ++warning_count;
   }
   EXPECT_EQ(warning_count, WarningLimiter::kMaxWarningCount);
+}
+
+TEST_F(KeyCommandsTest, OnlyOneOfConcurrentCommandsIssuesAName) {
+  std::vector<std::future<CommandResult>> commands(8);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    commands[index] = std::async(std::launch::async, [this, index] {
+      return run_key_command(
+          {"issue", "node17", "--output", get_scratch().get_path() / std::to_string(index)});
+    });
+  }
+  size_t success_count = 0;
+  for (auto& command : commands) success_count += command.get().exit_code == 0;
+  EXPECT_EQ(success_count, 1);
 }
 
 }  // namespace

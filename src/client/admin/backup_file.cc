@@ -102,6 +102,9 @@ BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns,
   const BackupSummary summary{entry_count_, hybrid_time_ns, allocated_inode_count,
                               compute_checksum(encode(hybrid_time_ns), checksum_)};
   write_frame(encode(Frame(summary)));
+  // Reserves the name. NFS lacks RENAME_NOREPLACE, and other file systems lack hard links.
+  check_system_call(fsync(output_.get()), "cannot write " + file_.string());
+  open_file(file_, O_WRONLY | O_CREAT | O_EXCL);
   commit_temporary_file(output_, temporary_file_, file_);
   return summary;
 }

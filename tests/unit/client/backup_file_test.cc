@@ -64,5 +64,12 @@ TEST_F(BackupFileTest, AbandonedWriterLeavesNoFile) {
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
 }
 
+TEST_F(BackupFileTest, KeepsAFileThatAppearsDuringTheBackup) {
+  BackupWriter slower(file);
+  write_backup({{"key", "value"}});
+  EXPECT_THROW(slower.commit_file(0, 0), std::system_error);
+  EXPECT_EQ(read_backup_file(file, [](Table, auto, auto) {}).entry_count, 1);
+}
+
 }  // namespace
 }  // namespace canopy

@@ -170,6 +170,9 @@ void RequestTracker::handle_reply(Decoder& decoder) {
       lane.cache->record_placement(request.location.base, request.location.path,
                                    get_handle_placement(response.handle));
     }
+    last_result_ns_ = now_ns;
+    if (is_mutation(request.operation) && lane.unanswered_count == 0)
+      handle_recorded_lane(lane, now_ns);
     complete_request(lane, std::move(response));
   } else if (header.status == ReplyStatus::kMispredicted) {
     discard_attempt(lane);
@@ -186,7 +189,43 @@ void RequestTracker::handle_reply(Decoder& decoder) {
     schedule_transmission(lane,
                           std::max(retry_policy_.get_backoff_deadline(lane.start_ns, now_ns),
                                    RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
+    if (lane.state == LaneState::kUnsent && is_mutation(request.operation))
+      handle_refused_lane(lane, now_ns);
   }
+}
+
+RequestTracker::ShardLanes& RequestTracker::get_shard_lanes(const Lane& lane) {
+  const ShardId shard = lane.target.ownership.shard;
+  if (shard >= shard_lanes_.size()) shard_lanes_.resize(shard + 1);
+  return shard_lanes_[shard];
+}
+
+void RequestTracker::handle_refused_lane(Lane& lane, Nanoseconds now_ns) {
+  ShardLanes& shard = get_shard_lanes(lane);
+  for (std::optional<uint16_t>& index : shard.recorded) {
+    if (!index || lanes_[*index]->state != LaneState::kIdle) continue;
+    return exchange_lane_ids(lane, *lanes_[*std::exchange(index, std::nullopt)], now_ns);
+  }
+  shard.refused.insert(lane.message.id.request.lane);
+}
+
+void RequestTracker::handle_recorded_lane(Lane& lane, Nanoseconds now_ns) {
+  ShardLanes& shard = get_shard_lanes(lane);
+  const uint32_t index = lane.message.id.request.lane;
+  shard.recorded[index % shard.recorded.size()] = index;
+  while (!shard.refused.empty()) {
+    Lane& refused = *lanes_[shard.refused.extract(shard.refused.begin()).value()];
+    if (refused.state == LaneState::kUnsent) return exchange_lane_ids(refused, lane, now_ns);
+  }
+}
+
+void RequestTracker::exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns) {
+  mark_trace_point("client.exchanged_lanes");
+  RequestId& id = unsent.message.id.request;
+  std::swap(lanes_[id.lane], lanes_[recorded.message.id.request.lane]);
+  std::swap(id, recorded.message.id.request);
+  ++id.sequence;
+  transmit_request(unsent, now_ns);
 }
 
 void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns) {
@@ -297,9 +336,15 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
   if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
   while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
     QueuedRequest& queued = queued_requests_.front();
-    transmit_request(acquire_lane(queued.cache, std::move(queued.request),
-                                  std::move(queued.callback), queued.start_ns),
-                     now_ns);
+    // A large batch may take longer than the timeout, but an outage must not multiply that.
+    const Nanoseconds start_ns = std::max(queued.start_ns, last_result_ns_);
+    if (now_ns - start_ns >= timeout_ns_) {
+      refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
+    } else {
+      transmit_request(acquire_lane(queued.cache, std::move(queued.request),
+                                    std::move(queued.callback), start_ns),
+                       now_ns);
+    }
     queued_requests_.pop_front();
   }
 }

@@ -1,6 +1,9 @@
 // Outstanding namespace requests: lanes, logical time and retransmission.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -37,6 +40,7 @@ class RequestTracker {
   void run_timers(Nanoseconds now_ns);
   Nanoseconds get_next_timer_ns() const { return refusals_.empty() ? next_scan_ns_ : 0; }
 
+  Nanoseconds get_hybrid_time_ns() const { return hybrid_time_ns_; }
   const ClientCounters& get_counters() const { return counters_; }
 
  private:
@@ -63,6 +67,13 @@ class RequestTracker {
     Nanoseconds last_reply_ns = std::numeric_limits<Nanoseconds>::min() / 2;
   };
 
+  // A shard that refuses new lanes still admits those for which it has a retry record. These are
+  // hints, and hold lane indexes.
+  struct ShardLanes {
+    std::array<std::optional<uint16_t>, 64> recorded;  // By the lane index modulo the size.
+    absl::btree_set<uint32_t> refused;
+  };
+
   struct QueuedRequest {
     std::shared_ptr<LocationCache> cache;
     Request request;
@@ -86,6 +97,12 @@ class RequestTracker {
   void complete_request(Lane& lane, Response&& response);
   void handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns);
   static void discard_attempt(Lane& lane);
+  ShardLanes& get_shard_lanes(const Lane& lane);
+  void handle_refused_lane(Lane& lane, Nanoseconds now_ns);
+  void handle_recorded_lane(Lane& lane, Nanoseconds now_ns);
+  // Sends the request of `unsent` under the RequestId of `recorded`, which has no request in
+  // progress and gets the other id.
+  void exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns);
   void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);
@@ -104,6 +121,8 @@ class RequestTracker {
   std::deque<QueuedRequest> queued_requests_;
   std::vector<Refusal> refusals_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
+  std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
+  Nanoseconds last_result_ns_ = 0;
   uint64_t send_count_ = 0;
   Nanoseconds next_scan_ns_ = kNoDeadline;
 

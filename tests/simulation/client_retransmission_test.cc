@@ -1,4 +1,5 @@
 // A client's retransmissions must neither add to an overload nor exhaust its retry records.
+#include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
 
 namespace canopy::simulation {
@@ -131,6 +132,44 @@ TEST_F(LaneLimitTest, MovesDoNotExhaustTheLimitOfAClientThatReusesItsLanes) {
     ASSERT_EQ(get_trace_point_count("transaction.refused_over_limit"), 0) << "round=" << round;
     move_subtree(directory, kShardB);
   }
+}
+
+TEST_F(LaneLimitTest, RefusedRequestsContinueOnAdmittedLanes) {
+  for (int round = 0; round < 2; ++round) {
+    const Nanoseconds start_ns = get_now_ns();
+    ASSERT_NO_FATAL_FAILURE(expect_successes(start_creates(3 * kLaneLimit)));
+    EXPECT_LT(get_now_ns() - start_ns, 300 * kMillisecond);
+  }
+}
+
+TEST(QueuedRequestTest, TimeoutRunsOnlyWhileNoRequestSucceeds) {
+  constexpr size_t kRequestCount = 4 * RequestTracker::kMaxLaneCount;
+  ClusterOptions options{.records_history = false};
+  options.client.timeout_ns = 2 * kSecond;
+  options.server_cpu.message_ns = 30 * kMicrosecond;
+  options.server_cpu.max_input_count = 256;
+  SimulatedCluster cluster(options);
+  const auto count_errors = [&] {
+    size_t response_count = 0;
+    size_t error_count = 0;
+    for (size_t index = 0; index < kRequestCount; ++index) {
+      cluster.get_client().submit_request(make_stat("/"), [&](const Response& response) {
+        ++response_count;
+        error_count += response.error != 0;
+      });
+    }
+    EXPECT_TRUE(cluster.run_until([&] { return response_count == kRequestCount; }));
+    return error_count;
+  };
+  Nanoseconds start_ns = cluster.get_now_ns();
+  EXPECT_EQ(count_errors(), 0);
+  EXPECT_GT(cluster.get_now_ns() - start_ns, options.client.timeout_ns);
+
+  for (ServerId server = 0; server < cluster.get_server_count(); ++server)
+    cluster.crash_server(server);
+  start_ns = cluster.get_now_ns();
+  EXPECT_EQ(count_errors(), kRequestCount);
+  EXPECT_LT(cluster.get_now_ns() - start_ns, options.client.timeout_ns + kSecond / 2);
 }
 
 }  // namespace

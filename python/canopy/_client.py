@@ -1,7 +1,9 @@
 """Blocking and pipelined execution of the calls."""
 
 import ctypes
+import errno
 import functools
+import itertools
 import os
 import weakref
 from collections.abc import Callable, Iterator
@@ -120,22 +122,44 @@ class Client:
         """Execute all calls and empty `batch`. With `check`, then raise the first OSError."""
         connection = self._get_connection()
         pending_calls, batch._pending_calls = batch._pending_calls, []
-        connection.execute_calls(pending_calls)
+        try:
+            connection.execute_calls(pending_calls)
+        except OSError as error:
+            if error.errno != errno.ENOMEM:  # The other errors execute nothing.
+                batch._pending_calls[:0] = pending_calls
+            raise
         if check:
             for pending in pending_calls:
                 pending.get_result()
 
     def listdir(self, path: PathArgument) -> list[str]:
         """Like `os.listdir`."""
-        return [entry.name for entry in self._read_entries(path, 0)]
+        return self._retry_stale_listing(
+            path, lambda handle: [entry.name for page in self._read_pages(path, handle, 0)
+                                  for entry in page])
 
     def scandir(self, path: PathArgument) -> Iterator[DirEntry]:
         """Yield the entries with their attributes, reading one page at a time."""
-        return self._read_entries(path, WITH_ATTRIBUTES)
+        def read_first_page(handle: bytes) -> Iterator[DirEntry]:
+            pages = self._read_pages(path, handle, WITH_ATTRIBUTES)
+            return (entry for page in itertools.chain([next(pages)], pages) for entry in page)
 
-    def _read_entries(self, path: PathArgument, flags: int) -> Iterator[DirEntry]:
+        return self._retry_stale_listing(path, read_first_page)
+
+    def _retry_stale_listing(self, path: PathArgument, read_listing: Callable[[bytes], T]) -> T:
         # By handle, so that all pages come from one directory even if it is renamed.
-        handle = self._execute_call(calls.make_handle_lookup(path))
+        previous_handle = None
+        while True:
+            handle = self._execute_call(calls.make_handle_lookup(path))
+            try:
+                return read_listing(handle)
+            except OSError as error:
+                if error.errno != errno.ESTALE or handle == previous_handle:
+                    raise
+            previous_handle = handle
+
+    def _read_pages(self, path: PathArgument, handle: bytes,
+                    flags: int) -> Iterator[list[DirEntry]]:
         cookie = 0
         while True:
             try:
@@ -143,7 +167,7 @@ class Client:
             except OSError as error:
                 error.filename = os.fsdecode(path)
                 raise
-            yield from entries
+            yield entries
             if not cookie:
                 return
 

@@ -99,7 +99,8 @@ void run_stat(ClientSession& session, const FsArguments& arguments) {
 // Adds the entries of the directory `path`, or the one entry of any other file. Returns an errno
 // value.
 int read_listing(ClientSession& session, const std::string& path, bool with_attributes,
-                 SortedListing& listing) {
+                 SortedListing& listing, Handle& handle) {
+  listing = {};
   const Location location{{}, path};
   const Response own =
       session.execute_request({.location = location, .flags = kSkipDirectoryTimes});
@@ -114,6 +115,7 @@ int read_listing(ClientSession& session, const std::string& path, bool with_attr
     listing.add_entries({{.name = path, .attributes = own.attributes}});
     return 0;
   }
+  handle = target.handle;
   return read_all_pages(
       {.operation = Operation::kReaddir,
        .location = {target.handle, {}},
@@ -140,8 +142,10 @@ void run_ls(ClientSession& session, const FsArguments& arguments) {
   for (const std::string& path :
        arguments.paths.empty() ? std::vector<std::string>{"/"} : arguments.paths) {
     SortedListing listing;
-    if (const int error =
-            read_listing(session, path, arguments.is_long || arguments.is_json, listing)) {
+    if (const int error = retry_stale_listing([&](Handle& handle) {
+          return read_listing(session, path, arguments.is_long || arguments.is_json, listing,
+                              handle);
+        })) {
       session.report_error(path, error);
     } else if (arguments.is_json) {
       print_listing_json(session, path, listing);

@@ -37,17 +37,21 @@ Response Client::issue_request(Request request) {
 }
 
 Response Client::list_directory(const PathArgument& path, uint32_t flags) {
-  // By handle, so that all pages come from one directory even if it is renamed.
-  const Response directory = get_attributes(path, kFollowSymlink | kSkipDirectoryTimes);
-  if (directory.error != 0) return {.error = directory.error};
   std::vector<DirectoryEntry> entries;
-  const int error = read_all_pages(
-      {.operation = Operation::kReaddir, .location = {directory.handle, ""}, .flags = flags},
-      [this](std::vector<Request> requests) { return execute_requests(std::move(requests)); },
-      [&](std::vector<DirectoryEntry>& page, uint64_t expected_count) {
-        if (expected_count > entries.capacity()) entries.reserve(expected_count * 3 / 2);
-        std::move(page.begin(), page.end(), std::back_inserter(entries));
-      });
+  // By handle, so that all pages come from one directory even if it is renamed.
+  const int error = retry_stale_listing([&](Handle& handle) {
+    const Response directory = get_attributes(path, kFollowSymlink | kSkipDirectoryTimes);
+    if (directory.error != 0) return directory.error;
+    handle = directory.handle;
+    entries.clear();
+    return read_all_pages(
+        {.operation = Operation::kReaddir, .location = {directory.handle, ""}, .flags = flags},
+        [this](std::vector<Request> requests) { return execute_requests(std::move(requests)); },
+        [&](std::vector<DirectoryEntry>& page, uint64_t expected_count) {
+          if (expected_count > entries.capacity()) entries.reserve(expected_count * 3 / 2);
+          std::move(page.begin(), page.end(), std::back_inserter(entries));
+        });
+  });
   return error == 0 ? Response{.entries = std::move(entries)} : Response{.error = error};
 }
 

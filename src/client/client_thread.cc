@@ -48,8 +48,11 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
   const std::future<void> future = completion->get_future();
   const auto store_response = [&](size_t index, Response&& response) {
     responses[index] = std::move(response);
-    if (--remaining_count == 0) std::shared_ptr(completion)->set_value();
+    if (--remaining_count > 0) return;
+    --outstanding_count_;
+    std::shared_ptr(completion)->set_value();
   };
+  ++outstanding_count_;
   runtime_.get_loop().post([&] {
     for (size_t index = 0; index < requests.size(); ++index) {
       runtime_.get_core().submit_request(cache, std::move(requests[index]),

@@ -37,7 +37,7 @@ class ClientThread {
 
   const pid_t pid_ = getpid();
   ClientRuntime runtime_;
-  std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
+  std::atomic<size_t> outstanding_count_ = 0;  // Except those of `start_requests`.
   bool is_closing_ = false;                    // Accessed only by `thread_`.
   std::thread thread_;
 };

@@ -74,4 +74,12 @@ int read_all_pages(const Request& listing, BatchExecutor execute,
   return 0;
 }
 
+int retry_stale_listing(absl::FunctionRef<int(Handle& handle)> list) {
+  for (Handle handle;;) {
+    const Handle previous_handle = handle;
+    const int error = list(handle);
+    if (error != ESTALE || handle == previous_handle) return error;
+  }
+}
+
 }  // namespace canopy

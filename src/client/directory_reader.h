@@ -31,4 +31,8 @@ int read_all_pages(
     const Request& listing, BatchExecutor execute,
     absl::FunctionRef<void(std::vector<DirectoryEntry>& entries, uint64_t expected_count)> visit);
 
+// `list` resolves a path, stores its handle, and returns the error of a listing by that handle. It
+// is repeated if the directory is removed or replaced in between.
+int retry_stale_listing(absl::FunctionRef<int(Handle& handle)> list);
+
 }  // namespace canopy

@@ -134,3 +134,43 @@ def test_inherited_client_fails_in_child_process(client: Client) -> None:
             os._exit(error.errno or 0)
         os._exit(0)
     assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == errno.ENOTCONN
+
+
+def test_batch_that_an_inherited_client_refuses_can_be_repeated(
+        client: Client, configuration_file: Path, root: PurePosixPath) -> None:
+    batch = Batch()
+    batch.create(root / "file")
+    pid = os.fork()
+    if pid == 0:
+        try:
+            client.execute_batch(batch)
+        except OSError:
+            Client(configuration_file).execute_batch(batch)
+        finally:
+            os._exit(0)
+    os.waitpid(pid, 0)
+    assert client.listdir(root) == ["file"]
+
+
+def test_scandir_resolves_its_path_at_the_call(client: Client, root: PurePosixPath) -> None:
+    with pytest.raises(FileNotFoundError):
+        client.scandir(root / "first")
+    client.mkdir(root / "first")
+    client.create(root / "first/file")
+    entries = client.scandir(root / "first")
+    client.rename(root / "first", root / "second")
+    assert [entry.name for entry in entries] == ["file"]
+
+
+def test_listdir_of_a_directory_that_is_being_replaced(client: Client, root: PurePosixPath) -> None:
+    def replace_directory() -> None:
+        for _ in range(200):
+            client.mkdir(root / "new")
+            client.rename(root / "new", root / "current")
+
+    client.mkdir(root / "current")
+    with ThreadPoolExecutor(1) as executor:
+        replacer = executor.submit(replace_directory)
+        while not replacer.done():
+            assert client.listdir(root / "current") == []
+        replacer.result()

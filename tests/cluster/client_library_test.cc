@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "canopy/client.h"
@@ -205,6 +206,32 @@ TEST_F(ClientLibraryTest, NamesCauseWhenClusterIsDown) {
               testing::ThrowsMessage<std::runtime_error>(
                   testing::HasSubstr("no server or controller answered")));
   EXPECT_THAT(connection->get_last_network_error(), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(ClientLibraryTest, DestructorWaitsForABlockingCall) {
+  Batch batch;
+  batch.create_file("/left/started");
+  for (int index = 0; index < 300; ++index) batch.rename_entry("/left/a", "/right/b", kExchange);
+  Client client = connection->make_client();
+  for (const char* path : {"/left/a", "/right/b"}) ASSERT_EQ(client.create_file(path).error, 0);
+  auto responses = std::async(std::launch::async, [&] { return client.execute_batch(batch); });
+  while (client.get_attributes("/left/started").error == ENOENT) std::this_thread::yield();
+  connection.reset();
+  EXPECT_THAT(responses.get(), Each(Field(&Response::error, 0)));
+}
+
+TEST_F(ClientLibraryTest, ListsADirectoryThatIsBeingReplaced) {
+  Client client = connection->make_client();
+  ASSERT_EQ(client.make_directory("/left/current").error, 0);
+  std::atomic<bool> is_finished = false;
+  const std::jthread replacer([&] {
+    for (int index = 0; index < 200; ++index) {
+      EXPECT_EQ(client.make_directory("/left/new").error, 0);
+      EXPECT_EQ(client.rename_entry("/left/new", "/left/current").error, 0);
+    }
+    is_finished = true;
+  });
+  while (!is_finished) ASSERT_EQ(client.list_directory("/left/current").error, 0);
 }
 
 }  // namespace

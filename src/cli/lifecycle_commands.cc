@@ -54,8 +54,11 @@ void run_restart(ClientSession& session, const ServerArguments& arguments) {
     const std::string command = absl::StrReplaceAll(
         arguments.restart_command, {{"{id}", std::to_string(server)},
                                     {"{host}", parse_address(map.servers[server].address).host}});
-    restart_server(session.get_client(), server, [&] { run_shell_command(command); });
-    session.print_line(fmt::format("server {} has restarted and caught up", server));
+    const bool is_restarted =
+        restart_server(session.get_client(), server, [&] { run_shell_command(command); });
+    session.print_line(fmt::format(
+        "server {} {}", server,
+        is_restarted ? "has restarted and caught up" : "is skipped, because it has been drained"));
   }
 }
 

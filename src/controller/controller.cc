@@ -210,6 +210,9 @@ class Controller::Components {
         write_map(std::move(plan), [=, this](bool is_written) {
           is_written ? send_reply(call, std::nullopt, events) : request_retry();
         });
+      } catch (const OutdatedRequest& refusal) {
+        publisher_.add_subscriber(call.client.node);  // Its own source may lack the current map.
+        send_reply(call, AdminError{true, refusal.what()});
       } catch (const TemporaryRefusal& refusal) {
         send_reply(call, AdminError{true, refusal.what()});
       } catch (const RequestRefusal& refusal) {

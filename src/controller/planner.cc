@@ -84,6 +84,24 @@ void plan_shards(Plan& plan, const ServerMonitor& monitor) {
   while (plan.map.shards.size() < plan.map.servers.size()) planner.add_shard();
 }
 
+// A rebuilt map lacks the freeze of an interrupted repair, which may have followed a salvage.
+void restore_freeze(Plan& plan, const ServerMonitor& monitor) {
+  for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
+    ShardEntry& entry = plan.map.shards[shard];
+    const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
+    if (primary == nullptr || !primary->needs_freeze ||
+        primary->entry_version != entry.changed_version) {
+      continue;
+    }
+    entry.salvaged_epoch = entry.epoch - 1;
+    freeze_shards(plan.map, /*repair_id=*/0);
+    plan.events.push_back(
+        fmt::format("all shards are frozen, because shard {} has an unfinished repair", shard));
+    plan.justifies_takeover = true;
+    return;
+  }
+}
+
 // Returns whether the plan has changed.
 bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_commits) {
   bool is_changed = false;
@@ -107,6 +125,14 @@ bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_c
 
 }  // namespace
 
+void freeze_shards(ClusterMap& map, uint64_t repair_id) {
+  for (ShardEntry& entry : map.shards) {
+    entry.is_frozen = true;
+    entry.repair_id = repair_id;
+    entry.changed_version = map.version;
+  }
+}
+
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
                                   const ControllerSettings& settings, bool records_all_commits) {
   const bool is_new_cluster = map.version == 0;
@@ -127,6 +153,7 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
   } else {
     plan_slow_servers(plan, monitor, settings.is_failover_adaptive);
     plan_shards(plan, monitor);
+    restore_freeze(plan, monitor);
   }
   const bool has_new_commits =
       !is_new_cluster && record_commits(plan, monitor, records_all_commits);

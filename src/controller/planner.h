@@ -14,8 +14,11 @@ struct Plan {
   std::vector<std::string> events;  // One line per change, with its reason.
   // False if controllers may disagree on all of its changes, as on ServerEntry::is_up.
   bool justifies_takeover = false;
-  bool is_preview = false;  // The request asks only for `events`.
+  bool is_preview = false;  // `map` is not written; the reply has only `events`.
 };
+
+// `map` has its new version.
+void freeze_shards(ClusterMap& map, uint64_t repair_id);
 
 // Returns std::nullopt if `map` needs no change. Reports may be stale or missing: only the
 // activation of new members relies on one for safety, and what that one says stays true. With

@@ -92,9 +92,14 @@ Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map) {
     refuse_request("server {} does not exist: the ids are 0 to {}", request.server,
                    map.servers.size() - 1);
   }
-  Plan plan{map,
-            {fmt::format("server {}: {} by request", request.server, get_mode_name(request.mode))}};
+  Plan plan{map};
   ServerEntry& entry = plan.map.servers[request.server];
+  if (request.map_version && entry.changed_version > *request.map_version) throw OutdatedRequest();
+  if (entry.is_drained() && (request.preserves_drain || request.mode == ServerMode::kRestarting)) {
+    return {.is_preview = true};
+  }
+  plan.events.push_back(
+      fmt::format("server {}: {} by request", request.server, get_mode_name(request.mode)));
   const bool starts_drain = request.mode == ServerMode::kDrained && !entry.is_drained();
   entry.mode = request.mode;
   entry.changed_version = ++plan.map.version;

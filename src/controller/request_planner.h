@@ -20,6 +20,12 @@ class TemporaryRefusal : public RequestRefusal {
   using RequestRefusal::RequestRefusal;
 };
 
+// The request's `map_version` is too old. Its sender may repeat it with the current one.
+class OutdatedRequest : public TemporaryRefusal {
+ public:
+  OutdatedRequest() : TemporaryRefusal("the cluster map has changed") {}
+};
+
 // All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);

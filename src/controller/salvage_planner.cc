@@ -58,11 +58,32 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
       shard));
 }
 
-void freeze_shards(ClusterMap& map) {
-  for (ShardEntry& entry : map.shards) {
-    entry.is_frozen = true;
-    entry.changed_version = map.version;
+// A freeze changes every entry, so no two freezes have the same `map_version`.
+void freeze_by_request(Plan& plan, std::optional<uint64_t> map_version) {
+  if (!map_version)
+    throw RequestRefusal("this repair needs a later `canopy`; upgrade it on this host");
+  for (const ShardEntry& entry : plan.map.shards) {
+    if (entry.changed_version > *map_version) throw OutdatedRequest();
   }
+  freeze_shards(plan.map, *map_version);
+}
+
+// A shard's transaction ids and grant tickets are unique only within one run in an epoch.
+Plan plan_thaw(uint64_t repair_id, const ClusterMap& map) {
+  if (!map.shards.front().is_frozen) return {.is_preview = true};
+  if (repair_id == 0 || repair_id != map.shards.front().repair_id)
+    throw RequestRefusal(kSupersededRepairMessage);
+  Plan plan{map, {"the repair has ended"}};
+  ++plan.map.version;
+  for (ShardEntry& entry : plan.map.shards) {
+    entry.is_frozen = false;
+    entry.repair_id = 0;
+    entry.salvaged_epoch = 0;
+    ++entry.epoch;
+    if (entry.change) entry.change->is_voting = false;
+    entry.changed_version = plan.map.version;
+  }
+  return plan;
 }
 
 }  // namespace
@@ -99,30 +120,23 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
   }
   if (plan.events.empty())
     throw RequestRefusal("every shard serves, or recovers by itself without loss");
-  freeze_shards(plan.map);
+  if (request.accepts_loss) freeze_by_request(plan, request.map_version);
   plan.is_preview = !request.accepts_loss;
   return plan;
 }
 
-// A shard's transaction ids and grant tickets are unique only within one run in an epoch.
 Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMonitor& monitor) {
   if (map.version == 0) throw RequestRefusal("etcd has no cluster map; see `canopy status`");
+  if (!request.is_frozen) return plan_thaw(request.repair_id, map);
   // The repair could not finish, and would stop the other shards too.
-  for (ShardId shard = 0; request.is_frozen && shard < map.shards.size(); ++shard) {
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ReplicaReport* primary = monitor.find_replica(map.shards[shard].primary, shard);
     if (primary != nullptr && primary->is_serving) continue;
     throw TemporaryRefusal(fmt::format("shard {} does not serve; see `canopy status`", shard));
   }
-  Plan plan{map,
-            {request.is_frozen ? "all shards are frozen for a repair" : "the repair has ended"}};
+  Plan plan{map, {"all shards are frozen for a repair"}};
   ++plan.map.version;
-  if (request.is_frozen) freeze_shards(plan.map);
-  for (ShardEntry& entry : plan.map.shards) {
-    if (request.is_frozen || !std::exchange(entry.is_frozen, false)) continue;
-    ++entry.epoch;
-    if (entry.change) entry.change->is_voting = false;
-    entry.changed_version = plan.map.version;
-  }
+  freeze_by_request(plan, request.map_version);
   return plan;
 }
 

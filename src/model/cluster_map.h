@@ -64,13 +64,16 @@ struct ShardEntry {
   Epoch committed_epoch = 0;
   uint64_t committed_index = 0;
   bool is_frozen = false;    // The shard answers only the requests of a repair.
-  Epoch salvaged_epoch = 0;  // In it, the only member's log counts as complete.
+  Epoch salvaged_epoch = 0;  // In it, the only member's log counts as complete. A thaw resets it.
+  // The only repair that may change or thaw the shard: the `map_version` of the request that froze
+  // it. 0 unless a request has frozen it.
+  uint64_t repair_id = 0;
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
                          preferred_members, change, changed_version, failover_count,
-                         committed_epoch, committed_index, is_frozen, salvaged_epoch)
+                         committed_epoch, committed_index, is_frozen, salvaged_epoch, repair_id)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {

@@ -1,6 +1,10 @@
 // An administrator's requests to a controller.
+//
+// An attempt can arrive long after its command has ended. So each carries the `map_version` that
+// its sender had, and is refused if an entry that it would change has changed since.
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -11,8 +15,10 @@ namespace canopy {
 struct SetServerMode {
   ServerId server = 0;
   ServerMode mode = ServerMode::kActive;
+  std::optional<uint64_t> map_version;  // Without it, the request is unconditional.
+  bool preserves_drain = false;         // A drained server keeps its mode. kRestarting implies it.
 };
-CANOPY_EXTENSIBLE_FIELDS(SetServerMode, server, mode)
+CANOPY_EXTENSIBLE_FIELDS(SetServerMode, server, mode, map_version, preserves_drain)
 
 // Rebuilds the cluster map from the servers' disks after etcd has lost it.
 struct RebuildMap {
@@ -30,14 +36,20 @@ CANOPY_EXTENSIBLE_FIELDS(RevokeKey, key_id)
 struct SalvageShards {
   std::vector<ServerId> absent_servers;  // Permanently stopped.
   bool accepts_loss = false;             // Otherwise the reply only describes the change.
+  std::optional<uint64_t> map_version;   // Required with `accepts_loss`.
 };
-CANOPY_EXTENSIBLE_FIELDS(SalvageShards, absent_servers, accepts_loss)
+CANOPY_EXTENSIBLE_FIELDS(SalvageShards, absent_servers, accepts_loss, map_version)
 
-// Sets ShardEntry::is_frozen of all shards.
+// Sets ShardEntry::is_frozen of all shards. A freeze supersedes any earlier one.
 struct SetFrozen {
   bool is_frozen = false;
+  std::optional<uint64_t> map_version;  // Required for a freeze.
+  uint64_t repair_id = 0;  // For a thaw: the ShardEntry::repair_id of the freeze that it ends.
 };
-CANOPY_EXTENSIBLE_FIELDS(SetFrozen, is_frozen)
+CANOPY_EXTENSIBLE_FIELDS(SetFrozen, is_frozen, map_version, repair_id)
+
+inline constexpr const char* kSupersededRepairMessage =
+    "another `canopy fsck --repair` or `canopy shard salvage` has taken over";
 
 using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
                                           Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,

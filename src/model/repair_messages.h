@@ -15,8 +15,12 @@ struct RepairCounters {
 };
 CANOPY_EXTENSIBLE_FIELDS(RepairCounters, logical_time_ms, allocated_inode_count)
 
-// Takes effect once, and only after the previous `sequence` of the same `repair_id`. The sequence 0
-// ends any other repair. Returns RepairStatus.
+// In Table::kAdministration, from a shard's freeze until the repair erases it with its last
+// request. A shard that has it does not serve, even if the cluster map has lost the freeze.
+inline constexpr std::string_view kUnfinishedRepairKey = "repair_unfinished";
+
+// Takes effect once, only after the previous `sequence`, and only while ShardEntry::repair_id is
+// `repair_id`. Returns RepairStatus.
 struct RepairShard {
   uint64_t repair_id = 0;
   uint64_t sequence = 0;

@@ -38,9 +38,11 @@ struct ReplicaStatus {
   DigestHistory executed_digests;  // Of the last entries that the replica executed as primary.
   // What a primary enforces. It lags behind the levels that the members measure.
   CapacityLevel capacity_level = CapacityLevel::kNormal;
+  bool has_unfinished_restore = false;  // From a primary. Every operation fails with EBUSY.
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
-                         namespace_digest, entry_count, problem, executed_digests, capacity_level)
+                         namespace_digest, entry_count, problem, executed_digests, capacity_level,
+                         has_unfinished_restore)
 
 // A controller answers with one too, in which it sets only `problem`, `map_version` and
 // `dashboard_address`.

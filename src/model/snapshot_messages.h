@@ -45,6 +45,7 @@ CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hyb
 
 // Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
 // `cursor` becomes unreadable. Must not be sent before every shard has answered OpenSnapshot.
+// Fails if a restore had loaded only a part of the namespace at the cut.
 struct ReadSnapshot {
   uint64_t number = 0;
   Epoch epoch = 0;  // The shard's epoch before any shard saw `number`.
@@ -77,9 +78,27 @@ struct RestoreState {
   RestorePhase phase = RestorePhase::kNone;
   uint64_t backup_id = 0;  // 0 with kNone.
 
+  bool has_partial_namespace() const {
+    return phase == RestorePhase::kLoading || phase == RestorePhase::kErasing;
+  }
+  bool is_unfinished() const {
+    return phase != RestorePhase::kNone && phase != RestorePhase::kFinished;
+  }
   bool operator==(const RestoreState&) const = default;
 };
 CANOPY_RECORD_FIELDS(RestoreState, phase, backup_id)
+
+inline constexpr std::string_view kRestoreStateKey = "restore";  // In Table::kCounters.
+
+inline constexpr const char* kUnfinishedRestoreCause =
+    "a restore is unfinished, so every operation fails with EBUSY";
+inline constexpr const char* kUnfinishedRestoreAdvice =
+    "wait for it; if it was interrupted, repeat `canopy backup restore` or run `canopy backup "
+    "abort-restore`";
+
+inline std::string describe_unfinished_restore() {
+  return std::string(kUnfinishedRestoreCause) + "; " + kUnfinishedRestoreAdvice;
+}
 
 // A durable compare-and-swap. Returns the resulting RestoreState.
 struct SwapRestoreState {

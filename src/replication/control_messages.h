@@ -33,12 +33,14 @@ struct ReplicaReport {
   std::vector<ServerId> silent_backups;
   // From a backup: a busy primary has been silent for longer than its link's gaps explain.
   bool is_primary_overdue = false;
+  // From a primary: the shard has an unfinished repair, although its entry is not frozen.
+  bool needs_freeze = false;
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
-                         silent_backups, is_primary_overdue)
+                         silent_backups, is_primary_overdue, needs_freeze)
 
 struct CommitReport {
   ShardId shard = 0;

@@ -71,7 +71,7 @@ class Server::Components {
                         .commit_latency = process_.commit_latency,
                         .problem = controller_link_.describe_problem()};
     for (const auto& [shard, host] : hosts_) {
-      status.replicas.push_back(host->get_replica().get_status());
+      status.replicas.push_back(host->get_status());
       status.max_entry_bytes = std::max(status.max_entry_bytes, host->get_max_entry_bytes());
     }
     status.capacity = process_.capacity;
@@ -393,6 +393,7 @@ class Server::Components {
     ServerLoad load = load_meter_.get_load();
     for (const auto& [shard, host] : hosts_) {
       reports.push_back(host->get_replica().make_report());
+      reports.back().needs_freeze = host->needs_freeze();
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {
         commits.push_back({shard, primary->get_committed_position()});

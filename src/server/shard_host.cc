@@ -7,6 +7,7 @@
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
 #include "server/output_queue.h"
+#include "shard/restore_service.h"
 #include "shard/shard.h"
 
 namespace canopy {
@@ -68,6 +69,13 @@ size_t ShardHost::get_held_reply_count() const {
   return primary_state_ ? primary_state_->output.get_held_reply_count() +
                               replica_.find_primary()->get_held_reads().get_reply_count()
                         : 0;
+}
+
+ReplicaStatus ShardHost::get_status() const {
+  ReplicaStatus status = replica_.get_status();
+  status.has_unfinished_restore =
+      primary_state_ && load_restore_state(replica_.get_state()).is_unfinished();
+  return status;
 }
 
 std::optional<ShardMetrics> ShardHost::get_metrics() const {
@@ -151,6 +159,7 @@ Nanoseconds ShardHost::drain_held_inputs() {
 }
 
 void ShardHost::handle_map_change(const std::vector<ShardId>& new_epoch_shards) {
+  if (frozen_) frozen_->service.set_repair_id(context_.map.shards[shard_].repair_id);
   if (!primary_state_) return;
   if (context_.map.shards[shard_].is_frozen) return stop_execution();
   primary_state_->shard.handle_cluster_map(context_.map);
@@ -232,13 +241,11 @@ void ShardHost::log_frozen_turn() {
       frozen_->store.take_changes(), frozen_->output.has_turn_output(), {}));
 }
 
-void ShardHost::continue_frozen(const Primary& primary) {
-  if (!frozen_) {
-    frozen_ = std::make_unique<FrozenShard>(shard_, replica_.get_state(), context_.clock,
-                                            context_.process.network, context_.router,
-                                            context_.commit_latency);
-  }
-  frozen_->output.release_messages(primary);
+void ShardHost::start_frozen_shard() {
+  frozen_ = std::make_unique<FrozenShard>(shard_, replica_.get_state(), context_.clock,
+                                          context_.process.network, context_.router,
+                                          context_.commit_latency);
+  frozen_->service.set_repair_id(context_.map.shards[shard_].repair_id);
 }
 
 Nanoseconds ShardHost::finish_turn() {
@@ -248,12 +255,16 @@ Nanoseconds ShardHost::finish_turn() {
   deadline_ns = std::min(deadline_ns, replica_.finish_turn());
   const Primary* primary = replica_.find_primary();
   if (primary == nullptr || !primary->is_serving()) return deadline_ns;
-  if (context_.map.shards[shard_].is_frozen) {
-    continue_frozen(*primary);
+  if (frozen_) {
+    frozen_->output.release_messages(*primary);
     return deadline_ns;
   }
 
   if (!primary_state_) {
+    if (context_.map.shards[shard_].is_frozen || has_unfinished_repair(replica_.get_state())) {
+      start_frozen_shard();
+      return finish_turn();
+    }
     // The local clock alone could be wrong. A voter that gave this primary its majority answers.
     if (!context_.clock.has_sample() && list_voters(context_.map.shards[shard_]).size() > 1) {
       return deadline_ns;

@@ -47,9 +47,12 @@ class ShardHost {
 
   // Whether the server must pause its clients.
   bool is_overloaded() const;
+  // See ReplicaReport.
+  bool needs_freeze() const { return frozen_ && !context_.map.shards[shard_].is_frozen; }
   size_t get_held_reply_count() const;
   // Of the entries that this host has executed.
   uint64_t get_max_entry_bytes() const { return max_entry_bytes_; }
+  ReplicaStatus get_status() const;
   // std::nullopt unless the replica runs the shard.
   std::optional<ShardMetrics> get_metrics() const;
 
@@ -73,7 +76,7 @@ class ShardHost {
   Nanoseconds drain_held_inputs();
   Nanoseconds run_shard();
   void log_frozen_turn();
-  void continue_frozen(const Primary& primary);
+  void start_frozen_shard();
 
   HostContext context_;
   ShardId shard_;

@@ -1,6 +1,7 @@
 #include "shard/repair_service.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/core.h>
 
 #include "namespace/operations/sessions.h"
 #include "runtime/trace_point.h"
@@ -23,7 +24,25 @@ struct RepairProgress {
 };
 CANOPY_RECORD_FIELDS(RepairProgress, repair_id, sequence, incomplete_records)
 
+RepairProgress load_progress(const StateStore& state) {
+  const auto stored = state.find_value(Table::kAdministration, kProgressKey);
+  return stored ? decode<RepairProgress>(*stored) : RepairProgress{};
+}
+
 }  // namespace
+
+bool has_unfinished_repair(const StateStore& state) {
+  return state.find_value(Table::kAdministration, kUnfinishedRepairKey).has_value();
+}
+
+// After a failover, the same repair may have erased the record already.
+void RepairService::set_repair_id(uint64_t repair_id) {
+  if (std::exchange(repair_id_, repair_id) == repair_id || repair_id == 0 ||
+      load_progress(context_.get_state()).repair_id == repair_id) {
+    return;
+  }
+  context_.store.put_record(Table::kAdministration, kUnfinishedRepairKey, encode(repair_id));
+}
 
 void RepairService::handle_admin_request(const ClientRoute& route, std::string_view payload) {
   Decoder decoder(payload);
@@ -39,12 +58,14 @@ void RepairService::handle_admin_request(const ClientRoute& route, std::string_v
 }
 
 AdminReply RepairService::execute_request(const RepairShard& request) {
+  if (request.repair_id != repair_id_)
+    return AdminError{true, "the shard is frozen for another repair"};
   const StateStore& state = context_.get_state();
-  const auto stored = state.find_value(Table::kAdministration, kProgressKey);
-  const RepairProgress progress = stored ? decode<RepairProgress>(*stored) : RepairProgress{};
+  const RepairProgress progress = load_progress(state);
   const bool is_current = progress.repair_id == request.repair_id;
   if (request.sequence > (is_current ? progress.sequence + 1 : 0)) {
-    return AdminError{false, "another `canopy fsck --repair` has taken over"};
+    return AdminError{false,
+                      fmt::format("the repair has a gap before sequence={}", request.sequence)};
   }
   if (!is_current || request.sequence > progress.sequence) {
     mark_trace_point("repair.applied");

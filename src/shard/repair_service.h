@@ -6,11 +6,16 @@
 
 namespace canopy {
 
+// See kUnfinishedRepairKey.
+bool has_unfinished_repair(const StateStore& state);
+
 // Interprets no record, so the state may violate any invariant between shards.
 class RepairService {
  public:
   explicit RepairService(const ShardContext& context) : context_(context), clocks_(context_) {}
 
+  // Call it with each ShardEntry::repair_id. May write a record.
+  void set_repair_id(uint64_t repair_id);
   // As in Shard. Throws DecodeError.
   void handle_admin_request(const ClientRoute& route, std::string_view payload);
 
@@ -21,6 +26,7 @@ class RepairService {
 
   ShardContext context_;
   ShardClocks clocks_;
+  uint64_t repair_id_ = 0;
 };
 
 }  // namespace canopy

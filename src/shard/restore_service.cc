@@ -9,7 +9,6 @@
 namespace canopy {
 namespace {
 
-constexpr std::string_view kStateKey = "restore";   // In Table::kCounters.
 constexpr size_t kErasedBytesPerTable = 256 << 10;  // By one request.
 
 void erase_first_records(LoggedStore& store, Table table) {
@@ -27,22 +26,24 @@ void erase_first_records(LoggedStore& store, Table table) {
 
 }  // namespace
 
+RestoreState load_restore_state(const StateStore& state) {
+  const auto value = state.find_value(Table::kCounters, kRestoreStateKey);
+  return value ? decode<RestoreState>(*value) : RestoreState{};
+}
+
 RestoreService::RestoreService(ShardTransport& transport, OwnedRecords& records,
                                ChangeTracker& changes, Namespace& file_system)
     : transport_(transport),
       records_(records),
       changes_(changes),
       file_system_(file_system),
-      store_(transport_.context.store) {
-  if (const auto value = store_.get_state().find_value(Table::kCounters, kStateKey)) {
-    state_ = decode<RestoreState>(*value);
-  }
-}
+      store_(transport_.context.store),
+      state_(load_restore_state(store_.get_state())) {}
 
 AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   if (state_ != request.expected || state_ == request.desired) return state_;
   state_ = request.desired;
-  store_.put_record(Table::kCounters, kStateKey, encode(state_));
+  store_.put_record(Table::kCounters, kRestoreStateKey, encode(state_));
   partial_records_ = std::string();
   transport_.clocks.observe_hybrid_time(request.hybrid_time_ns);
   if (state_.phase == RestorePhase::kLoading) {

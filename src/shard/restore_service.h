@@ -8,6 +8,8 @@
 
 namespace canopy {
 
+RestoreState load_restore_state(const StateStore& state);
+
 class RestoreService {
  public:
   // Recovers the state of an unfinished restore.
@@ -15,9 +17,7 @@ class RestoreService {
                  Namespace& file_system);
 
   // Whether the namespace may be incomplete, so that no operation may execute.
-  bool is_fenced() const {
-    return state_.phase != RestorePhase::kNone && state_.phase != RestorePhase::kFinished;
-  }
+  bool is_fenced() const { return state_.is_unfinished(); }
 
   AdminReply execute_request(const SwapRestoreState& request);
   AdminReply execute_request(const RaiseInodeCounter& request);

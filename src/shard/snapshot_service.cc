@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "runtime/trace_point.h"
+#include "shard/restore_service.h"
 
 namespace canopy {
 namespace {
@@ -21,7 +22,8 @@ void SnapshotService::take_cut(uint64_t number, bool holds_replies) {
   transport_.channels.seal_batches();
 
   cuts_.push_back({number, holds_replies, context_.shard_count, compute_expiry(holds_replies),
-                   BeforeImages(context_.get_state())});
+                   BeforeImages(context_.get_state()),
+                   load_restore_state(context_.get_state()).has_partial_namespace()});
   apply_open_cuts();
   context_.store.set_observer([this](const StoreMutation& mutation) {
     for (Cut& cut : cuts_) cut.images.save_records(mutation);
@@ -84,6 +86,10 @@ AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
   const auto cut = find_cut(request.number);
   if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
     return SnapshotLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
+  }
+  if (cut->has_partial_namespace) {
+    drop_cut(cut, "a restore was unfinished");
+    return AdminError{false, describe_unfinished_restore()};
   }
   if (cut->holds_replies) {
     // The reader does not know of that shard, which may have released its replies too early.

@@ -42,6 +42,7 @@ class SnapshotService {
     uint32_t shard_count = 0;
     Nanoseconds expiry_ns = 0;
     BeforeImages images;
+    bool has_partial_namespace = false;  // See RestoreState.
   };
   using Cuts = std::list<Cut>;
 

@@ -18,7 +18,11 @@ constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
 std::optional<HealthFinding> check_health(BlockingClient& client) {
   const ClusterMap& map = client.get_core().get_cluster_map();
   if (map.version == 0) return {{Health::kUnavailable, "there is no cluster map yet"}};
-  const auto findings = assess_health(map, client.fetch_server_statuses(kSecond));
+  auto findings = assess_health(map, client.fetch_server_statuses(kSecond));
+  // The restore can continue only after the start.
+  std::erase_if(findings, [](const HealthFinding& finding) {
+    return finding.cause == kUnfinishedRestoreCause;
+  });
   if (!findings.empty()) return findings[0];
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     if (map.shards[shard].primary == shard) continue;

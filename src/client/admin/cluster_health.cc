@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/admin/replica_checker.h"
+#include "model/snapshot_messages.h"
 
 namespace canopy {
 namespace {
@@ -234,6 +235,13 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
 
 }  // namespace
 
+bool has_unfinished_restore(const Statuses& statuses) {
+  return absl::c_any_of(statuses, [](const std::optional<ServerStatus>& status) {
+    return status &&
+           absl::c_any_of(status->replicas, std::mem_fn(&ReplicaStatus::has_unfinished_restore));
+  });
+}
+
 std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& statuses,
                                          const Statuses& controllers) {
   std::vector<HealthFinding> findings;
@@ -241,6 +249,9 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
   if (!map.shards.empty() && map.shards.front().is_frozen) {
     findings.push_back({Health::kUnavailable, "all shards are frozen for a repair",
                         "wait for it, or run `canopy fsck --repair` if it was interrupted"});
+  }
+  if (has_unfinished_restore(statuses)) {
+    findings.push_back({Health::kUnavailable, kUnfinishedRestoreCause, kUnfinishedRestoreAdvice});
   }
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     assess_shard(shard, map.shards[shard], statuses, findings);

@@ -22,6 +22,9 @@ struct HealthFinding {
   std::string next_step;
 };
 
+// Whether any primary reports one.
+bool has_unfinished_restore(const std::vector<std::optional<ServerStatus>>& statuses);
+
 // `statuses` is indexed by server, and `controllers` by controller. `map` is empty if no process
 // has one. The result is sorted by descending severity.
 std::vector<HealthFinding> assess_health(

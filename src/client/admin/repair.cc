@@ -4,7 +4,8 @@
 #include <fmt/core.h>
 
 #include "channel/redo_channels.h"
-#include "client/admin/server_lifecycle.h"
+#include "client/admin/cluster_health.h"
+#include "client/admin/repair_freeze.h"
 #include "client/admin/tree_repair.h"
 #include "model/mount_messages.h"
 
@@ -20,6 +21,7 @@ constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
 // Of a mount with the default session timeout, and of its kernel's cache of a sealed tree.
 constexpr Nanoseconds kLeaseDurationNs = kDefaultSessionTimeoutMs / 2 * kMillisecond + 2 * kSecond;
+constexpr Nanoseconds kStatusTimeoutNs = kSecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
 
@@ -27,9 +29,7 @@ constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record ca
 class ClusterRepair {
  public:
   explicit ClusterRepair(BlockingClient& client)
-      : client_(client),
-        repair_id_(client.get_core().get_settings().random_seed + client.get_monotonic_ns()),
-        shards_(client.wait_for_cluster_map().shards.size()) {}
+      : client_(client), freeze_(client), shards_(client.wait_for_cluster_map().shards.size()) {}
 
   std::vector<FsckProblem> repair_shards() {
     RepairCounters counters;
@@ -44,6 +44,10 @@ class ClusterRepair {
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     reset_protocols(counters);
+    if (is_namespace_partial()) {
+      finish_repair();
+      throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
+    }
     TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this));
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
@@ -54,6 +58,7 @@ class ClusterRepair {
       client_.report_progress("waiting for the leases of the mounts to end");
       client_.wait_until([] { return false; }, lease_end_ns);
     }
+    finish_repair();
     return problems;
   }
 
@@ -74,10 +79,10 @@ class ClusterRepair {
     const std::string records = writer.batch.take_bytes();
     for (size_t offset = 0;; offset += kMaxRequestBytes) {
       const bool is_continued = records.size() - offset > kMaxRequestBytes;
-      const RepairShard request{repair_id_, writer.next_sequence++,
+      const RepairShard request{freeze_.get_repair_id(), writer.next_sequence++,
                                 records.substr(offset, kMaxRequestBytes),
                                 is_continued ? std::nullopt : reset, is_continued};
-      const RepairStatus status = client_.call_shards_for<RepairStatus>({{shard, request}}).front();
+      const RepairStatus status = freeze_.call_shard(shard, request);
       if (!is_continued) return status;
     }
   }
@@ -183,6 +188,23 @@ class ClusterRepair {
     }
   }
 
+  // A restore finishes on no shard before it has loaded all records.
+  bool is_namespace_partial() {
+    std::vector<RestoreState> states;
+    scan_table(Table::kCounters, [&](ShardId, const KeyValue& record) {
+      if (record.key == kRestoreStateKey) states.push_back(decode<RestoreState>(record.value));
+    });
+    return std::ranges::any_of(states, &RestoreState::has_partial_namespace) &&
+           std::ranges::count(states, RestorePhase::kFinished, &RestoreState::phase) == 0;
+  }
+
+  void finish_repair() {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard)
+      get_batch(shard).add_erase(Table::kAdministration, kUnfinishedRepairKey);
+    send_batches();
+    freeze_.thaw_shards();
+  }
+
   // Also erases the copies that a shard holds of the ranges that it has lost.
   void scan_namespace(NamespaceVisitor visit) {
     for (const Table table : {Table::kEntry, Table::kInode}) {
@@ -196,28 +218,22 @@ class ClusterRepair {
   }
 
   BlockingClient& client_;
-  const uint64_t repair_id_;
+  RepairFreeze freeze_;
   std::vector<ShardWriter> shards_;
   RangeMap owners_;
   uint64_t record_count_ = 0;
 };
 
-void set_frozen(BlockingClient& client, bool is_frozen) {
-  call_controller(client, SetFrozen{is_frozen});
-  const ClusterMap& map = client.wait_for_cluster_map();
-  const auto is_applied = [&] { return map.shards.front().is_frozen == is_frozen; };
-  client.wait_until(is_applied, client.get_monotonic_ns() + BlockingClient::kProgressTimeoutNs);
-  if (!is_applied())
-    throw UnavailableError("the new cluster map has not arrived; run `canopy status`");
-}
-
 }  // namespace
 
 std::vector<FsckProblem> repair_cluster(BlockingClient& client) {
-  set_frozen(client, true);
-  std::vector<FsckProblem> problems = ClusterRepair(client).repair_shards();
-  set_frozen(client, false);
-  return problems;
+  // Frozen shards report none, because only a repair lets their restore continue.
+  if (has_unfinished_restore(
+          client.fetch_process_statuses(kStatusTimeoutNs, /*includes_controllers=*/false)
+              .servers)) {
+    throw UnavailableError(describe_unfinished_restore());
+  }
+  return ClusterRepair(client).repair_shards();
 }
 
 }  // namespace canopy

@@ -8,6 +8,7 @@ namespace canopy {
 
 // Freezes all shards, repairs them and lets them serve again. Returns the problems, each with what
 // was done about it. If it throws, the shards stay frozen, and another call completes the repair.
+// An unfinished restore is the exception: the call throws, and leaves the shards to that restore.
 std::vector<FsckProblem> repair_cluster(BlockingClient& client);
 
 }  // namespace canopy

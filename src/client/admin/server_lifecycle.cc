@@ -85,25 +85,44 @@ ShardCheck make_return_check(ServerId server) {
   };
 }
 
-void hand_over_shards(BlockingClient& client, ServerId server) {
-  call_controller(client, SetServerMode{server, ServerMode::kRestarting});
+// Returns false, without waiting further, if `server` is drained.
+bool wait_unless_drained(BlockingClient& client, ServerId server, const ShardCheck& check_shard) {
+  const auto is_drained = [&] {
+    return client.wait_for_cluster_map().servers.at(server).is_drained();
+  };
   wait_for_shards(client, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
-    return entry.primary == server ? fmt::format("server {} is still the primary", server)
-                                   : check_redundancy(shard, entry, statuses);
+    return is_drained() ? "" : check_shard(shard, entry, statuses);
   });
+  return !is_drained();
+}
+
+bool hand_over_shards(BlockingClient& client, ServerId server) {
+  call_controller(client, SetServerMode{server, ServerMode::kRestarting});
+  return wait_unless_drained(
+      client, server, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+        return entry.primary == server ? fmt::format("server {} is still the primary", server)
+                                       : check_redundancy(shard, entry, statuses);
+      });
+}
+
+template <typename Body>
+void set_map_version(Body& body, [[maybe_unused]] uint64_t map_version) {
+  if constexpr (requires { body.map_version; }) body.map_version = map_version;
 }
 
 }  // namespace
 
-std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request) {
+ControllerResult execute_controller_request(BlockingClient& client, ControllerRequest request) {
   ControllerCaller& caller = client.get_core().get_controller_caller();
   const Nanoseconds start_ns = client.get_monotonic_ns();
   while (true) {
+    const uint64_t map_version = client.get_core().get_cluster_map().version;
+    std::visit([&](auto& body) { set_map_version(body, map_version); }, request);
     caller.start_attempt(request);
     client.wait_until([&] { return !caller.is_pending(); },
                       client.get_monotonic_ns() + kControllerTimeoutNs);
     const std::optional<AdminError>& error = caller.get_error();
-    if (!error) return caller.get_events();
+    if (!error) return {caller.get_events(), map_version};
     if (!error->is_retryable) throw std::runtime_error(error->message);
     if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("no controller completed the request: " + error->message);
@@ -111,6 +130,10 @@ std::vector<std::string> call_controller(BlockingClient& client, const Controlle
     client.report_progress("waiting for a controller: " + error->message);
     client.wait_poll_interval(start_ns);
   }
+}
+
+std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request) {
+  return execute_controller_request(client, request).events;
 }
 
 void drain_server(BlockingClient& client, ServerId server) {
@@ -132,24 +155,26 @@ void undrain_server(BlockingClient& client, ServerId server) {
   wait_for_shards(client, make_return_check(server));
 }
 
-void restart_server(BlockingClient& client, ServerId server,
+bool restart_server(BlockingClient& client, ServerId server,
                     const std::function<void()>& restart_process) {
-  wait_for_shards(client, check_redundancy);
+  if (!wait_unless_drained(client, server, check_redundancy)) return false;
   const ClusterMap& map = client.wait_for_cluster_map();
   const uint64_t old_incarnation = map.servers.at(server).incarnation;
   try {
-    hand_over_shards(client, server);
+    if (!hand_over_shards(client, server)) return false;
     restart_process();
-    wait_for_shards(client, [&](ShardId shard, const ShardEntry&, const Statuses&) {
+    wait_unless_drained(client, server, [&](ShardId shard, const ShardEntry&, const Statuses&) {
       return shard == server && map.servers[server].incarnation == old_incarnation
                  ? fmt::format("no new process of server {} has registered", server)
                  : "";
     });
   } catch (const std::exception&) {
-    call_controller(client, SetServerMode{server, ServerMode::kActive});
+    call_controller(
+        client,
+        SetServerMode{.server = server, .mode = ServerMode::kActive, .preserves_drain = true});
     throw;
   }
-  wait_for_shards(client, make_return_check(server));
+  return wait_unless_drained(client, server, make_return_check(server));
 }
 
 }  // namespace canopy

@@ -6,8 +6,15 @@
 
 namespace canopy {
 
-// Returns once a controller has written the change to etcd. Throws std::runtime_error on a refusal.
-// Returns a description of each change.
+struct ControllerResult {
+  std::vector<std::string> events;  // A description of each change.
+  uint64_t map_version = 0;         // That the successful attempt carried.
+};
+
+// Returns once a controller has written the change to etcd. Sets the `map_version` of each attempt.
+// Throws std::runtime_error on a refusal.
+ControllerResult execute_controller_request(BlockingClient& client, ControllerRequest request);
+// The same, for only the events.
 std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request);
 
 // Returns once the other servers have taken over all replicas of `server`.
@@ -16,8 +23,9 @@ void drain_server(BlockingClient& client, ServerId server);
 void undrain_server(BlockingClient& client, ServerId server);
 
 // Waits for full redundancy, hands the shards of `server` over, calls `restart_process`, and
-// returns once the new process has caught up and has taken its shard back.
-void restart_server(BlockingClient& client, ServerId server,
+// returns once the new process has caught up and has taken its shard back. Never ends a drain:
+// returns false if the server is drained before the end, and skips the remaining steps.
+bool restart_server(BlockingClient& client, ServerId server,
                     const std::function<void()>& restart_process);
 
 }  // namespace canopy

@@ -26,34 +26,65 @@ void CachedPages::advance_version(uint64_t content_version) {
   if (validated_version_ == content_version - 1) validated_version_ = content_version;
 }
 
+// `observed_size` may be older than the last reported size, so any change is read again.
 Result<uint64_t> CachedPages::report_size(PageCache& cache, uint64_t observed_size) {
-  std::unique_lock cache_lock(cache_mutex_);
-  if (observed_size == cached_size_ || (observed_size > cached_size_ && !may_have_pages_))
-    return cached_size_ = observed_size;
-  cache_lock.unlock();
+  if (const std::lock_guard lock(cache_mutex_); observed_size == cached_size_ && !is_raising_size_)
+    return observed_size;
   const std::lock_guard invalidation_lock(invalidation_mutex_);
-  return adopt_object_size(cache, observed_size);
+  while (true) {
+    std::unique_lock cache_lock(cache_mutex_);
+    ASSIGN_OR_RETURN(object, object_.read_state());
+    const Growth growth{object ? object->size : observed_size, truncation_count_};
+    if (growth.size <= cached_size_ || !may_have_pages_) {
+      record_reported_size(growth.size);
+      return growth.size;
+    }
+    cache_lock.unlock();
+    // The mount that extended the file may also have overwritten it.
+    cache.invalidate_all_pages(inode_number_);
+    // The kernel now discards the size in a reply, and only a store can raise it instead.
+    const Status result = raise_cached_size(cache, growth);
+    if (result.is_ok()) return growth.size;
+    if (result.error != EAGAIN) return result;
+  }
 }
 
-Status CachedPages::raise_size(PageCache& cache, uint64_t max_size) {
-  if (const std::shared_lock lock(cache_mutex_); max_size <= cached_size_) return {};
+Status CachedPages::raise_size(PageCache& cache, uint64_t expected_size) {
+  if (const std::lock_guard lock(cache_mutex_);
+      expected_size <= cached_size_ && !is_growth_unconfirmed_)
+    return {};
   const std::lock_guard invalidation_lock(invalidation_mutex_);
-  return adopt_object_size(cache, std::nullopt).get_status();
-}
-
-Result<uint64_t> CachedPages::adopt_object_size(PageCache& cache,
-                                                std::optional<uint64_t> size_without_object) {
   std::unique_lock cache_lock(cache_mutex_);
-  ASSIGN_OR_RETURN(object, object_.read_state());
-  const Growth growth{object ? object->size : size_without_object.value_or(cached_size_),
-                      truncation_count_, object ? std::nullopt : std::optional('\0')};
-  if (growth.size <= cached_size_) return cached_size_ = growth.size;
+  Growth growth{cached_size_, truncation_count_};
+  if (expected_size > cached_size_) {
+    ASSIGN_OR_RETURN(object, object_.read_state());
+    if (object) growth.size = std::max(growth.size, object->size);
+  }
+  if (growth.size == cached_size_ && !is_growth_unconfirmed_) return {};
   cache_lock.unlock();
-  // The mount that extended the file may also have overwritten it.
   cache.invalidate_all_pages(inode_number_);
-  // The kernel now discards the size in a reply, and only a store can raise it instead.
-  RETURN_IF_ERROR(raise_cached_size(cache, growth));
-  return growth.size;
+  return raise_cached_size(cache, growth);
+}
+
+std::optional<uint64_t> CachedPages::get_unconfirmed_shrink_count() {
+  const std::lock_guard lock(cache_mutex_);
+  return shrink_count_ > confirmed_shrink_count_ ? std::optional(shrink_count_) : std::nullopt;
+}
+
+bool CachedPages::confirm_shrinks(uint64_t shrink_count, uint64_t kernel_size) {
+  const std::lock_guard lock(cache_mutex_);
+  if (kernel_size > cached_size_) return false;
+  is_growth_unconfirmed_ |= kernel_size < cached_size_;
+  confirmed_shrink_count_ = std::max(confirmed_shrink_count_, shrink_count);
+  return true;
+}
+
+// After a shrink, the confirmation of an earlier growth would make the kernel discard the reply.
+void CachedPages::record_reported_size(uint64_t size) {
+  if (size == cached_size_) return;
+  is_growth_unconfirmed_ = size > cached_size_;
+  shrink_count_ += size < cached_size_;
+  cached_size_ = size;
 }
 
 // Until the size is raised, each write-back zeroes the rest of the last page, even of one that has
@@ -64,22 +95,28 @@ Result<uint64_t> CachedPages::adopt_object_size(PageCache& cache,
 // and changes none, because a write-back ends at the object's size.
 Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
   char last_byte = growth.last_byte.value_or(0);
-  if (!growth.last_byte) {
-    RETURN_IF_ERROR(object_.open_object(/*is_writable=*/false));
+  if (const Status opening = object_.open_object(/*is_writable=*/false);
+      !growth.last_byte && opening.error != ENOENT) {
+    RETURN_IF_ERROR(opening);
     ASSIGN_OR_RETURN(read_size, object_.read_bytes({&last_byte, 1}, growth.size - 1));
-    if (read_size == 0) return {};  // The file has been truncated.
+    if (read_size == 0) return {EAGAIN};
   }
   std::unique_lock lock(cache_mutex_);
   if (truncation_count_ != growth.truncation_count) return {};
   is_raising_size_ = true;
-  const uint64_t begin_offset = std::min(cached_size_, growth.size - 1);  // `last_byte` may be old.
+  const uint64_t begin_offset =
+      is_growth_unconfirmed_ ? 0 : std::min(cached_size_, growth.size - 1);
   lock.unlock();
   cache.raise_size(inode_number_, growth.size, last_byte);
   cache.invalidate_pages(inode_number_, begin_offset, growth.size - begin_offset);
   lock.lock();
   is_raising_size_ = false;
-  if (truncation_count_ == growth.truncation_count)
-    cached_size_ = std::max(cached_size_, growth.size);
+  if (truncation_count_ != growth.truncation_count) {
+    ++shrink_count_;
+  } else if (growth.size >= cached_size_) {
+    cached_size_ = growth.size;
+    is_growth_unconfirmed_ = false;
+  }
   return {};
 }
 
@@ -89,7 +126,11 @@ Result<size_t> CachedPages::read_pages(uint64_t offset, size_t size,
   may_have_pages_ = true;
   if (const std::lock_guard lock(version_mutex_); pending_overwrite_)
     pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
-  return read();
+  ASSIGN_OR_RETURN(read_size, read());
+  // The kernel lowers its size to the end of a short read.
+  const std::lock_guard lock(version_mutex_);
+  if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
+  return read_size;
 }
 
 Status CachedPages::write_pages(std::string_view bytes, uint64_t offset) {
@@ -125,8 +166,7 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
   std::unique_lock cache_lock(cache_mutex_);
   ASSIGN_OR_RETURN(size, write());
   if (size == 0) return size;
-  const Growth growth{offset + size, truncation_count_,
-                      is_append ? std::nullopt : std::optional(bytes[size - 1])};
+  const Growth growth{offset + size, truncation_count_};
   if (may_have_pages_) {
     if (!is_append) pending_overwrite_ = {bytes.substr(0, size), offset};
     const uint64_t begin_offset = std::min(offset, cached_size_);
@@ -145,6 +185,8 @@ Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) 
   const std::lock_guard lock(cache_mutex_);
   RETURN_IF_ERROR(change());
   ++truncation_count_;
+  ++shrink_count_;  // The reply can still be an error.
+  is_growth_unconfirmed_ = false;
   cached_size_ = size;
   return {};
 }

@@ -5,6 +5,9 @@
 // size, it drops that page only afterwards, so a write-back can store the zeros. Therefore no reply
 // may exceed the cached size before that page is dropped, except that of a write through the cache.
 // A file that is neither mapped nor spliced has no pages, and needs none of this.
+//
+// The kernel discards the attributes of a getattr or lookup reply if it has processed another reply
+// or a notification since the request. So a change of the size in such a reply is unconfirmed.
 #pragma once
 
 #include <shared_mutex>
@@ -18,9 +21,13 @@ namespace canopy::fuse {
 class CachedPages {
  public:
   CachedPages(FileObject& object, uint64_t inode_number, uint64_t size)
-      : object_(object), inode_number_(inode_number), cached_size_(size) {}
+      : object_(object),
+        inode_number_(inode_number),
+        cached_size_(size),
+        is_growth_unconfirmed_(size > 0) {}
 
-  // Precedes the reply to an open whose description can dirty pages.
+  // Precedes the reply to an open whose description can dirty pages. raise_size must follow: after
+  // the reply, the byte that confirms a growth could undo a store to a mapping.
   void expect_pages();
   // Drops the pages, unless the last call had the same arguments. `content_version` is std::nullopt
   // while another mount may be writing.
@@ -30,8 +37,15 @@ class CachedPages {
 
   // The size for a reply: `observed_size` or a later one. Prepares the kernel for it.
   Result<uint64_t> report_size(PageCache& cache, uint64_t observed_size);
-  // Raises the cached size without a reply. `max_size` is an upper bound of the object's size.
-  Status raise_size(PageCache& cache, uint64_t max_size = UINT64_MAX);
+  // Raises the kernel's size without a reply, also to a size that was only reported. Reads the
+  // object's size only if `expected_size` exceeds the cached one. Fails with EAGAIN if the
+  // object is shorter than the new size.
+  Status raise_size(PageCache& cache, uint64_t expected_size = UINT64_MAX);
+  // The argument for confirm_shrinks, or std::nullopt if the kernel's size cannot be too large.
+  std::optional<uint64_t> get_unconfirmed_shrink_count();
+  // `kernel_size` was read after a PageCache call that followed get_unconfirmed_shrink_count.
+  // Returns false if it is too large.
+  bool confirm_shrinks(uint64_t shrink_count, uint64_t kernel_size);
 
   // A read of pages that the kernel will cache.
   Result<size_t> read_pages(uint64_t offset, size_t size, absl::FunctionRef<Result<size_t>()> read);
@@ -63,8 +77,10 @@ class CachedPages {
     std::optional<char> last_byte;
   };
 
-  // These require `invalidation_mutex_`.
-  Result<uint64_t> adopt_object_size(PageCache& cache, std::optional<uint64_t> size_without_object);
+  // Requires `cache_mutex_`; if that is shared, also `version_mutex_`.
+  void record_reported_size(uint64_t size);
+  // Requires `invalidation_mutex_`, and follows an invalidation of the last page. Fails with
+  // EAGAIN if another mount has truncated the object meanwhile.
   Status raise_cached_size(PageCache& cache, const Growth& growth);
 
   FileObject& object_;
@@ -75,14 +91,17 @@ class CachedPages {
   // growth, until its pages are dropped.
   std::mutex invalidation_mutex_;
 
-  // Guards the next four members. Never held during a PageCache call.
+  // Guards the next seven members. Never held during a PageCache call.
   std::shared_mutex cache_mutex_;
-  uint64_t cached_size_;  // The kernel's size, once it has processed all replies.
+  uint64_t cached_size_;  // The kernel's size, if it applies all replies in order.
+  bool is_growth_unconfirmed_;
+  uint64_t shrink_count_ = 1;  // The replies before the first open are unknown.
+  uint64_t confirmed_shrink_count_ = 0;
   uint64_t truncation_count_ = 0;
   bool is_raising_size_ = false;
   std::optional<PendingOverwrite> pending_overwrite_;
 
-  // Guards the next two members, and `pending_overwrite_` under a shared `cache_mutex_`.
+  // Guards the next two members, and the previous seven under a shared `cache_mutex_`.
   std::mutex version_mutex_;
   uint64_t validated_node_ = 0;
   std::optional<uint64_t> validated_version_;

@@ -132,12 +132,12 @@ Status FileObject::flush_writes() {
   if (!is_writable_ || data_.get_storage_kind() != StorageKind::kOther) return {};
   const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
   RETURN_IF_ERROR(get_call_status(duplicate));
-  return record_writeback(close(duplicate));
+  return record_writeback(get_call_status(close(duplicate)));
 }
 
 Status FileObject::sync_contents() {
   const std::lock_guard lock(sync_mutex_);
-  RETURN_IF_ERROR(record_writeback(fdatasync(descriptor_)));
+  RETURN_IF_ERROR(record_writeback(get_call_status(fdatasync(descriptor_))));
   RETURN_IF_ERROR(get_writeback_status());
   if (!is_name_durable_) RETURN_IF_ERROR(data_.sync_object_name(inode_number_));
   is_name_durable_ = true;
@@ -146,8 +146,7 @@ Status FileObject::sync_contents() {
 
 // Linux reports a write-back error once per file description, and all local users of the file share
 // one.
-Status FileObject::record_writeback(int call_result) {
-  const Status status = get_call_status(call_result);
+Status FileObject::record_writeback(Status status) {
   if (!status.is_ok()) writeback_error_ = status.error;
   return status;
 }

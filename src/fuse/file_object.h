@@ -50,14 +50,15 @@ class FileObject {
   Status flush_writes();
   // Makes the contents and the name durable.
   Status sync_contents();
-  // Fails for good once one of the two previous calls has failed to write back the contents.
+  // Returns `status`, the result of a write-back. Also for an object that is not open.
+  Status record_writeback(Status status);
+  // Fails for good once a write-back has failed in one of the three previous calls.
   Status get_writeback_status() const { return {writeback_error_}; }
 
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
   Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
-  Status record_writeback(int call_result);
 
   const DataDirectory& data_;
   const uint64_t inode_number_;

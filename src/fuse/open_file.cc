@@ -12,7 +12,7 @@ OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint6
 // The sizes differ after a restore, or after a host has lost writes that were not synced.
 Status OpenFile::prepare_reading(Caller& caller) {
   if (object.is_open()) return {};
-  RETURN_IF_ERROR(open_existing_object());
+  RETURN_IF_ERROR(open_existing_object().get_status());
   const Attributes attributes = get_attributes();
   if (!object.is_open() || attributes.writer_count > 0) return {};
   ASSIGN_OR_RETURN(size, object.read_cached_size());
@@ -26,13 +26,16 @@ Status OpenFile::prepare_writing(Caller& caller) {
   return has_file_state ? Status{} : writer.register_writer(caller, nullptr);
 }
 
-Status OpenFile::open_existing_object() {
-  if (object.is_open()) return {};
+Result<std::optional<uint64_t>> OpenFile::open_existing_object() {
+  if (object.is_open()) return std::optional<uint64_t>();
   const Attributes attributes = get_attributes();  // First, because an object can appear any time.
-  if (attributes.content_version == 0 && attributes.writer_count == 0) return {};
-  const Status status = object.open_object(/*is_writable=*/false);
-  if (status.error != ENOENT) return status;
-  return {attributes.block_count > 0 ? EIO : 0};
+  if (attributes.content_version > 0 || attributes.writer_count > 0) {
+    const Status status = object.open_object(/*is_writable=*/false);
+    if (status.is_ok()) return std::optional<uint64_t>();
+    if (status.error != ENOENT) return status;
+    if (attributes.block_count > 0) return Status{EIO};
+  }
+  return std::optional(attributes.size);
 }
 
 Status OpenFile::open_writable_object(Caller& caller, bool replaces_contents) {
@@ -52,19 +55,20 @@ Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint
                                     bool fills_pages) {
   RETURN_IF_ERROR(registration.check_locks(caller));
   const auto read = [&]() -> Result<size_t> {
-    RETURN_IF_ERROR(open_existing_object());
-    if (object.is_open()) return object.read_bytes(buffer, offset);
-    std::fill(buffer.begin(), buffer.end(), 0);
-    return std::min(buffer.size(), std::max(get_attributes().size, offset) - offset);
+    ASSIGN_OR_RETURN(unwritten_size, open_existing_object());
+    if (!unwritten_size) return object.read_bytes(buffer, offset);
+    const size_t size = std::min(buffer.size(), std::max(*unwritten_size, offset) - offset);
+    std::fill_n(buffer.begin(), size, 0);
+    return size;
   };
   return fills_pages ? pages.read_pages(offset, buffer.size(), read) : read();
 }
 
 Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int whence) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  RETURN_IF_ERROR(open_existing_object());
-  if (object.is_open()) return object.seek_extent(offset, whence);
-  if (whence == SEEK_HOLE && offset < get_attributes().size) return offset;
+  ASSIGN_OR_RETURN(unwritten_size, open_existing_object());
+  if (!unwritten_size) return object.seek_extent(offset, whence);
+  if (whence == SEEK_HOLE && offset < *unwritten_size) return offset;
   return Status{ENXIO};
 }
 
@@ -92,8 +96,9 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
                                            const KernelWrite& write, PageCache* cache) {
   WriteOutcome outcome{write.bytes.size()};
   if (write.path == WritePath::kWriteback) {
-    RETURN_IF_ERROR(change_contents(caller, nullptr,
-                                    [&] { return pages.write_pages(write.bytes, write.offset); }));
+    const auto write_pages = [&] { return pages.write_pages(write.bytes, write.offset); };
+    // The kernel reports a failure only once, and marks the pages as clean.
+    RETURN_IF_ERROR(object.record_writeback(change_contents(caller, nullptr, write_pages)));
     return outcome;
   }
   const auto write_through_pages = [&](absl::FunctionRef<Result<size_t>()> write_object) {
@@ -136,8 +141,8 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
 
 Status OpenFile::sync_object(Caller& caller) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  RETURN_IF_ERROR(open_existing_object());
-  return object.is_open() ? object.sync_contents() : Status{};
+  RETURN_IF_ERROR(open_existing_object().get_status());
+  return object.is_open() ? object.sync_contents() : object.get_writeback_status();
 }
 
 Status OpenFile::sync_contents(Caller& caller) {

@@ -87,8 +87,9 @@ class OpenFile {
   Attributes get_attributes() const {
     return calls.services.inodes.find_attributes(calls.inode_number);
   }
-  // Succeeds without opening it if the file was never written.
-  Status open_existing_object();
+  // If the file was never written, succeeds without opening it, and returns its size at a time
+  // when it had no object.
+  Result<std::optional<uint64_t>> open_existing_object();
   // Runs `change` on the writable object, while the file's registration and locks are valid.
   Status change_contents(Caller& caller, const Credentials* user,
                          absl::FunctionRef<Status()> change, bool replaces_contents = false);

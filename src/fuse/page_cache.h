@@ -17,6 +17,10 @@ class PageCache {
   // Writes back and drops the pages that overlap the range. A `length` of 0 has no end.
   virtual void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) = 0;
   void invalidate_all_pages(uint64_t inode_number) { invalidate_pages(inode_number, 0, 0); }
+  // Drops no page, because no file reaches this offset.
+  void discard_outstanding_attributes(uint64_t inode_number) {
+    invalidate_pages(inode_number, INT64_MAX, 0);
+  }
   // Raises the cached size to `size`, and then stores `last_byte` at `size - 1`.
   virtual void raise_size(uint64_t inode_number, uint64_t size, char last_byte) = 0;
 };

@@ -3,7 +3,8 @@
 
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
-#include "fuse/kernel/handlers.h"
+#include "fuse/kernel/description_size.h"
+#include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
@@ -37,10 +38,17 @@ Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inod
 }
 
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
+  // A request of report_description_size must not wait for the cluster: no signal interrupts it.
+  if (const auto file = request.file_system.files.find_file(inode_number);
+      file && request.is_from_mount_process()) {
+    ASSIGN_OR_RETURN(attributes, report_open_file_size(request, *file));
+    return request.send_attributes(convert_attributes(attributes));
+  }
   if (const auto status = try_sealed_getattr(request, inode_number)) return *status;
   if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
   ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
-                                               : report_description_size(request, info));
+                                               : report_description_size(
+                                                     request, *get_file_description(info).file));
   if (info == nullptr) {
     RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
       return prefetch.check_predicted_access(request, attributes);

@@ -229,4 +229,11 @@ std::optional<WriteCall> read_write_call(pid_t thread) {
   return write;
 }
 
+std::optional<int> read_seek_descriptor(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  if (!call || call->number != SYS_lseek) return std::nullopt;
+  return static_cast<int>(call->arguments[0]);
+}
+
 }  // namespace canopy::fuse

@@ -54,5 +54,7 @@ struct WriteCall {
 
 // Returns std::nullopt if `thread` cannot be read, or is not in a variant of write(2).
 std::optional<WriteCall> read_write_call(pid_t thread);
+// Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
+std::optional<int> read_seek_descriptor(pid_t thread);
 
 }  // namespace canopy::fuse

@@ -5,13 +5,6 @@
 namespace canopy::fuse {
 namespace {
 
-// Without an object, only the cluster knows whether the file has grown.
-Status refresh_unopened_file(KernelRequest& request, const OpenFile& file) {
-  if (file.object.is_open()) return {};
-  const Status status = request.refresh_inode(file.get_inode_number()).get_status();
-  return status.error == ESTALE ? Status{} : status;
-}
-
 // The kernel sends no getattr before an uncached read.
 Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
                                    uint64_t offset) {
@@ -111,7 +104,7 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
       file.allocate_range(request, get_writer(request, description), mode, offset, length));
   // The reply raises the kernel's size.
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0)
-    std::ignore = file.pages.report_size(request, offset + length);
+    std::ignore = file.pages.raise_size(request, offset + length);
   return send_status(request, {});
 }
 
@@ -141,17 +134,10 @@ Credentials get_writer(KernelRequest& request, const FileDescription& descriptio
   return user;
 }
 
-Result<Attributes> report_description_size(KernelRequest& request, fuse_file_info* info) {
-  OpenFile& file = *get_file_description(info).file;
-  if (!file.object.is_open()) {
-    RETURN_IF_ERROR(refresh_unopened_file(request, file));
-    return request.file_system.files.report_size(request, file.get_inode_number());
-  }
-  ASSIGN_OR_RETURN(object, read_object_state(file.object.get_descriptor()));
-  ASSIGN_OR_RETURN(size, file.pages.report_size(request, object.size));
-  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(file.get_inode_number()));
-  inode.attributes.size = size;
-  return inode.attributes;
+Status refresh_unopened_file(KernelRequest& request, const OpenFile& file) {
+  if (file.object.is_open()) return {};
+  const Status status = request.refresh_inode(file.get_inode_number()).get_status();
+  return status.error == ESTALE ? Status{} : status;
 }
 
 void add_content_handlers(fuse_lowlevel_ops& handlers) {

@@ -26,7 +26,7 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
 // ftruncate(2), or without `info` truncate(2).
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
                       fuse_file_info* info);
-// For the getattr of a read or a seek at the end of a file. Only the size is current.
-Result<Attributes> report_description_size(KernelRequest& request, fuse_file_info* info);
+// Without an object, only the cluster knows whether the file has grown.
+Status refresh_unopened_file(KernelRequest& request, const OpenFile& file);
 
 }  // namespace canopy::fuse

@@ -52,11 +52,14 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
-  if (lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner))
-    request.invalidate_all_pages(file.get_inode_number());
+  const bool ends_exclusion =
+      lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);
+  if (ends_exclusion) request.invalidate_all_pages(file.get_inode_number());
   RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
+  if (lock.type == LockType::kUnlocked)
+    return send_status(request, ends_exclusion ? file.object.get_writeback_status() : Status{});
   // The lock is held even if this fails.
-  if (lock.type != LockType::kUnlocked) std::ignore = file.revalidate_cache(request, request.node);
+  std::ignore = file.revalidate_cache(request, request.node);
   return send_status(request, {});
 }
 

@@ -1,0 +1,44 @@
+// Reads and write-backs of an open file.
+#include <future>
+#include <latch>
+
+#include "simulation/mount_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using FileContentsTest = SimulatedMountTest;
+
+// A read without an object sends no request, so it can run beside the simulation.
+TEST_F(FileContentsTest, ReadDuringFirstWriteReturnsNoZeros) {
+  std::vector<char> buffer(64 << 20);  // Filling it would outlast the write and its settlement.
+  for (int round = 0; round < 20; ++round) {
+    const auto file = require_value(first.open_file(make_create(fmt::format("/a/{}", round))));
+    std::latch started(1);
+    auto text = std::async(std::launch::async, [&] {
+      started.count_down();
+      size_t size = 0;
+      while (size == 0) size = require_value(file->read_bytes(first, buffer, 0));
+      return std::string(buffer.data(), size);
+    });
+    started.wait();
+    EXPECT_EQ(first.write_text(*file, "text").error, 0);
+    EXPECT_EQ(first.files.close_file(first, file).error, 0);
+    ASSERT_EQ(text.get(), "text");
+  }
+}
+
+TEST_F(FileContentsTest, FailedWritebackFailsEverySync) {
+  const auto file = require_value(first.create_file("/a/f"));
+  const int descriptor = file->object.get_descriptor();
+  const FileDescriptor writable(dup(descriptor));
+  ASSERT_EQ(dup2(require_value(data.open_object(file->get_inode_number())).get(), descriptor),
+            descriptor);
+  ASSERT_EQ(file->write_bytes(first, {}, {"x", 0, fuse::WritePath::kWriteback}).get_status().error,
+            EBADF);
+  ASSERT_EQ(dup2(writable.get(), descriptor), descriptor);
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(file->sync_contents(first).error, EBADF);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "client/path.h"
+#include "client/shared_path.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -34,17 +35,21 @@ class RequestQueue {
     tasks_.push_back({std::move(request), std::move(handler), cost});
   }
 
+  void report_lookup_error(const SharedPath& path, int error) const {
+    if (!is_absent(error)) context_.on_error(path.build_string(), error);
+  }
+
   // For a request on `path`, whose absence is no error. `handler` gets only a success.
-  void add_lookup(std::string path, Request request, Handler handler, size_t cost = 1) {
+  void add_lookup(SharedPath path, Request request, Handler handler, size_t cost = 1) {
     const auto handle_response = [this, path = std::move(path),
                                   handler = std::move(handler)](const Response& response) {
       if (response.error == 0) return handler(response);
-      if (!is_absent(response.error)) context_.on_error(path, response.error);
+      report_lookup_error(path, response.error);
     };
     add_request(std::move(request), handle_response, cost);
   }
 
-  void list_subdirectories(const std::string& path, const Handle& handle,
+  void list_subdirectories(const SharedPath& path, const Handle& handle,
                            const std::function<void(const std::string& name)>& visit,
                            uint64_t cookie = 0) {
     const auto handle_page = [=, this](const Response& page) {
@@ -95,9 +100,9 @@ class RequestQueue {
 
 // Lists a directory only after it has its policy. From then on, no directory with another policy
 // can enter it, or change its name in it.
-void propagate_policy(RequestQueue& queue, const std::string& path, const Handle& handle) {
+void propagate_policy(RequestQueue& queue, const SharedPath& path, const Handle& handle) {
   queue.list_subdirectories(path, handle, [&queue, path, handle](const std::string& name) {
-    const std::string child = join_path(path, name);
+    const SharedPath child(path, name);
     const auto visit_child = [&queue, child](const Response& response) {
       if (decode<TrashPolicy>(response.value).tree != response.attributes.inode_number)
         propagate_policy(queue, child, response.handle);
@@ -123,6 +128,32 @@ Response execute_policy_call(const TrashContext& context, const std::string& pat
   return response;
 }
 
+uint64_t get_trash_id(std::string_view key) {
+  return load_big_endian64(split_record_key(key).suffix.data());
+}
+
+InodeAddress get_handle_address(const Handle& handle) {
+  return decode_handle(handle).value_or(InodeAddress{});
+}
+
+struct ScannedItem {
+  SharedPath path;
+  TrashEntry entry;
+  std::string key;
+  Handle directory;
+  // Of the removed directory that contained it, in the same vector and below its own index.
+  std::optional<size_t> parent_index;
+  int depth = 0;                   // Relative to the requested path.
+  bool has_omitted_child = false;  // It is not selected, or the listing has failed.
+  bool has_visible_child = false;
+
+  // A directory that was removed outside a trash is kept only as the path to its entries.
+  bool is_visible() const {
+    return has_visible_child ||
+           (depth >= 0 && (entry.removal.policy.is_enabled() || has_omitted_child));
+  }
+};
+
 // Finds the selected items, and the removed directories above the path, in every existing or
 // removed directory to which a prefix of the path leads.
 class TrashScanner {
@@ -132,15 +163,20 @@ class TrashScanner {
         filter_(filter),
         names_(absl::StrSplit(normalize_path(path), '/', absl::SkipEmpty())) {}
 
-  std::vector<TrashItem> find_items() {
-    visit_existing_directory({{}, "/"}, "/", -static_cast<int>(names_.size()));
+  std::vector<ScannedItem> find_items() {
+    visit_existing_directory({{}, "/"}, SharedPath("/"), -static_cast<int>(names_.size()));
     queue_.run_requests();
+    for (size_t index = items_.size(); index-- > 0;) {
+      const ScannedItem& item = items_[index];
+      if (item.parent_index && item.is_visible())
+        items_[*item.parent_index].has_visible_child = true;
+    }
     return std::move(items_);
   }
 
  private:
   struct Directory {
-    std::string path;
+    SharedPath path;
     Handle handle;
     int depth = 0;
     std::optional<size_t> item_index;  // Set if it is removed.
@@ -151,14 +187,14 @@ class TrashScanner {
     return directory.depth < 0 ? names_.end()[directory.depth] : "";
   }
 
-  void visit_existing_directory(Location location, const std::string& path, int depth) {
+  void visit_existing_directory(Location location, const SharedPath& path, int depth) {
     if (depth >= 0 && filter_.id) return;
     const auto handle_attributes = [this, path, depth](const Response& response) {
       if (!S_ISDIR(response.attributes.mode)) return;
       const Directory directory{path, response.handle, depth};
       list_entries(directory);
       const auto visit_child = [this, directory](const std::string& name) {
-        visit_existing_directory({directory.handle, name}, join_path(directory.path, name),
+        visit_existing_directory({directory.handle, name}, SharedPath(directory.path, name),
                                  directory.depth + 1);
       };
       if (depth < 0) return visit_child(get_next_name(directory));
@@ -169,30 +205,37 @@ class TrashScanner {
   }
 
   void list_entries(const Directory& directory, Handle cursor = {}) {
-    const ListTrash call{decode_handle(directory.handle).value_or(InodeAddress{}),
-                         get_next_name(directory)};
+    const ListTrash call{get_handle_address(directory.handle), get_next_name(directory)};
     if (cursor.empty())
       cursor = make_trash_cursor(get_handle_placement(directory.handle), call.name);
     const auto handle_page = [this, directory](const Response& response) {
+      if (response.error != 0) {
+        if (!is_absent(response.error)) record_omitted_child(directory);
+        return queue_.report_lookup_error(directory.path, response.error);
+      }
       auto page = decode<TrashPage>(response.value);
       if (!page.next_cursor.empty()) list_entries(directory, std::move(page.next_cursor));
       for (ListedTrashEntry& listed : page.entries) add_item(directory, std::move(listed));
     };
-    queue_.add_lookup(directory.path, make_mount_request(std::move(cursor), call), handle_page,
-                      RequestQueue::kPageCost);
+    queue_.add_request(make_mount_request(std::move(cursor), call), handle_page,
+                       RequestQueue::kPageCost);
   }
 
-  bool is_selected(const TrashItem& item) const {
+  void record_omitted_child(const Directory& directory) {
+    if (directory.item_index) items_[*directory.item_index].has_omitted_child = true;
+  }
+
+  bool is_selected(const ScannedItem& item) const {
     // A directory is removed after its contents, so the callers apply `max_time_ns`.
     return item.entry.removal.time_ns >= filter_.min_time_ns &&
-           (item.depth != 0 || filter_.id.value_or(item.get_id()) == item.get_id());
+           (item.depth != 0 || !filter_.id || filter_.id == get_trash_id(item.key));
   }
 
   void add_item(const Directory& directory, ListedTrashEntry listed) {
-    std::string path = join_path(directory.path, listed.entry.name);
-    TrashItem item{std::move(path),  std::move(listed.entry), std::move(listed.key),
-                   directory.handle, directory.item_index,    directory.depth + 1};
-    if (!is_selected(item)) return;
+    SharedPath path(directory.path, listed.entry.name);
+    ScannedItem item{std::move(path),  std::move(listed.entry), std::move(listed.key),
+                     directory.handle, directory.item_index,    directory.depth + 1};
+    if (!is_selected(item)) return record_omitted_child(directory);
     if (const TrashEntry& entry = item.entry; S_ISDIR(entry.mode)) {
       const InodeAddressView address{entry.address.inode_number, entry.address.key};
       list_entries({item.path, encode_directory_handle(address, entry.placement), item.depth,
@@ -204,33 +247,35 @@ class TrashScanner {
   RequestQueue queue_;
   const TrashFilter filter_;
   const std::vector<std::string> names_;
-  std::vector<TrashItem> items_;
+  std::vector<ScannedItem> items_;
 };
 
-InodeAddress get_directory_address(const TrashItem& item) {
-  return decode_handle(item.directory).value_or(InodeAddress{});
+// Whether the existing inode with `attributes` may receive the entries of the directory `removed`.
+bool may_merge_into(const TrashEntry& removed, const Attributes& attributes) {
+  return S_ISDIR(attributes.mode) && attributes.uid == removed.uid &&
+         (attributes.mode & ~removed.mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
+// Works level by level, because several removed directories can supply names to one destination.
 class TrashRestorer {
  public:
-  TrashRestorer(const TrashContext& context, std::vector<TrashItem> items)
+  TrashRestorer(const TrashContext& context, std::vector<ScannedItem> items)
       : context_(context), queue_(context, "restoring"), items_(std::move(items)) {
-    for (const TrashItem& item : items_) {
-      if (item.depth < 0) continue;
-      const TrashItem*& latest =
-          item.depth == 0 ? top_item_ : latest_items_[item.entry.directory][item.entry.name];
-      if (latest == nullptr || latest->entry.removal.time_ns < item.entry.removal.time_ns)
-        latest = &item;
+    for (const ScannedItem& item : items_) {
+      if (item.is_visible()) items_by_depth_[item.depth].push_back(&item);
+    }
+    for (auto& [depth, level] : items_by_depth_) {
+      std::ranges::stable_sort(level, std::greater(),
+                               [](const ScannedItem* item) { return item->entry.removal.time_ns; });
+      if (depth == 0) top_item_ = level.front();
     }
   }
 
   RestoreCounts restore_missing_names(const std::string& path) {
-    for (const auto& [directory, items] : latest_items_) {
-      const TrashItem& item = *items.begin()->second;
-      if (!item.parent_index) restore_children(directory, item.directory);
-    }
-    queue_.run_requests();
-    if (counts_.restored_count == 0 && top_item_ != nullptr) context_.on_error(path, EEXIST);
+    merges_all_versions_ = true;
+    restore_levels();
+    if (counts_.restored_count == 0 && top_item_ != nullptr && !has_failed_)
+      context_.on_error(path, EEXIST);
     return counts_;
   }
 
@@ -240,67 +285,123 @@ class TrashRestorer {
       return {};
     }
     if (destination.empty()) restore_ancestors(*top_item_);
-    const std::string& new_path = destination.empty() ? top_item_->path : destination;
-    const Response response = execute_request(context_, make_restore(*top_item_, {{}, new_path}));
-    handle_response(new_path, response);
-    queue_.run_requests();
+    const SharedPath new_path = destination.empty() ? top_item_->path : SharedPath(destination);
+    const Request request = make_restore(*top_item_, {{}, new_path.build_string()});
+    handle_response(*top_item_, new_path, execute_request(context_, request));
+    // The other items below the path are those of an existing directory with that name.
+    for (auto& [depth, level] : items_by_depth_)
+      std::erase_if(level, [](const ScannedItem* item) { return !item->parent_index; });
+    restore_levels();
     return counts_;
   }
 
  private:
-  static Request make_restore(const TrashItem& item, Location location) {
-    return make_call(std::move(location), RestoreTrashEntry{get_directory_address(item), item.key});
+  using Items = std::vector<const ScannedItem*>;  // The latest removal is the first.
+
+  static Request make_restore(const ScannedItem& item, Location location) {
+    return make_call(std::move(location),
+                     RestoreTrashEntry{get_handle_address(item.directory), item.key});
   }
 
-  void restore_ancestors(const TrashItem& item) {
+  void restore_ancestors(const ScannedItem& item) {
     if (!item.parent_index) return;
-    const TrashItem& parent = items_[*item.parent_index];
+    const ScannedItem& parent = items_[*item.parent_index];
     restore_ancestors(parent);
-    const int error = execute_request(context_, make_restore(parent, {{}, parent.path})).error;
+    const Request request = make_restore(parent, {{}, parent.path.build_string()});
+    const int error = execute_request(context_, request).error;
     if (error == 0) ++counts_.restored_count;
-    if (error != 0 && error != EEXIST) context_.on_error(parent.path, error);
+    if (error != 0 && error != EEXIST) report_error(parent.path, error);
   }
 
-  void restore_children(uint64_t directory, const Handle& handle) {
-    const auto children = latest_items_.find(directory);
-    if (children == latest_items_.end()) return;
-    for (const auto& child : children->second) {
-      const TrashItem* item = child.second;
-      const auto handle_child = [this, item](const Response& response) {
-        if (response.error != EEXIST) return handle_response(item->path, response);
-        ++counts_.skipped_count;
-      };
-      queue_.add_request(make_restore(*item, {handle, item->entry.name}), handle_child);
+  void restore_levels() {
+    for (const auto& [depth, level] : items_by_depth_) {
+      // By the inode number of the destination, and by name.
+      std::map<std::pair<uint64_t, std::string_view>, Items> names;
+      for (const ScannedItem* item : level) {
+        if (const Handle* handle = find_destination(*item))
+          names[{get_handle_address(*handle).inode_number, item->entry.name}].push_back(item);
+      }
+      for (const auto& [name, versions] : names)
+        depth > 0 ? restore_name(versions) : merge_directories(versions);
+      queue_.run_requests();
     }
   }
 
-  void handle_response(const std::string& path, const Response& response) {
-    if (response.error != 0) return context_.on_error(path, response.error);
+  // The existing directory into which `item` belongs; null if its own was not restored or merged.
+  const Handle* find_destination(const ScannedItem& item) const {
+    if (!item.parent_index) return &item.directory;
+    const auto destination = destinations_.find(item.entry.directory);
+    return destination == destinations_.end() ? nullptr : &destination->second;
+  }
+
+  Location get_location(const ScannedItem& item) const {
+    return {*find_destination(item), item.entry.name};
+  }
+
+  // `versions` must stay valid until the queue is empty.
+  void restore_name(const Items& versions) {
+    const ScannedItem& latest = *versions.front();
+    const auto handle_restore = [this, &versions, &latest](const Response& response) {
+      if (response.error == EEXIST) {
+        ++counts_.skipped_count;
+        return merge_directories(merges_all_versions_ ? versions : Items{&latest});
+      }
+      handle_response(latest, latest.path, response);
+      if (response.error == 0 && merges_all_versions_)
+        merge_directories({versions.begin() + 1, versions.end()});
+    };
+    queue_.add_request(make_restore(latest, get_location(latest)), handle_restore);
+  }
+
+  // Makes the inode that has the name of `versions` the destination of their entries.
+  void merge_directories(Items versions) {
+    std::erase_if(versions, [](const ScannedItem* item) { return !item->has_visible_child; });
+    if (versions.empty()) return;
+    const auto handle_attributes = [this, versions](const Response& response) {
+      for (const ScannedItem* item : versions) {
+        if (response.error == 0 && may_merge_into(item->entry, response.attributes)) {
+          destinations_[item->entry.address.inode_number] = response.handle;
+        } else {
+          report_error(item->path, response.error != 0 ? response.error : EEXIST);
+        }
+      }
+    };
+    queue_.add_request({.location = get_location(*versions.front()), .flags = kSkipDirectoryTimes},
+                       handle_attributes);
+  }
+
+  void handle_response(const ScannedItem& item, const SharedPath& path, const Response& response) {
+    if (response.error != 0) return report_error(path, response.error);
     ++counts_.restored_count;
-    restore_children(response.attributes.inode_number, response.handle);
+    if (item.has_visible_child) destinations_[item.entry.address.inode_number] = response.handle;
+  }
+
+  void report_error(const SharedPath& path, int error) {
+    has_failed_ = true;
+    context_.on_error(path.build_string(), error);
   }
 
   const TrashContext& context_;
   RequestQueue queue_;
-  const std::vector<TrashItem> items_;
-  const TrashItem* top_item_ = nullptr;
-  // By the inode number of the directory, and by name.
-  std::map<uint64_t, std::map<std::string_view, const TrashItem*>> latest_items_;
+  const std::vector<ScannedItem> items_;
+  std::map<int, Items> items_by_depth_;
+  const ScannedItem* top_item_ = nullptr;
+  std::map<uint64_t, Handle> destinations_;  // By the inode number of a removed directory.
+  bool merges_all_versions_ = false;  // Otherwise only the last directory of each name counts.
+  bool has_failed_ = false;
   RestoreCounts counts_;
 };
 
 }  // namespace
 
-uint64_t TrashItem::get_id() const {
-  return load_big_endian64(split_record_key(key).suffix.data());
-}
+uint64_t TrashItem::get_id() const { return get_trash_id(key); }
 
 std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const std::string& path,
                                             uint32_t retention_seconds) {
   const Response top = execute_policy_call(context, path, SetTrashPolicy{retention_seconds});
   if (top.error != 0) return std::nullopt;
   RequestQueue queue(context, "updating directories");
-  propagate_policy(queue, normalize_path(path), top.handle);
+  propagate_policy(queue, SharedPath(normalize_path(path)), top.handle);
   queue.run_requests();
   return decode<TrashPolicy>(top.value);
 }
@@ -312,11 +413,11 @@ std::optional<TrashPolicy> get_trash_policy(const TrashContext& context, const s
 
 std::vector<TrashItem> list_trash(const TrashContext& context, const std::string& path,
                                   const TrashFilter& filter) {
-  std::vector<TrashItem> items = TrashScanner(context, path, filter).find_items();
-  std::erase_if(items, [&](const TrashItem& item) {
-    return item.depth < 0 || item.entry.removal.time_ns > filter.max_time_ns;
-  });
-  for (TrashItem& item : items) item.parent_index.reset();
+  std::vector<TrashItem> items;
+  for (ScannedItem& item : TrashScanner(context, path, filter).find_items()) {
+    if (item.depth >= 0 && item.is_visible() && item.entry.removal.time_ns <= filter.max_time_ns)
+      items.push_back({item.path.build_string(), std::move(item.entry), std::move(item.key)});
+  }
   std::ranges::sort(items, {}, [](const TrashItem& item) {
     return std::tie(item.path, item.entry.removal.time_ns);
   });
@@ -336,31 +437,32 @@ RestoreCounts restore_from_trash(const TrashContext& context, const std::string&
 // Purges the deepest items first, because an item is reachable only through its directory.
 uint64_t purge_trash(const TrashContext& context, const std::string& path,
                      const TrashFilter& filter) {
-  const std::vector<TrashItem> items = TrashScanner(context, path, filter).find_items();
+  const std::vector<ScannedItem> items = TrashScanner(context, path, filter).find_items();
   std::map<int, std::vector<size_t>, std::greater<>> indexes_by_depth;
   for (size_t index = 0; index < items.size(); ++index) {
     if (items[index].depth >= 0) indexes_by_depth[items[index].depth].push_back(index);
   }
   RequestQueue queue(context, "purging");
   std::vector<bool> has_remaining_child(items.size());
-  const auto keep_parent = [&](const TrashItem& item) {
+  const auto keep_parent = [&](const ScannedItem& item) {
     if (item.parent_index) has_remaining_child[*item.parent_index] = true;
   };
   uint64_t purged_count = 0;
-  const auto handle_response = [&](const TrashItem& item, const Response& response) {
-    if (response.error == 0) ++purged_count;
+  const auto handle_response = [&](const ScannedItem& item, const Response& response) {
+    if (response.error == 0 && item.is_visible()) ++purged_count;
     if (response.error == 0 || response.error == ESTALE) return;
     keep_parent(item);
-    context.on_error(item.path, response.error);
+    context.on_error(item.path.build_string(), response.error);
   };
   for (const auto& [depth, indexes] : indexes_by_depth) {
     for (const size_t index : indexes) {
-      const TrashItem& item = items[index];
-      if (has_remaining_child[index] || item.entry.removal.time_ns > filter.max_time_ns) {
+      const ScannedItem& item = items[index];
+      if (has_remaining_child[index] || item.has_omitted_child ||
+          item.entry.removal.time_ns > filter.max_time_ns) {
         keep_parent(item);
         continue;
       }
-      const PurgeTrashEntry call{get_directory_address(item), item.key};
+      const PurgeTrashEntry call{get_handle_address(item.directory), item.key};
       queue.add_request(make_mount_request(encode_handle({0, item.key}), call),
                         std::bind_front(handle_response, std::cref(item)));
     }

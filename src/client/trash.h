@@ -29,10 +29,6 @@ struct TrashItem {
   std::string path;
   TrashEntry entry;
   std::string key;
-  Handle directory;
-  // Of the removed directory that contained it, in the same vector and below its own index.
-  std::optional<size_t> parent_index;
-  int depth = 0;  // Relative to the requested path.
 
   uint64_t get_id() const;
 };
@@ -48,12 +44,13 @@ std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const s
                                             uint32_t retention_seconds);
 std::optional<TrashPolicy> get_trash_policy(const TrashContext& context, const std::string& path);
 
-// Sorted by path and time. No item has a `parent_index`.
+// Sorted by path and time.
 std::vector<TrashItem> list_trash(const TrashContext& context, const std::string& path,
                                   const TrashFilter& filter = {});
 // Restores the last selected removal of `path`, and of each name in the directories that this
 // restores. Without a `destination`, also restores the removed ancestors; and if `path` is an
-// existing directory, restores the missing names below it.
+// existing directory, restores the missing names below it, also those of removed directories
+// whose paths exist again.
 RestoreCounts restore_from_trash(const TrashContext& context, const std::string& path,
                                  const TrashFilter& filter = {},
                                  const std::string& destination = {});

@@ -110,8 +110,11 @@ struct TrashEntry {
   uint32_t uid = 0;
   uint64_t size = 0;
   std::string placement;
+  // The last part of the period of `removal`, in which a directory is kept only for its entries.
+  uint32_t extension_seconds = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement)
+CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
+                         extension_seconds)
 
 // How an inode decodes that only its Retention keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {

@@ -2,7 +2,8 @@
 //
 // Removing a name from a directory with a TrashPolicy writes a TrashEntry into the slot of that
 // name, and gives the inode a Retention, with which it outlives its last link. Each shard expires
-// and evicts these two independently, so either can exist without the other.
+// and evicts these two independently, so either can exist without the other. An entry is
+// reachable only through its directory, so the removal of a directory lasts as long as its entries.
 #pragma once
 
 #include "base/codec.h"
@@ -27,12 +28,16 @@ CANOPY_EXTENSIBLE_FIELDS(TrashPolicy, tree, retention_seconds)
 struct Removal {
   Nanoseconds time_ns = 0;  // The new ctime of the inode.
   uint32_t uid = 0;         // Of the caller.
+  // A directory's period includes that of its entries. `tree` is 0 for a directory that only those
+  // keep, and in the Retention of a file whose names several users have removed.
   TrashPolicy policy;
 
   Nanoseconds get_expiry_ns() const { return time_ns + policy.retention_seconds * kSecond; }
 };
 CANOPY_EXTENSIBLE_FIELDS(Removal, time_ns, uid, policy)
 
+// An existing directory has one, with an `entry_count` of 0, while entries in it may last longer
+// than its policy implies.
 struct Retention {
   Removal removal;  // The one that expires last.
   // The inode's entries since `first_time_ns` that were neither restored nor purged. An earlier

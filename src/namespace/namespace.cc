@@ -57,13 +57,13 @@ Status execute_operation(OperationContext& context) {
 }  // namespace
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
-                     OwnedRecords& records, GrantIssuer& grant_issuer)
+                     OwnedRecords& records, GrantIssuer& grant_issuer, Gatherer& gatherer)
     : transport_(transport),
       settings_(settings),
       records_(records),
       grant_issuer_(grant_issuer),
       inode_sweeper_(transport.context.store, Table::kInode),
-      trash_collector_(transport, records, grant_issuer, settings.trash_limit_bytes) {
+      trash_collector_(transport, records, grant_issuer, gatherer, settings.trash_limit_bytes) {
   create_missing_root();
 }
 
@@ -113,7 +113,7 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
     Record record = decode_record(value);
     const auto* forwarding = std::get_if<Forwarding>(&record);
     if (forwarding == nullptr) {
-      trash_collector_.visit_record(key, value.size(), record);
+      trash_collector_.visit_record(key, value, record);
       return false;
     }
     if (forwarding->logical_time_ms + retention_ns / kMillisecond >=
@@ -124,12 +124,15 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
     mark_trace_point("namespace.expired_forwarding");
     return true;
   };
+  trash_collector_.begin_turn();
   for (int slice_count = 0; slice_count < kMaxSlicesPerTurn; ++slice_count) {
     if (trash_collector_.is_slice_due()) inode_sweeper_.cancel_pause();
     if (!inode_sweeper_.is_slice_due(now_ns)) break;
+    if (!inode_sweeper_.is_pass_running()) trash_collector_.begin_pass();
     inode_sweeper_.sweep_table(now_ns, retention_ns / 4, is_garbage);
     trash_collector_.finish_slice(!inode_sweeper_.is_pass_running());
   }
+  trash_collector_.finish_turn();
   return inode_sweeper_.get_next_slice_ns();
 }
 

@@ -15,7 +15,7 @@ class Namespace {
  public:
   // Creates the root directory in a new cluster.
   Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
-            GrantIssuer& grant_issuer);
+            GrantIssuer& grant_issuer, Gatherer& gatherer);
 
   // Writes the root directory of a new cluster, if this shard owns its key and has none.
   void create_missing_root();

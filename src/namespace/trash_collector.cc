@@ -1,6 +1,7 @@
 #include "namespace/trash_collector.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "runtime/trace_point.h"
 
@@ -13,13 +14,23 @@ constexpr uint64_t kAddedBytesPerSlice = 8 << 10;
 // Growth by this fraction of the limit starts a pass.
 constexpr uint64_t kPassesPerLimit = 8;
 
+// The highest limit on each of `counts` with which their sum is at most `available_count`.
+size_t compute_fair_share(std::vector<size_t> counts, size_t available_count) {
+  std::ranges::sort(counts, std::greater());
+  for (; !counts.empty() && counts.back() * counts.size() <= available_count; counts.pop_back())
+    available_count -= counts.back();
+  return counts.empty() ? SIZE_MAX : available_count / counts.size();
+}
+
 }  // namespace
 
 TrashCollector::TrashCollector(ShardTransport& transport, OwnedRecords& records,
-                               GrantIssuer& grant_issuer, uint64_t limit_bytes)
+                               GrantIssuer& grant_issuer, Gatherer& gatherer, uint64_t limit_bytes)
     : transport_(transport),
       records_(records),
       grant_issuer_(grant_issuer),
+      clock_(transport),
+      directory_evictor_(records, gatherer),
       limit_bytes_(limit_bytes),
       bytes_per_sample_(std::max<uint64_t>(limit_bytes / kSamplesPerLimit, 64)) {}
 
@@ -33,7 +44,12 @@ bool TrashCollector::is_slice_due() const {
                           : added_bytes_ > limit_bytes_ / kPassesPerLimit;
 }
 
-void TrashCollector::visit_record(std::string_view key, size_t value_size, Record& record) {
+void TrashCollector::begin_pass() {
+  added_bytes_ = 0;
+  directory_evictor_.drop_nonempty_directories();
+}
+
+void TrashCollector::visit_record(std::string_view key, std::string_view value, Record& record) {
   Inode* inode = find_any_inode(record);
   const auto* entry = std::get_if<TrashEntry>(&record);
   Removal removal;
@@ -41,58 +57,103 @@ void TrashCollector::visit_record(std::string_view key, size_t value_size, Recor
     removal = entry->removal;
   } else if (inode != nullptr && inode->retention) {
     removal = inode->retention->removal;
-    inode->retention.reset();
   } else {
     return;
   }
-  const Account account{removal.policy.tree, removal.uid};
-  const auto eviction = eviction_times_.find(account);
+  const bool is_directory = S_ISDIR(entry != nullptr ? entry->mode : inode->attributes.mode);
+  const uint64_t tree = removal.policy.tree;
+  const Account account{removal.uid, !is_directory && tree == 0};
+  const auto eviction = eviction_times_.find({account, tree});
   const bool is_evicted = eviction != eviction_times_.end() && removal.time_ns <= eviction->second;
-  if (is_evicted || removal.get_expiry_ns() <= transport_.context.clock.get_wall_ns()) {
-    mark_trace_point(is_evicted ? "trash.evicted" : "trash.expired");
-    if (is_evicted && entry != nullptr) ++transport_.context.counters.trash_eviction_count;
+  const auto add_write = [&](bool is_eviction) {
+    mark_trace_point(is_eviction ? "trash.evicted" : "trash.expired");
+    if (inode != nullptr) inode->retention.reset();
     const bool is_erased = inode == nullptr || inode->is_unused();
-    writes_.push_back({std::string(key), is_erased ? "" : encode_record(*inode)});
-    return;
+    writes_.push_back({std::string(key), is_erased ? "" : encode_record(*inode),
+                       entry != nullptr ? entry->directory : 0, is_eviction});
+  };
+  if (clock_.is_expired(removal)) return add_write(/*is_eviction=*/false);
+  if (is_directory && std::holds_alternative<Inode>(record)) return;  // It is not removed.
+  if (is_directory && (is_evicted || is_own_period_over(record))) {
+    return directory_evictor_.add_record(
+        entry != nullptr ? entry->address.inode_number : inode->attributes.inode_number,
+        entry != nullptr ? entry->placement : inode->placement, key, value);
   }
-  for (unsampled_bytes_ += key.size() + value_size; unsampled_bytes_ >= bytes_per_sample_;
+  if (is_evicted) return add_write(/*is_eviction=*/true);
+  for (unsampled_bytes_ += key.size() + value.size(); unsampled_bytes_ >= bytes_per_sample_;
        unsampled_bytes_ -= bytes_per_sample_) {
-    sampled_times_[account].push_back(removal.time_ns);
+    sampled_times_[account][tree].push_back(removal.time_ns);
   }
 }
 
-// A record that is locked or has sharers waits for the next pass.
-void TrashCollector::finish_slice(bool is_pass_complete) {
-  for (KeyValue& write : std::exchange(writes_, {})) {
-    if (records_.find_lock_holder(write.key)) continue;
-    if (grant_issuer_.has_sharers(write.key)) {
-      grant_issuer_.revoke_grants(write.key);
-    } else {
-      records_.write_record(write.key, {std::move(write.value)});
-    }
+bool TrashCollector::is_own_period_over(const Record& record) const {
+  Removal removal;
+  if (const auto* entry = std::get_if<TrashEntry>(&record)) {
+    removal = entry->removal;
+    removal.policy.retention_seconds -= entry->extension_seconds;
+  } else {
+    const Inode& inode = std::get<RemovedInode>(record).inode;
+    removal = inode.retention.value_or(Retention{}).removal;
+    removal.policy = inode.trash_policy;
   }
-  if (!is_pass_running_) added_bytes_ = 0;
+  return clock_.is_expired(removal);
+}
+
+// A record that is locked or has sharers waits for the next pass.
+void TrashCollector::apply_write(Write write) {
+  if (records_.find_lock_holder(write.key)) return;
+  if (grant_issuer_.has_sharers(write.key)) {
+    grant_issuer_.revoke_grants(write.key);
+    return;
+  }
+  records_.write_record(write.key, {std::move(write.value)});
+  if (write.directory == 0) return;
+  if (write.is_eviction) ++transport_.context.counters.trash_eviction_count;
+  directory_evictor_.request_probe(write.directory);
+}
+
+void TrashCollector::finish_slice(bool is_pass_complete) {
+  for (Write& write : std::exchange(writes_, {})) apply_write(std::move(write));
   is_pass_running_ = !is_pass_complete;
   unswept_bytes_ -= std::min(unswept_bytes_, kAddedBytesPerSlice);
   if (is_pass_complete) choose_eviction_times();
 }
 
-// Every account keeps its latest samples, up to the highest count at which they all fit.
+void TrashCollector::finish_turn() {
+  for (KeyValue& evicted : directory_evictor_.take_evictable_records()) {
+    mark_trace_point("trash.evicted_directory");
+    const Record record = decode_record(evicted.value);
+    const auto* entry = std::get_if<TrashEntry>(&record);
+    apply_write({std::move(evicted.key),
+                 {},
+                 entry != nullptr ? entry->directory : 0,
+                 !is_own_period_over(record)});
+  }
+  directory_evictor_.start_probes();
+}
+
+// Divides the limit among the accounts, and then each share among the trees of its account, because
+// a user can make any number of trees. Each tree keeps its latest samples.
 void TrashCollector::choose_eviction_times() {
-  std::vector<size_t> counts;
-  counts.reserve(sampled_times_.size());
-  for (const auto& [account, times] : sampled_times_) counts.push_back(times.size());
-  std::ranges::sort(counts, std::greater());
-  size_t available_count = limit_bytes_ / bytes_per_sample_;
-  for (; !counts.empty() && counts.back() * counts.size() <= available_count; counts.pop_back())
-    available_count -= counts.back();
-  const size_t kept_count = counts.empty() ? SIZE_MAX : available_count / counts.size();
+  std::map<Account, std::vector<size_t>> tree_counts;
+  std::vector<size_t> account_counts;
+  for (const auto& [account, trees] : sampled_times_) {
+    std::vector<size_t>& counts = tree_counts[account];
+    for (const auto& [tree, times] : trees) counts.push_back(times.size());
+    account_counts.push_back(std::reduce(counts.begin(), counts.end()));
+  }
+  // An account with one sample may have a single removal.
+  const size_t share = std::max<size_t>(
+      compute_fair_share(std::move(account_counts), limit_bytes_ / bytes_per_sample_), 1);
 
   eviction_times_.clear();
-  for (auto& [account, times] : std::exchange(sampled_times_, {})) {
-    if (times.size() <= kept_count) continue;
-    std::ranges::sort(times, std::greater());
-    eviction_times_[account] = times[kept_count];
+  for (auto& [account, trees] : std::exchange(sampled_times_, {})) {
+    const size_t kept_count = compute_fair_share(std::move(tree_counts[account]), share);
+    for (auto& [tree, times] : trees) {
+      if (times.size() <= kept_count) continue;
+      std::ranges::sort(times, std::greater());
+      eviction_times_[{account, tree}] = times[kept_count];
+    }
   }
 }
 

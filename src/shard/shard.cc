@@ -350,7 +350,7 @@ class Shard::Components : public BalancerHost {
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_};
-  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_};
+  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_};
   TransactionDriver driver_{
       transport_,    settings_.transaction,
       scheduler_,    {records_, write_pauses_, grant_cache_, gatherer_, changes_},

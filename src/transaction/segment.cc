@@ -2,6 +2,7 @@
 
 #include <iterator>
 
+#include "model/record.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kSmallDirectorySize = 32;
 constexpr size_t kMaxSegmentBytes = 2 << 20;  // Reached only by entries with large xattrs.
+constexpr size_t kMaxTrashScanBytes = 64 << 10;
 
 void read_entries(const StateStore& state, const Query& query, Segment& segment) {
   size_t byte_count = 0;
@@ -30,6 +32,19 @@ void read_entries(const StateStore& state, const Query& query, Segment& segment)
         byte_count += value.size();
         return true;
       });
+}
+
+void find_trash_entry(const StateStore& state, const Query& query, Segment& segment) {
+  size_t byte_count = 0;
+  state.scan_directory(Table::kInode, query.key, segment.first_hash,
+                       [&](uint64_t hash, std::string_view, std::string_view value) {
+                         if (hash > segment.last_hash) return false;
+                         byte_count += value.size();
+                         if (byte_count > kMaxTrashScanBytes ||
+                             std::holds_alternative<TrashEntry>(decode_record(value)))
+                           segment.entries.push_back({hash});
+                         return segment.entries.empty();
+                       });
 }
 
 bool is_certain(const Segment& segment, const ScannedEntry& entry) {
@@ -58,6 +73,7 @@ Segment read_segment(const StateStore& state, const Query& query, uint64_t first
                      std::vector<EntryLock>& locks) {
   const std::string& placement = query.key;
   Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
+  if (query.kind == QueryKind::kTrashEntry) find_trash_entry(state, query, segment);
   if (query.limit > 0) read_entries(state, query, segment);
 
   locks.clear();

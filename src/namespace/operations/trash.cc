@@ -32,10 +32,46 @@ Result<TrashPolicy> read_parent_policy(Execution& execution, const Node& directo
   return parent.inode.trash_policy;
 }
 
+// Records in the existing `directory` that an entry in it may last until `removal` expires, unless
+// that is already implied. Returns whether `directory` has changed.
+bool extend_retention(Inode& directory, const Removal& removal) {
+  if (removal.policy.retention_seconds <= directory.trash_policy.retention_seconds ||
+      (directory.retention &&
+       removal.get_expiry_ns() <= directory.retention->removal.get_expiry_ns())) {
+    return false;
+  }
+  directory.retention = Retention{removal};
+  return true;
+}
+
+// Makes `removal` of `directory` last as long as its entries, which replaces its Retention.
+void extend_removal(Removal& removal, Inode& directory) {
+  uint32_t& seconds = removal.policy.retention_seconds;
+  seconds = std::max(seconds, directory.trash_policy.retention_seconds);
+  if (const auto retention = std::exchange(directory.retention, std::nullopt)) {
+    const Nanoseconds remaining_ns = retention->removal.get_expiry_ns() - removal.time_ns;
+    seconds =
+        std::clamp<int64_t>((remaining_ns + kSecond - 1) / kSecond, seconds, kMaxRetentionSeconds);
+  }
+}
+
+void add_retention(Inode& inode, const Removal& removal) {
+  if (!inode.retention) inode.retention = {removal, 0, removal.time_ns};
+  ++inode.retention->entry_count;
+  Removal& last = inode.retention->removal;
+  const bool is_shared = last.uid != removal.uid || last.policy.tree == 0;
+  if (removal.get_expiry_ns() > last.get_expiry_ns()) last = removal;
+  if (is_shared) last.policy.tree = 0;
+}
+
 // Changes no attribute, so it also applies to a sealed directory.
 Status assign_policy(OperationContext& context, Node& directory, TrashPolicy policy) {
-  if (std::exchange(directory.inode.trash_policy, policy) != policy)
+  if (const TrashPolicy previous = std::exchange(directory.inode.trash_policy, policy);
+      previous != policy) {
+    extend_retention(directory.inode,
+                     {context.execution.get_time_ns(), context.user.uid, previous});
     context.execution.write_record(directory.key, encode_record(directory.inode));
+  }
   context.response.value = encode(policy);
   describe_node(directory, context.response);
   return {};
@@ -95,26 +131,37 @@ std::string round_up_to_inode_key(std::string_view placement, std::string bounda
 
 }  // namespace
 
-Status add_trash_entry(OperationContext& context, const Node& directory, const Entry& entry,
-                       Node& node) {
+Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
+                          Node& node) {
   Execution& execution = context.execution;
   Inode& inode = node.inode;
+  const TrashPolicy policy = (inode.is_trash_top() ? inode : directory.inode).trash_policy;
+  const bool may_hold_entries =
+      inode.is_directory() && (inode.trash_policy.is_enabled() || inode.retention);
+  if (!policy.is_enabled() && !may_hold_entries) return {};
+  const Attributes& attributes = inode.attributes;
+  Removal removal{execution.get_time_after(attributes.ctime_ns), context.user.uid, policy};
+  if (may_hold_entries) extend_removal(removal, inode);
+  if (removal.policy.retention_seconds == 0) return {};
+
   ASSIGN_OR_RETURN(key, find_vacant_key(execution, entry));
   node.key = make_inode_key(node.key, node.get_inode_number());
   RETURN_IF_ERROR(execution.read_record(node.key).get_status());
-
-  const Attributes& attributes = inode.attributes;
-  const Removal removal{execution.get_time_after(attributes.ctime_ns), context.user.uid,
-                        (inode.is_trash_top() ? inode : directory.inode).trash_policy};
-  if (!inode.retention) inode.retention = {removal, 0, removal.time_ns};
-  ++inode.retention->entry_count;
-  if (removal.get_expiry_ns() > inode.retention->removal.get_expiry_ns())
-    inode.retention->removal = removal;
+  add_retention(inode, removal);
+  // The two differ during an `enable` or `disable`, and the collector reads the period here.
+  if (inode.is_directory()) inode.trash_policy = policy;
+  if (may_hold_entries) {
+    if (Inode parent = directory.inode; extend_retention(parent, removal)) {
+      RETURN_IF_ERROR(execution.read_record(directory.key).get_status());
+      execution.write_record(directory.key, encode_record(parent));
+    }
+  }
 
   mark_trace_point("trash.added_entry");
-  std::string value = encode_record(TrashEntry{
-      directory.get_inode_number(), std::string(split_record_key(entry.key).suffix), removal,
-      node.get_address(), attributes.mode, attributes.uid, attributes.size, inode.placement});
+  std::string value = encode_record(
+      TrashEntry{directory.get_inode_number(), std::string(split_record_key(entry.key).suffix),
+                 removal, node.get_address(), attributes.mode, attributes.uid, attributes.size,
+                 inode.placement, removal.policy.retention_seconds - policy.retention_seconds});
   context.added_trash_bytes = 2 * key.size() + value.size() + entry.value.size();
   execution.write_record(key, std::move(value));
   return {};
@@ -210,6 +257,7 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   }
   mark_trace_point("trash.restored_entry");
   release_retention(inode, entry);
+  if (inode.is_directory()) extend_retention(inode, entry.removal);
   ++inode.attributes.link_count;
   update_node(execution, node);
   execution.write_record(call.key, {});

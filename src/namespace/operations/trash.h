@@ -5,17 +5,11 @@
 
 namespace canopy {
 
-// Writes the TrashEntry for `entry`. Makes its inode `node` separate and gives it a Retention; the
-// caller must then pass it to drop_link. Must precede prepare_directory_removal, because no read
-// may follow its probe.
-Status add_trash_entry(OperationContext& context, const Node& directory, const Entry& entry,
-                       Node& node);
-// The same if a policy applies. The top of a tree is kept by its own policy.
-inline Status apply_trash_policy(OperationContext& context, const Node& directory,
-                                 const Entry& entry, Node& node) {
-  const bool is_kept = directory.inode.trash_policy.is_enabled() || node.inode.is_trash_top();
-  return is_kept ? add_trash_entry(context, directory, entry, node) : Status{};
-}
+// Writes the TrashEntry for `entry` if a policy applies, or if `node` may hold trash entries. Then
+// makes its inode `node` separate and gives it a Retention; the caller must pass it to drop_link.
+// Must precede prepare_directory_removal, because no read may follow its probe.
+Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
+                          Node& node);
 // Fails with EXDEV if the rename would have to change the policy of a whole subtree.
 inline Status check_trash_boundary(const Inode& moved, const Inode& new_parent) {
   const bool is_valid = !moved.is_directory() || moved.is_trash_top() ||

@@ -42,6 +42,7 @@
 #include "model/snapshot_messages.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
+#include "namespace/trash_clock.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
 #include "replication/server_links.h"
@@ -831,6 +832,12 @@ TEST(GoldenBytesTest, Trash) {
   inode.retention = retention;
   expect_record_bytes("44801801808001000000000002010208050304020102050600000000",
                       RemovedInode{inode});
+  TrashEntry extended_entry = entry;
+  extended_entry.extension_seconds = 12;
+  expect_record_bytes("43230801610503040201020712000000000000000000010000000000000001090a0b01620c",
+                      extended_entry);
+  expect_bytes("010203", TrashClock::State{.logical_time_ms = 1, .wall_ns = 2, .delay_ns = 3});
+  expect_bytes("0105", std::vector{QueryKind::kTrashEntry});
   expect_bytes("0101", SetTrashPolicy{.retention_seconds = 1});
   expect_bytes("1607120000000000000000000100000000000000010161",
                ListTrash{.directory = address, .name = "a"});

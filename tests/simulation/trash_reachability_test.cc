@@ -1,0 +1,107 @@
+// A removal stays reachable through its removed ancestors until it expires.
+#include "simulation/trash_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using testing::Pair;
+
+TEST_F(TrashTest, KeepsAncestorsRemovedOutsideTheTree) {
+  execute_as_owner({make_mkdir("/b/site"), make_mkdir("/b/site/group"),
+                    make_create("/b/site/group/outside"), make_create("/a/top/sub/file"),
+                    make_rename("/a/top", "/b/site/group/top")});
+  split_directory("/b/site/group", {kShardC, kSpareShard});
+  remove_as_owner("/b/site");
+  run_for(3 * kSweepIntervalNs);
+  verify_cluster(*this);
+  EXPECT_EQ(restore_from_trash(owner, "/b/site/group/top/sub").restored_count, 5);
+  EXPECT_THAT(list_directory("/b/site/group"), ElementsAre("top"));
+  EXPECT_THAT(list_directory("/b/site/group/top/sub"), ElementsAre("file"));
+}
+
+TEST_F(TrashTest, KeepsDirectoryReplacedAfterDisable) {
+  execute_as_owner(
+      {make_create("/a/top/sub/file"), make_unlink("/a/top/sub/file"), make_mkdir("/a/top/empty")});
+  set_trash_policy(owner, "/a/top", 0);
+  execute_as_owner({make_mkdir("/b/new"), make_rename("/b/new", "/a/top/sub")});
+  remove_as_owner("/a/top");
+  EXPECT_THAT(list_paths("/"), ElementsAre("/a/top", "/a/top/sub", "/a/top/sub/file"));
+  EXPECT_EQ(purge_trash(owner, "/a/top"), 3);
+  EXPECT_EQ(count_inode_records(), 0);
+}
+
+TEST_F(TrashTest, DirectoryExpiresWithItsLastRemoval) {
+  execute_as_owner({make_mkdir("/b/outer"), make_mkdir("/b/outer/middle"),
+                    make_mkdir("/b/outer/middle/inner"),
+                    make_create("/b/outer/middle/inner/file")});
+  set_trash_policy(owner, "/b/outer", 1);
+  set_trash_policy(owner, "/b/outer/middle/inner", 5 * kSweepIntervalNs / kSecond);
+  execute_as_owner({make_unlink("/b/outer/middle/inner/file")});
+  set_trash_policy(owner, "/b/outer/middle/inner", 1);
+  remove_as_owner("/b/outer");
+  run_for(4 * kSweepIntervalNs);
+  EXPECT_EQ(list_paths("/").size(), 4);
+  run_for(4 * kSweepIntervalNs);
+  EXPECT_EQ(count_inode_records(), 0);
+}
+
+TEST_F(TrashTest, KeepsRemovalsOfDirectoryRestoredOutsideTheTree) {
+  execute_as_owner({make_create("/a/top/sub/file"), make_unlink("/a/top/sub/file")});
+  const Nanoseconds time_ns = list_trash(owner, "/a/top").at(0).entry.removal.time_ns;
+  remove_as_owner("/a/top/sub");
+  restore_from_trash(owner, "/a/top/sub", {.min_time_ns = time_ns + 1}, "/b/sub");
+  execute_as_owner({make_rmdir("/b/sub")});
+  EXPECT_EQ(restore_from_trash(owner, "/b/sub/file").restored_count, 2);
+}
+
+TEST_F(TrashTest, PurgeKeepsDirectoryOfOlderRemoval) {
+  execute_as_owner({make_create("/a/top/sub/early"), make_create("/a/top/sub/late"),
+                    make_unlink("/a/top/sub/early")});
+  const Nanoseconds time_ns = list_trash(owner, "/a/top").at(0).entry.removal.time_ns;
+  remove_as_owner("/a/top");
+  EXPECT_EQ(purge_trash(owner, "/a/top", {.min_time_ns = time_ns + 1}), 1);
+  EXPECT_THAT(list_paths("/"), ElementsAre("/a/top", "/a/top/sub", "/a/top/sub/early"));
+}
+
+TEST_F(TrashTest, PurgeKeepsDirectoryThatItCannotList) {
+  execute_as_owner({make_chmod("/a/top", 01777)});
+  for (const Request& request :
+       {make_mkdir("/a/top/private", 0700), make_create("/a/top/private/file"),
+        make_unlink("/a/top/private/file"), make_rmdir("/a/top/private")}) {
+    require_success(set_credentials(request, kOtherUser));
+  }
+  EXPECT_EQ(purge_trash(owner, "/a/top"), 0);
+  EXPECT_THAT(take_errors(), ElementsAre(Pair("/a/top/private", EACCES)));
+  EXPECT_EQ(restore_from_trash(other_user, "/a/top/private/file").restored_count, 2);
+}
+
+TEST_F(TrashTest, RestoresIntoRecreatedDirectories) {
+  execute_as_owner({make_mkdir("/a/top/sub/deep"), make_create("/a/top/sub/deep/result"),
+                    make_create("/a/top/sub/result"), make_create("/a/top/sub/lock")});
+  remove_as_owner("/a/top/sub");
+  execute_as_owner({make_mkdir("/a/top/sub"), make_rmdir("/a/top/sub"), make_mkdir("/a/top/sub"),
+                    make_mkdir("/a/top/sub/deep"), make_create("/a/top/sub/lock")});
+  const uint64_t expected_number = fetch_inode_number("/a/top/sub/lock");
+  execute_as_owner({make_unlink("/a/top/sub/lock")});
+  EXPECT_EQ(restore_from_trash(owner, "/a/top/sub/deep").restored_count, 1);
+  EXPECT_THAT(list_directory("/a/top/sub/deep"), ElementsAre("result"));
+  EXPECT_EQ(restore_from_trash(owner, "/a/top").restored_count, 2);
+  EXPECT_THAT(list_directory("/a/top/sub"), ElementsAre("deep", "lock", "result"));
+  EXPECT_EQ(fetch_inode_number("/a/top/sub/lock"), expected_number);
+}
+
+TEST_F(TrashTest, RestoreReportsTreeThatWouldGetWiderAccess) {
+  for (const std::string path : {"/a/top/file", "/a/top/mode", "/a/top/owner"}) {
+    execute_as_owner({make_mkdir(path, 0700), make_create(path + "/secret")});
+    remove_as_owner(path);
+  }
+  execute_as_owner({make_create("/a/top/file"), make_mkdir("/a/top/mode", 0755)});
+  require_success(make_mkdir("/a/top/owner", 0700));
+  EXPECT_EQ(restore_from_trash(root, "/a/top").restored_count, 0);
+  EXPECT_THAT(take_errors(), testing::UnorderedElementsAre(Pair("/a/top/file", EEXIST),
+                                                           Pair("/a/top/mode", EEXIST),
+                                                           Pair("/a/top/owner", EEXIST)));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

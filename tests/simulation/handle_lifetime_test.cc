@@ -1,0 +1,49 @@
+// The handle of a file follows its renames for the retention of forwarding records.
+#include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr Nanoseconds kRetentionNs = 20 * kSecond;
+
+class HandleLifetimeTest : public ScriptedTest {
+ protected:
+  HandleLifetimeTest()
+      : ScriptedTest([] {
+          ClusterOptions options =
+              make_scripted_options({.file_system = {.forwarding_retention_ns = kRetentionNs}});
+          options.records_history = false;
+          return options;
+        }()) {}
+
+  const Request stat{Operation::kStat, {require_success(make_create("/a/0")).handle, {}}};
+};
+
+TEST_F(HandleLifetimeTest, FollowsOver1024Renames) {
+  for (int index = 0; index < 1024; ++index)
+    require_success(make_rename(fmt::format("/a/{}", index), fmt::format("/a/{}", index + 1)));
+  require_success(stat);
+  require_success(make_rename("/a/1024", "/a/last"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
+}
+
+TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {
+  const Handle directory = require_success(make_stat("/a")).handle;
+  move_range(fetch_entry_range("/a"), kShardA);
+  refresh_hints("/a/0");
+  run_for(kRetentionNs);
+  // The new primary starts from the logical time of its last write, and hears no later one.
+  filter_messages(FilterAction::kHold, [](const MessageView& message) {
+    return message.traffic_class == TrafficClass::kShard;
+  });
+  crash_server(kShardA);
+  require_success({Operation::kRename, {directory, "0"}, {directory, "1"}});
+  release_messages();
+  require_success(stat);
+  run_for(kRetentionNs * 3 / 4);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

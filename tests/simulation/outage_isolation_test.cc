@@ -1,0 +1,91 @@
+// An unavailable shard must block only the operations that need it.
+#include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+// Without a controller, the shards of `servers` do not fail over.
+void start_outage(SimulatedCluster& cluster, const std::vector<ServerId>& servers) {
+  cluster.crash_controller(0);
+  for (const ServerId server : servers) cluster.crash_server(server);
+  cluster.run_for(10 * kSecond);
+}
+
+bool is_answered(SimulatedCluster& cluster, const Future<Response>& call) {
+  return cluster.run_until([&] { return call->has_value(); }, 3 * kSecond);
+}
+
+class OutageIsolationTest : public ScriptedTest {
+ protected:
+  OutageIsolationTest()
+      : ScriptedTest([] {
+          ClusterOptions options = make_scripted_options();
+          options.records_history = false;
+          return options;
+        }()) {}
+};
+
+TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
+  require_success(make_create("/a/file"));
+  cache_all_paths();
+  start_outage(*this, {kShardC});
+  const Request listing = make_request(Operation::kReaddir, "/a");
+  require_success(listing);
+  ASSERT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
+  const bool is_listed = is_answered(*this, start_request(listing));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_listed));
+}
+
+TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDirectory) {
+  require_success(make_rename("/c", "/previous"));
+  require_success(make_mkdir("/c"));
+  require_success(make_create("/c/file"));
+  ASSERT_THAT(fetch_owners(fetch_subtree_range("/c")), ElementsAre(kRootShard));
+  SimulatedClient& client = add_client();
+  ASSERT_EQ(client.execute_request(make_stat("/a")).error, 0);
+  start_outage(*this, {kShardC});
+  const Future<Response> stat = client.start_request(make_stat("/c/file"));
+  run_for(20 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(stat->has_value()));
+}
+
+TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
+  constexpr int kDirectoryCount = 70;
+  require_success(make_create("/a/file"));
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    require_success(make_mkdir(fmt::format("/a/{}", index)));
+    split_directory(fmt::format("/a/{}", index), {kShardA, kShardC});
+  }
+  refresh_hints("/a/file");
+  start_outage(*this, {kShardC});
+  const Request read = make_request(Operation::kListXattr, "/a/file");
+  ASSERT_TRUE(is_answered(*this, start_request(read)));
+  for (int index = 0; index < kDirectoryCount; ++index)
+    start_request(make_request(Operation::kReaddir, fmt::format("/a/{}", index)));
+  run_for(100 * kMillisecond);
+  const bool is_read = is_answered(*this, start_request(read));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_read));
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
+  SimulatedCluster cluster({.server_count = 9, .records_history = false});
+  cluster.require_success(make_mkdir("/job"));
+  cluster.run_for(2 * kSecond);
+  start_outage(cluster, {2, 5, 8});  // A split takes six of the eight peers.
+  cluster.require_success(make_create("/job/first"));
+  constexpr int kCreateCount = 200;
+  int success_count = 0;
+  for (int index = 0; index < kCreateCount; ++index) {
+    cluster.get_client().submit_request(
+        make_create(fmt::format("/job/{}", index)),
+        [&](const Response& response) { success_count += response.error == 0; }, index);
+    cluster.run_for(20 * kMicrosecond);
+  }
+  cluster.run_for(20 * kSecond);
+  ASSERT_GT(cluster.get_trace_point_count("balancer.split_by_burst"), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(success_count, kCreateCount));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -90,6 +90,12 @@ AdminReply AdminService::execute_request(const SetPin& request) {
   if (!is_valid_range(range)) return make_range_error(range);
   if (request.is_pinned) {
     context_.store.put_record(Table::kPin, range.begin, encode(request.pin));
+    for (const Export& migration : std::vector(exporter_.get_exports())) {
+      const KeyRange overlap{std::max(range.begin, migration.cursor),
+                             std::min(range.end, migration.range.end)};
+      if (migration.reason != MoveReason::kOperator && overlap.begin < overlap.end)
+        exporter_.stop_exports(overlap, ExportState::kCancelled);
+    }
   } else {
     context_.store.erase_record(Table::kPin, range.begin);
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "client/admin/key_range_set.h"
@@ -55,6 +56,7 @@ bool read_round(BlockingClient& client, const RangeMap& owners, QueryStack& quer
       has_progress |= range.begin < range.end;
     }
   }
+  for (QueryStack& unread : shard_queries) std::ranges::move(unread, std::back_inserter(queries));
   return has_progress;
 }
 

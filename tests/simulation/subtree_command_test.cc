@@ -1,0 +1,88 @@
+// The commands on subtrees cover all that they report.
+#include "client/admin/subtree.h"
+#include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+class SubtreeCommandTest : public ScriptedTest {
+ protected:
+  SubtreeCommandTest()
+      : ScriptedTest([] {
+          ClusterOptions options = make_scripted_options();
+          options.records_history = false;
+          return options;
+        }()) {}
+
+  bool is_pinned(const std::string& path) {
+    const std::string key = fetch_entry_range(path + "/file").begin;
+    return std::ranges::any_of(fetch_shard_status(kShardA).pins,
+                               [&](const Pin& pin) { return pin.range.contains_key(key); });
+  }
+
+  void make_pinned_directory(const std::string& path) {
+    require_success(make_mkdir(path));
+    pin_subtree(client, path, std::nullopt);
+    ASSERT_TRUE(is_pinned(path));
+  }
+
+  BlockingClient client = add_client().make_blocking_client();
+};
+
+TEST_F(SubtreeCommandTest, MoveIncludesHundredsOfDirectoriesThatWereRenamedIntoTheSubtree) {
+  constexpr int kDirectoryCount = 300;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    require_success(make_mkdir(fmt::format("/b/{}", index)));
+    require_success(make_rename(fmt::format("/b/{}", index), fmt::format("/a/{}", index)));
+  }
+  canopy::move_subtree(client, "/a", kShardC);
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_THAT(fetch_owners(fetch_subtree_range(fmt::format("/a/{}", index))),
+                ElementsAre(kShardC));
+  }
+}
+
+TEST_F(SubtreeCommandTest, PinOfAReusedNameKeepsTheEarlierPin) {
+  make_pinned_directory("/a/current");
+  require_success(make_rename("/a/current", "/a/previous"));
+  make_pinned_directory("/a/current");
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/previous")));
+}
+
+TEST_F(SubtreeCommandTest, PinCoversALaterDirectoryWithAReusedName) {
+  require_success(make_mkdir("/a/job"));
+  require_success(make_rename("/a/job", "/b/job"));
+  pin_subtree(client, "/a", std::nullopt);
+  require_success(make_rmdir("/b/job"));
+  run_for(kSecond);
+  require_success(make_mkdir("/a/job"));
+  ASSERT_TRUE(is_pinned("/a"));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/job")));
+}
+
+TEST(RunningExportTest, PinStopsTheBalancersExport) {
+  ClusterOptions options{.server_count = 5, .records_history = false};
+  options.server.shard.migration.handoff_record_count = 1;
+  options.server.shard.migration.handoff_window_bytes = 1;
+  SimulatedCluster cluster(options);
+  cluster.require_success(make_mkdir("/project"));
+  for (int index = 0; index < 500; ++index)
+    cluster.require_success(make_create(fmt::format("/project/{}", index)));
+  cluster.run_for(2 * kSecond);
+  const KeyRange range = cluster.fetch_subtree_range("/project");
+  for (int index = 0; cluster.get_trace_point_count("migration.started") == 0; ++index) {
+    ASSERT_LT(index, 1000);
+    cluster.get_client().submit_request(
+        make_create(fmt::format("/project/f{}", index)), [](const Response&) {}, index);
+    cluster.run_for(20 * kMicrosecond);
+  }
+  ASSERT_THAT(cluster.fetch_shard_status(0).exports, testing::Not(IsEmpty()));
+  cluster.get_client().execute_admin_request(0, SetPin{{range, "/project"}, true});
+  cluster.run_for(5 * kSecond);
+  EXPECT_GT(cluster.fetch_shard_status(0).record_counts[static_cast<size_t>(Table::kEntry)], 250);
+  verify_cluster(cluster);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

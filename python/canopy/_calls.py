@@ -1,5 +1,6 @@
 """For each operation, the request and the decoding of its response."""
 
+import errno
 import os
 from collections.abc import Callable
 from typing import NamedTuple, TypeAlias, TypeVar
@@ -51,6 +52,11 @@ def _make_request(operation: int, path: PathArgument, flags: int = 0,
         if getattr(request, field) != value:
             raise OverflowError(f"{field}={value} is out of range")
     return request
+
+
+def _check_argument(is_valid: bool, path: PathArgument) -> None:
+    if not is_valid:
+        raise OSError(errno.EINVAL, os.strerror(errno.EINVAL), os.fsdecode(path))
 
 
 def _make_bytes(value: bytes) -> native.InputBytes:
@@ -126,6 +132,7 @@ def make_create(path: PathArgument, mode: int = 0o644, *, exist_ok: bool = False
 
 def make_mknod(path: PathArgument, mode: int = 0o600, device: int = 0) -> Call[None]:
     """Like `os.mknod`, with no umask."""
+    _check_argument(device < 2**32, path)
     return _make_request(native.MKNOD, path, mode=mode, device=device), _ignore_response
 
 
@@ -181,6 +188,7 @@ def make_chown(path: PathArgument, uid: int, gid: int, *,
 
 def make_truncate(path: PathArgument, length: int) -> Call[None]:
     """Like `os.truncate`."""
+    _check_argument(length >= 0, path)
     flags = native.SET_SIZE | native.FOLLOW_SYMLINK
     return _make_request(native.SETATTR, path, flags, size=length), _ignore_response
 
@@ -211,14 +219,15 @@ def make_listxattr(path: PathArgument, *, follow_symlinks: bool = True) -> Call[
     return request, lambda response: os.fsdecode(copy_bytes(response.value)).split("\0")[:-1]
 
 
-def make_setxattr(path: PathArgument, attribute: str | bytes, value: bytes, flags: int = 0, *,
-                  follow_symlinks: bool = True) -> Call[None]:
+def make_setxattr(path: PathArgument, attribute: str | bytes, value: bytes | bytearray | memoryview,
+                  flags: int = 0, *, follow_symlinks: bool = True) -> Call[None]:
     """Like `os.setxattr`."""
+    _check_argument(not flags & ~(os.XATTR_CREATE | os.XATTR_REPLACE), path)
     request = _make_request(native.SET_XATTR, path, _get_follow_flag(follow_symlinks))
     request.flags |= native.EXCLUSIVE if flags & os.XATTR_CREATE else 0
     request.flags |= native.MUST_EXIST if flags & os.XATTR_REPLACE else 0
     request.name = encode_path(attribute)
-    request.value = _make_bytes(value)
+    request.value = _make_bytes(value if isinstance(value, bytes) else memoryview(value).tobytes())
     return request, _ignore_response
 
 

@@ -15,6 +15,11 @@ constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
 constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
 
+size_t count_request_bytes(const Request& request) {
+  return request.location.path.size() + request.destination.path.size() + request.value.size() +
+         request.credentials.groups.size() * sizeof(uint32_t);
+}
+
 }  // namespace
 
 RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
@@ -32,7 +37,7 @@ void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache,
   ++counters_.request_count;
   if (const int error = check_request_limits(request)) {
     refusals_.push_back({error, std::move(callback)});
-  } else if (get_busy_lane_count() >= kMaxLaneCount || !queued_requests_.empty()) {
+  } else if (!has_capacity() || !queued_requests_.empty()) {
     queued_requests_.push_back({cache, std::move(request), std::move(callback), now_ns});
   } else {
     transmit_request(acquire_lane(cache, std::move(request), std::move(callback), now_ns), now_ns);
@@ -58,6 +63,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   ++lane.message.id.request.sequence;
   lane.message.id.attempt = lane.unanswered_count = 0;
   lane.send_number = 0;
+  busy_bytes_ += count_request_bytes(request);
   lane.message.request = std::move(request);
   cache->predict_anchor(lane.message.request, lane.message.anchor);
   next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanIntervalNs);
@@ -143,11 +149,15 @@ void RequestTracker::handle_reply(Decoder& decoder) {
       hybrid_time_ns_ = header.hybrid_time_ns;
     }
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
-    logical_time_expiry_ns_ = now_ns + kLogicalTimeLifetimeNs;
   }
   if (header.id.request.lane >= lanes_.size()) return;
   Lane& lane = *lanes_[header.id.request.lane];
   if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
+  // The reply may have waited in the socket during a pause of this process.
+  if (header.has_times()) {
+    logical_time_expiry_ns_ =
+        std::max(logical_time_expiry_ns_, lane.start_ns + kLogicalTimeLifetimeNs);
+  }
   lane.cache->apply_range_hints(header.range_hints);
   if (header.status == ReplyStatus::kForwarded) return;
   if (lane.message.follows_idle_period && header.has_times()) {
@@ -270,6 +280,7 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
   }
   const Callback callback = std::exchange(lane.callback, nullptr);
   lane.state = LaneState::kIdle;
+  busy_bytes_ -= count_request_bytes(lane.message.request);
   lane.cache.reset();
   idle_lanes_.push_back(&lane);
   callback(std::move(response));
@@ -334,7 +345,7 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
     refusal.callback({.error = refusal.error});
   }
   if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
-  while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
+  while (!queued_requests_.empty() && has_capacity()) {
     QueuedRequest& queued = queued_requests_.front();
     // A large batch may take longer than the timeout, but an outage must not multiply that.
     const Nanoseconds start_ns = std::max(queued.start_ns, last_result_ns_);

@@ -174,3 +174,23 @@ def test_listdir_of_a_directory_that_is_being_replaced(client: Client, root: Pur
         while not replacer.done():
             assert client.listdir(root / "current") == []
         replacer.result()
+
+
+def test_arguments_are_checked_as_in_os(client: Client, root: PurePosixPath) -> None:
+    path = root / "file"
+    client.create(path)
+    client.setxattr(path, "user.a", bytearray(b"value"))
+    assert client.getxattr(path, "user.a") == b"value"
+    with pytest.raises(OSError, match="Invalid argument"):
+        client.setxattr(path, "user.a", b"", 4)
+    with pytest.raises(OSError, match="Invalid argument"):
+        client.truncate(path, -1)
+    with pytest.raises(OSError, match="Invalid argument"):
+        client.mknod(root / "device", stat.S_IFCHR, 2**40)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_create_of_an_existing_socket_fails(client: Client, root: PurePosixPath) -> None:
+    client.mknod(root / "socket", stat.S_IFSOCK | 0o600)
+    with pytest.raises(OSError, match="No such device"):
+        client.create(root / "socket", exist_ok=True)

@@ -172,5 +172,46 @@ TEST(QueuedRequestTest, TimeoutRunsOnlyWhileNoRequestSucceeds) {
   EXPECT_LT(cluster.get_now_ns() - start_ns, options.client.timeout_ns + kSecond / 2);
 }
 
+TEST_F(ClientRetransmissionTest, BytesInFlightAreBounded) {
+  size_t sent_bytes = 0;
+  filter_messages(FilterAction::kHold, [&](const MessageView& message) {
+    const NodeId client = get_subject_client().get_host().get_node();
+    if (message.sender == client) sent_bytes += message.bytes.size();
+    return message.destination == client;
+  });
+  std::vector<Future<Response>> calls(800);
+  for (auto& call : calls) call = start_request(make_set_xattr("/a/absent", 60'000));
+  run_for(100 * kMillisecond);
+  EXPECT_THAT(sent_bytes, testing::AllOf(testing::Gt(16 << 20), testing::Lt(33 << 20)));
+  release_messages();
+  for (const auto& call : calls) ASSERT_EQ(wait_for_error(call), ENOENT);
+}
+
+struct ShortRetentionTest : ClientRetransmissionTest {
+  ShortRetentionTest()
+      : ClientRetransmissionTest(
+            make_scripted_options({.transaction = {.retry_retention_ns = 40 * kSecond}})) {}
+};
+
+TEST_F(ShortRetentionTest, ReplyThatWaitedDuringAPauseGivesNoRecentLogicalTime) {
+  const Future<Response> stat = start_request(make_stat("/a"));
+  filter_replies(FilterAction::kHold);
+  run_for(50 * kMillisecond);
+  get_subject_client().get_host().set_paused(true);
+  release_messages();
+  run_for(kSecond);
+  require_success(make_stat("/a"));  // The next request has a later logical time than `stat`.
+  require_success(make_create("/a/expiring"));
+  run_for(60 * kSecond);
+  get_subject_client().get_host().set_paused(false);
+  ASSERT_EQ(wait_for_error(stat), 0);
+
+  filter_replies(FilterAction::kDrop);
+  const auto creates = start_creates(1);
+  run_for(20 * kMillisecond);
+  release_messages();
+  expect_successes(creates);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

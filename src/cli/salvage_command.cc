@@ -22,6 +22,8 @@ void run_salvage(ClientSession& session, const SalvageShards& request) {
   }
   run_repair(session, /*is_json=*/false);
   const FsckReport report = run_fsck(session.get_client());
+  for (const std::string& warning : report.warnings)
+    session.print_line("warning: " + escape_text(warning));
   if (!report.problems.empty())
     throw CommandError(ExitCode::kInconsistent, "problems remain; run `canopy fsck`");
   session.print_line(fmt::format("clean: {} paths", report.counts.entry_count));

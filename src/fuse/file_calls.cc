@@ -16,13 +16,14 @@ Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
 
 Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller, Request request) {
   request.location.base = handle_;
+  const uint64_t sequence = services.session.get_status().sequence;
   pending_response_ = services.metadata.start_request(std::move(request));
   Result<Response> result =
       services.metadata.wait_for_response(caller, pending_response_, /*is_repeatable=*/false);
   if (result.get_status().error == ESTALE) return mark_lost();
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;
-  services.inodes.update_inode(inode_number, {handle_, result.get_value().attributes});
+  services.inodes.update_inode(inode_number, {handle_, result.get_value().attributes, sequence});
   return result;
 }
 

@@ -13,11 +13,17 @@ auto get_order(const Attributes& attributes) {
 
 }  // namespace
 
-void InodeTable::merge_inode(KnownInode& known, const KnownInode& observed) {
+void InodeTable::merge_inode(Entry& entry, const KnownInode& observed) {
+  KnownInode& known = entry.inode;
+  const uint64_t previous_sequence = entry.observed_sequence;
+  entry.observed_sequence = std::max(previous_sequence, observed.linked_sequence);
   if (observed.attributes.link_count > 0)
     known.linked_sequence = std::max(known.linked_sequence, observed.linked_sequence);
   latest_time_ns_ = std::max(latest_time_ns_, observed.attributes.ctime_ns);
-  if (get_order(observed.attributes) < get_order(known.attributes)) return;
+  if (get_order(observed.attributes) < get_order(known.attributes)) {
+    const SessionId session = session_.get_status().session;
+    if (previous_sequence >= session || observed.linked_sequence < session) return;
+  }
   known.attributes = observed.attributes;
   known.handle = observed.handle;
 }
@@ -45,7 +51,7 @@ void InodeTable::add_reference(const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.attributes.inode_number];
   ++entry.reference_count;
-  merge_inode(entry.inode, inode);
+  merge_inode(entry, inode);
   if (!inode.symlink_target.empty()) entry.inode.symlink_target = inode.symlink_target;
   entry.inode.parent_inode_number = inode.parent_inode_number;
 }
@@ -60,7 +66,7 @@ void InodeTable::remove_references(uint64_t inode_number, uint64_t count) {
 void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(inode_number);
-  if (entry != entries_.end()) merge_inode(entry->second.inode, inode);
+  if (entry != entries_.end()) merge_inode(entry->second, inode);
 }
 
 }  // namespace canopy::fuse

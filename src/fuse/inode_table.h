@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "canopy/types.h"
+#include "fuse/session.h"
 
 namespace canopy::fuse {
 
@@ -21,10 +22,12 @@ struct KnownInode {
   uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup.
 };
 
-// Thread-safe. Responses can arrive out of order, so the table keeps the latest inode.
+// Thread-safe. Responses can arrive out of order, so the table keeps the latest inode. A salvage
+// can take an inode back, and ends all sessions, so the first response in a session always counts.
 class InodeTable {
  public:
-  explicit InodeTable(const KnownInode& root) : entries_{{kRootInodeNumber, {root, 1}}} {}
+  InodeTable(const KnownInode& root, const Session& session)
+      : session_(session), entries_{{kRootInodeNumber, {root, 1}}} {}
 
   // Fails with ESTALE.
   Result<KnownInode> find_inode(uint64_t inode_number) const;
@@ -44,11 +47,13 @@ class InodeTable {
   struct Entry {
     KnownInode inode;
     uint64_t reference_count = 0;
+    uint64_t observed_sequence = 0;  // The highest `linked_sequence` of any response.
   };
 
   // Requires `mutex_`.
-  void merge_inode(KnownInode& known, const KnownInode& observed);
+  void merge_inode(Entry& entry, const KnownInode& observed);
 
+  const Session& session_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
   Nanoseconds latest_time_ns_ = 0;

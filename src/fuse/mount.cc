@@ -128,8 +128,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
   const SystemClock clock;
   ClusterService metadata(configuration, tls_context, kStartTimeoutNs, options.allows_polling);
-  InodeTable inodes(fetch_root(metadata, options.subtree));
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());
+  InodeTable inodes(fetch_root(metadata, options.subtree), session);
   open_session(session, data, options);
 
   const MountServices services{metadata, data, session, inodes};

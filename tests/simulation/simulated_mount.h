@@ -53,7 +53,7 @@ class SimulatedMount : public fuse::MetadataService, public fuse::Caller, public
   std::function<void()> on_invalidation = [] {};
   uint64_t raised_size = 0;
   fuse::Session session;
-  fuse::InodeTable inodes{{}};
+  fuse::InodeTable inodes{{}, session};
   fuse::OpenFileTable files;
   fuse::Reclaimer reclaimer;
 

@@ -1,6 +1,5 @@
 #include "client/admin/backup.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "client/admin/snapshot_reader.h"
@@ -11,10 +10,11 @@ namespace canopy {
 
 namespace {
 
-BackupSummary write_snapshot(BlockingClient& client, const std::filesystem::path& file,
-                             const std::set<ShardId>& skipped_shards) {
-  std::optional<BackupWriter> writer;
-  const SnapshotResult snapshot = read_snapshot(
+// Leaves the records in `writer`, which it does not commit.
+SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::path& file,
+                              const std::set<ShardId>& skipped_shards,
+                              std::optional<BackupWriter>& writer) {
+  return read_snapshot(
       client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
         // A forwarding record expires by the uptime of its own cluster.
@@ -23,13 +23,14 @@ BackupSummary write_snapshot(BlockingClient& client, const std::filesystem::path
         writer->add_record(table, key, value);
       },
       skipped_shards);
-  return writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count);
 }
 
 }  // namespace
 
 BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file) {
-  return write_snapshot(client, file, {});
+  std::optional<BackupWriter> writer;
+  const SnapshotResult snapshot = write_snapshot(client, file, {}, writer);
+  return writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count);
 }
 
 PartialBackup create_partial_backup(BlockingClient& client, const std::filesystem::path& file,
@@ -41,11 +42,11 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
         fmt::format("expected to skip some, but not all, of the shards 0 to {}", shard_count - 1));
   }
   BackupWriter writer(file);
-  const std::filesystem::path unrepaired_file = file.string() + ".unrepaired";
-  const BackupSummary snapshot = write_snapshot(client, unrepaired_file, skipped_shards);
-  const absl::Cleanup remove_unrepaired_file = [&] { unlink(unrepaired_file.c_str()); };
+  std::optional<BackupWriter> unrepaired;
+  const SnapshotResult snapshot = write_snapshot(client, file, skipped_shards, unrepaired);
+  const std::filesystem::path unrepaired_file = unrepaired->finish_unlinked_file();
   const auto scan = [&](NamespaceVisitor visit) { read_backup_file(unrepaired_file, visit); };
-  TreeRepair repair = plan_tree_repair(scan);
+  TreeRepair repair = plan_tree_repair(scan, snapshot.allocated_inode_count);
   scan([&](Table table, std::string_view key, std::string_view value) {
     if (table == Table::kDirectoryTime || !repair.writes.contains(key))
       writer.add_record(table, key, value);

@@ -109,6 +109,13 @@ BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns,
   return summary;
 }
 
+std::filesystem::path BackupWriter::finish_unlinked_file() {
+  std::filesystem::remove(temporary_file_);
+  write_records();
+  write_frame(encode(Frame(BackupSummary{})));
+  return fmt::format("/proc/self/fd/{}", output_.get());
+}
+
 void BackupWriter::write_records() { write_frame(encode(Frame(records_.take_bytes()))); }
 
 void BackupWriter::write_frame(std::string_view payload) {

@@ -28,6 +28,9 @@ class BackupWriter {
   void add_record(Table table, std::string_view key, std::string_view value);
   // Makes the backup durable under its final name.
   BackupSummary commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count);
+  // Instead of commit_file, completes the file without a name. The result is valid for the lifetime
+  // of the writer.
+  std::filesystem::path finish_unlinked_file();
 
  private:
   void write_records();

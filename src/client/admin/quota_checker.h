@@ -1,8 +1,9 @@
-// Finds the quota roots that the registry omits, so that no scan measures them.
+// Finds the quota roots that the registry does not address, so that no scan measures them.
 #pragma once
 
 #include <map>
 
+#include "model/key.h"
 #include "model/quota_messages.h"
 
 namespace canopy {
@@ -22,7 +23,14 @@ class QuotaChecker {
   // Record keys by inode number.
   std::map<uint64_t, std::string> list_unregistered_roots() const {
     auto roots = root_keys_;
-    for (const InodeAddress& address : registry_) roots.erase(address.inode_number);
+    for (const InodeAddress& address : registry_) {
+      // The address of an inline inode stays valid after the inode becomes separate.
+      const auto root = roots.find(address.inode_number);
+      if (root != roots.end() &&
+          (root->second == address.key ||
+           root->second == make_inode_key(address.key, address.inode_number)))
+        roots.erase(root);
+    }
     return roots;
   }
 

@@ -43,12 +43,13 @@ class ClusterRepair {
     const Nanoseconds lease_end_ns = client_.get_monotonic_ns() + kLeaseDurationNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
-    reset_protocols(counters);
+    const uint64_t inode_count = reset_protocols(counters);
     if (is_namespace_partial()) {
       finish_repair();
       throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
     }
-    TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this));
+    TreeRepair tree =
+        plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this), inode_count);
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
     absl::c_move(tree.problems, std::back_inserter(problems));
@@ -166,8 +167,9 @@ class ClusterRepair {
     return problems;
   }
 
-  // Messages from before the freeze may still arrive, and must count as duplicates.
-  void reset_protocols(const RepairCounters& counters) {
+  // Messages from before the freeze may still arrive, and must count as duplicates. Returns the
+  // highest resulting inode counter.
+  uint64_t reset_protocols(const RepairCounters& counters) {
     std::set<std::pair<ShardId, ShardId>> channels;
     uint64_t highest_sequence = 0;
     scan_table(Table::kChannel, [&](ShardId shard, const KeyValue& record) {
@@ -182,10 +184,13 @@ class ClusterRepair {
       append_big_endian32(key, peer);
       get_batch(shard).add_put(Table::kChannel, key, encode(ChannelSequences{sequence, sequence}));
     }
+    uint64_t inode_count = 0;
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      while (send_request(shard, counters).has_protocol_records) {
-      }
+      RepairStatus status = send_request(shard, counters);
+      while (status.has_protocol_records) status = send_request(shard, counters);
+      inode_count = std::max(inode_count, status.counters.allocated_inode_count);
     }
+    return inode_count;
   }
 
   // A restore finishes on no shard before it has loaded all records.

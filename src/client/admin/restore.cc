@@ -77,9 +77,10 @@ RestoreState swap_first_state(BlockingClient& client, const SwapRestoreState& re
 }
 
 [[noreturn]] void refuse_other_restore() {
-  throw std::runtime_error(fmt::format(
-      "the cluster has an unfinished restore of another backup, or an unfinished abort; {}",
-      kAbortAdvice));
+  throw std::runtime_error(
+      fmt::format("the cluster has an unfinished restore of another backup or by another command, "
+                  "or an unfinished abort; {}",
+                  kAbortAdvice));
 }
 
 // Takes every shard to `request.desired`.
@@ -92,22 +93,32 @@ void advance_phase(BlockingClient& client, SwapRestoreState request) {
   }
 }
 
-// The latest phase that an earlier restore of the backup reached on any shard.
-RestorePhase fetch_reached_phase(BlockingClient& client, uint64_t backup_id) {
+// RestoreState::backup_id names one attempt, so that a command that has stalled across an abort
+// cannot finish the next one. Its high bits are those of the backup's id.
+constexpr uint64_t kAttemptMask = UINT32_MAX;
+
+uint64_t generate_attempt_id(BlockingClient& client, uint64_t backup_id) {
+  const uint64_t random_value = compute_checksum(encode(client.get_monotonic_ns()),
+                                                 client.get_core().get_settings().random_seed);
+  return backup_id ^ (random_value & kAttemptMask);
+}
+
+// The latest state that an unfinished attempt to restore the backup has reached on any shard.
+RestoreState fetch_reached_state(BlockingClient& client, uint64_t backup_id) {
   std::vector<RestoreState> states = swap_states(client, {});
   std::erase(states, RestoreState{});
-  if (states.empty()) return RestorePhase::kNone;
+  if (states.empty()) return {RestorePhase::kNone, generate_attempt_id(client, backup_id)};
   const auto [earliest, latest] = std::ranges::minmax(states, {}, &RestoreState::phase);
+  const bool is_same_backup = (latest.backup_id ^ backup_id) <= kAttemptMask;
   if (latest.phase == RestorePhase::kErasing) refuse_other_restore();
   if (earliest.phase == RestorePhase::kFinished) {
-    refuse_cluster(earliest.backup_id == backup_id
-                       ? "is not empty: this backup has been restored into it"
-                       : "is not empty: it holds another backup");
+    refuse_cluster(is_same_backup ? "is not empty: this backup has been restored into it"
+                                  : "is not empty: it holds another backup");
   }
   for (const RestoreState& state : states) {
-    if (state.backup_id != backup_id) refuse_other_restore();
+    if (!is_same_backup || state.backup_id != latest.backup_id) refuse_other_restore();
   }
-  return latest.phase;
+  return latest;
 }
 
 void fence_cluster(BlockingClient& client, const RestoreState& fenced, bool is_resumed) {
@@ -130,8 +141,9 @@ std::set<std::string, std::less<>> list_session_bucket_keys() {
 }
 
 // Omits the sessions, because the old cluster's mounts cannot connect to this one.
-void load_records(BlockingClient& client, const std::filesystem::path& file, uint64_t backup_id) {
-  RecordLoader loader(client, backup_id);
+void load_records(BlockingClient& client, const std::filesystem::path& file, uint64_t backup_id,
+                  uint64_t attempt_id) {
+  RecordLoader loader(client, attempt_id);
   const auto bucket_keys = list_session_bucket_keys();
   const auto add_record = [&](Table table, std::string_view key, std::string_view value) {
     if (table != Table::kInode || !bucket_keys.contains(key)) loader.add_record(table, key, value);
@@ -150,8 +162,9 @@ bool set_phase(BlockingClient& client, const std::vector<RestoreState>& states,
   for (ShardId shard = 0; shard < states.size(); ++shard) {
     const RestoreState& state = states[shard];
     if (state.phase == RestorePhase::kNone) continue;
+    // An attempt whose records were erased must not be resumed.
     const SwapRestoreState request{state,
-                                   {phase, phase == RestorePhase::kNone ? 0 : state.backup_id}};
+                                   {phase, phase <= RestorePhase::kFenced ? 0 : state.backup_id}};
     if (client.call_shards_for<RestoreState>({{shard, request}}).front() != request.desired) {
       return false;
     }
@@ -190,10 +203,11 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
       verify_backup(file, [&](Table table, std::string_view key, std::string_view) {
         if (table != Table::kDirectoryTime) sampler.add_key(key);
       });
-  const RestoreState fenced{RestorePhase::kFenced, summary.backup_id};
-  const RestoreState loading{RestorePhase::kLoading, summary.backup_id};
-
-  const RestorePhase reached_phase = fetch_reached_phase(client, summary.backup_id);
+  const RestoreState reached = fetch_reached_state(client, summary.backup_id);
+  const RestorePhase reached_phase = reached.phase;
+  const uint64_t attempt_id = reached.backup_id;
+  const RestoreState fenced{RestorePhase::kFenced, attempt_id};
+  const RestoreState loading{RestorePhase::kLoading, attempt_id};
   try {
     if (reached_phase < RestorePhase::kLoading) {
       fence_cluster(client, fenced, reached_phase == RestorePhase::kFenced);
@@ -206,9 +220,9 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     if (reached_phase < RestorePhase::kFinished) {
       advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
                              summary.allocated_inode_count + kSkippedInodeCount});
-      load_records(client, file, summary.backup_id);
+      load_records(client, file, summary.backup_id, attempt_id);
     }
-    advance_phase(client, {loading, {RestorePhase::kFinished, summary.backup_id}});
+    advance_phase(client, {loading, {RestorePhase::kFinished, attempt_id}});
   } catch (const UnavailableError& error) {
     throw UnavailableError(fmt::format("{}; resume the restore by repeating this command, or {}",
                                        error.what(), kAbortAdvice));

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "client/admin/tree_checker.h"
+#include "model/inode_number.h"
 #include "model/tree_seal_messages.h"
 
 namespace canopy {
@@ -24,17 +25,26 @@ std::optional<Record> try_decode_record(Table table, std::string_view key,
 
 class TreeRepairPlanner {
  public:
+  explicit TreeRepairPlanner(uint64_t allocated_inode_count)
+      : last_number_(allocated_inode_count << kInodeShardBits) {}
+
   TreeRepair plan_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
     find_duplicate_numbers(scan);
     scan(std::bind_front(&TreeRepairPlanner::add_record, this));
     erase_older_copies();
+    for (auto& [key, node] : nodes_) {
+      if (node.inode.is_directory()) directories_[node.inode.placement] = &node;
+    }
     resolve_references();
+    skip_numbers_of_placements();
     create_missing_directories();
     erase_removed_directories_in_use();
     for (auto& [key, node] : nodes_) repair_links(node);
     register_quota_roots();
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
+    repair_trash_policies();
+    erase_dangling_trash_entries();
     if (has_seals_) repair_seals(scan);
     erase_unused_holders();
     return std::move(repair_);
@@ -46,6 +56,7 @@ class TreeRepairPlanner {
     Inode inode;
     std::vector<std::string> links;  // Entry keys. An inline inode has its own key.
     const Node* visiting_walk = nullptr;
+    bool is_added = false;  // The repair has created it, or taken it out of the trash.
 
     uint64_t get_number() const { return inode.attributes.inode_number; }
     bool is_inline() const { return get_record_table(key) == Table::kEntry; }
@@ -65,7 +76,7 @@ class TreeRepairPlanner {
     for (size_t index = 1; index < numbers.size(); ++index) {
       if (numbers[index] == numbers[index - 1]) duplicates_[numbers[index]];
     }
-    last_number_ = (numbers.empty() ? 0 : numbers.back()) | kRepairShardBits;
+    last_number_ = std::max(last_number_, numbers.empty() ? 0 : numbers.back());
   }
 
   void add_record(Table table, std::string_view key, std::string_view value) {
@@ -86,6 +97,8 @@ class TreeRepairPlanner {
       if (is_holder_key(key)) holder_keys_.emplace_back(key);
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       add_removed_inode(std::string(key), removed->inode);
+    } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
+      trash_entries_.emplace_back(key, entry->address);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
       has_seals_ |= inode->has_seal_fields();
       const auto copies = duplicates_.find(inode->attributes.inode_number);
@@ -98,13 +111,17 @@ class TreeRepairPlanner {
 
   void register_quota_roots() {
     QuotaRegistry registry = quotas_.get_registry();
-    for (const auto& [inode_number, key] : quotas_.list_unregistered_roots()) {
-      registry.push_back({inode_number, key});
+    const auto roots = quotas_.list_unregistered_roots();
+    for (const auto& [inode_number, key] : roots) {
+      const InodeAddress root{inode_number, key};
+      std::erase_if(registry, [&](const InodeAddress& address) {
+        return address.inode_number == root.inode_number;
+      });
+      registry.push_back(root);
       report_problem(ProblemKind::kUnregisteredQuota,
                      fmt::format("registered the quota of inode {}", inode_number));
     }
-    if (registry.size() > quotas_.get_registry().size())
-      repair_.writes[make_quota_registry_key()] = encode_payload_record(registry);
+    if (!roots.empty()) repair_.writes[make_quota_registry_key()] = encode_payload_record(registry);
   }
 
   void add_removed_inode(const std::string& key, const Inode& inode) {
@@ -113,14 +130,16 @@ class TreeRepairPlanner {
       report_problem(ProblemKind::kDuplicateInode,
                      fmt::format("inode {}: removed a copy from the trash", number));
       erase_record(key);
-    } else if (inode.is_directory()) {
-      removed_directories_[key] = inode.placement;
+    } else {
+      removed_inodes_[key] = inode;
     }
   }
 
   void erase_removed_directories_in_use() {
-    for (const auto& [key, placement] : removed_directories_) {
-      if (!directories_.contains(placement) || nodes_.contains(key)) continue;
+    for (const auto& [key, inode] : removed_inodes_) {
+      const std::string& placement = inode.placement;
+      if (!inode.is_directory() || !directories_.contains(placement) || nodes_.contains(key))
+        continue;
       report_problem(ProblemKind::kWrongPlacement,
                      fmt::format("directory inode {}: removed its predecessor from the trash",
                                  directories_[placement]->get_number()));
@@ -169,8 +188,83 @@ class TreeRepairPlanner {
     }
   }
 
+  // Takes the inode at `key` out of the trash, if it is there. Only one of its shard and that of a
+  // name has a removal or a restore. Without a Retention, a mount may be deleting its object.
+  void relink_retained_inode(const std::string& key) {
+    if (const auto removed = removed_inodes_.find(key); removed != removed_inodes_.end()) {
+      if (removed->second.is_directory() && directories_.contains(removed->second.placement))
+        return;
+      add_node(key, std::move(removed_inodes_.extract(removed).mapped()));
+    }
+    const auto found = nodes_.find(key);
+    if (found == nodes_.end()) return;
+    Node& node = found->second;
+    if (node.inode.attributes.link_count > 0 || !node.inode.retention) return;
+    report_problem(ProblemKind::kWrongLinkCount,
+                   fmt::format("inode {} has a name: took it out of the trash", node.get_number()));
+    node.inode.attributes.link_count = 1;
+    node.is_added = true;
+    if (node.inode.is_directory()) {
+      node.inode.retention.reset();
+      directories_[node.inode.placement] = &node;
+      quotas_.add_record(key, node.inode);
+    }
+    write_node(node);
+  }
+
+  // A restore of such an entry would fail, and hide the earlier removals of its name.
+  void erase_dangling_trash_entries() {
+    for (const auto& [key, address] : trash_entries_) {
+      const std::string inode_key = make_inode_key(address.key, address.inode_number);
+      const auto node = nodes_.find(inode_key);
+      const bool has_inode = node != nodes_.end() ? !node->second.inode.is_directory()
+                                                  : removed_inodes_.contains(inode_key) &&
+                                                        !repair_.writes.contains(inode_key);
+      if (has_inode) continue;
+      report_problem(ProblemKind::kDanglingReference,
+                     fmt::format("inode {} is not in the trash: removed its trash entry",
+                                 address.inode_number));
+      erase_record(key);
+    }
+  }
+
+  // Gives the added directories, and those below them, the policy of their parent. One that would
+  // lose retention time becomes the top of a tree instead.
+  void repair_trash_policies() {
+    Node& root = *directories_.at("");
+    std::multimap<const Node*, Node*> children;
+    for (const auto& [placement, node] : directories_) {
+      if (node == &root) continue;
+      children.emplace(&find_directory_of(node->links.front()), node);
+      if (root.is_added && node->inode.trash_policy.tree == kRootInodeNumber)
+        assign_trash_policy(root, node->inode.trash_policy);
+    }
+    // With each directory, whether it or an ancestor was added.
+    std::vector<std::pair<const Node*, bool>> stack = {{&root, root.is_added}};
+    while (!stack.empty()) {
+      const auto [parent, is_parent_affected] = stack.back();
+      stack.pop_back();
+      const TrashPolicy& inherited = parent->inode.trash_policy;
+      for (auto [child, end] = children.equal_range(parent); child != end; ++child) {
+        Node& node = *child->second;
+        const bool is_affected = is_parent_affected || node.is_added;
+        stack.emplace_back(&node, is_affected);
+        if (!is_affected || node.inode.is_trash_top()) continue;
+        const uint32_t seconds = node.inode.trash_policy.retention_seconds;
+        assign_trash_policy(node, seconds > inherited.retention_seconds
+                                      ? TrashPolicy{node.get_number(), seconds}
+                                      : inherited);
+      }
+    }
+  }
+
+  void assign_trash_policy(Node& node, const TrashPolicy& policy) {
+    if (std::exchange(node.inode.trash_policy, policy) != policy) write_node(node);
+  }
+
   void resolve_references() {
     for (const auto& [key, reference] : references_) {
+      relink_retained_inode(reference.address.key);
       const auto target = nodes_.find(reference.address.key);
       if (target != nodes_.end() && target->second.get_number() == reference.address.inode_number &&
           !target->second.is_inline() && !target->second.inode.is_orphan()) {
@@ -184,7 +278,27 @@ class TreeRepairPlanner {
     }
   }
 
-  uint64_t allocate_number() { return last_number_ += kRepairShardBits + 1; }
+  uint64_t allocate_number() {
+    return last_number_ = (last_number_ | kRepairShardBits) + kRepairShardBits + 1;
+  }
+
+  // The inode number that the last step of `placement` contains, if that is a unique one.
+  static std::optional<uint64_t> find_placement_number(std::string_view placement,
+                                                       std::string_view parent) {
+    if (placement.size() - parent.size() != kUniqueStepSize) return std::nullopt;
+    return load_big_endian64(placement.data() + parent.size() + kStepSize);
+  }
+
+  // A lost directory of an earlier repair can have a number above every counter.
+  void skip_numbers_of_placements() {
+    for (const auto& [placement, entry_count] : entry_counts_) {
+      std::string_view parent;
+      for (const std::string_view enclosing : list_enclosing_placements(placement)) {
+        last_number_ = std::max(last_number_, find_placement_number(enclosing, parent).value_or(0));
+        parent = enclosing;
+      }
+    }
+  }
 
   Node& create_directory(const std::string& key, uint64_t number, const std::string& placement,
                          uint32_t mode) {
@@ -193,15 +307,13 @@ class TreeRepairPlanner {
               .placement = placement,
               .parent = {kRootInodeNumber, get_root_inode_key()},
               .mtime_set_ns = time_ns_});
+    node.is_added = true;
     write_node(node);
     return *(directories_[placement] = &node);
   }
 
   // A directory's inode lies in the slot from which its placement derives.
   void create_missing_directories() {
-    for (auto& [key, node] : nodes_) {
-      if (node.inode.is_directory()) directories_[node.inode.placement] = &node;
-    }
     if (!directories_.contains("")) {
       report_problem(ProblemKind::kMissingRoot, "created the root directory");
       create_directory(get_root_inode_key(), kRootInodeNumber, "", 0755);
@@ -211,8 +323,8 @@ class TreeRepairPlanner {
       const auto placements = list_enclosing_placements(placement);
       const std::string_view parent = placements[placements.size() - 2];
       const char* step = placement.data() + parent.size();
-      const bool is_unique = placement.size() - parent.size() == kUniqueStepSize;
-      const uint64_t number = is_unique ? load_big_endian64(step + kStepSize) : allocate_number();
+      const std::optional<uint64_t> lost_number = find_placement_number(placement, parent);
+      const uint64_t number = lost_number ? *lost_number : allocate_number();
       const std::string entry_key =
           make_record_key({parent, uint64_t{load_big_endian32(step)} << 32});
       create_directory(make_inode_key(entry_key, number), number, placement, 0700);
@@ -349,10 +461,11 @@ class TreeRepairPlanner {
   bool has_seals_ = false;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.
   std::map<std::string, Node> nodes_;  // By key: directories, separate inodes and duplicates.
-  std::map<std::string, Node*> directories_;                // By placement.
-  std::map<std::string, uint64_t> entry_counts_;            // By placement.
-  std::map<std::string, Reference> references_;             // By entry key.
-  std::map<std::string, std::string> removed_directories_;  // Placements by key.
+  std::map<std::string, Node*> directories_;                         // By placement.
+  std::map<std::string, uint64_t> entry_counts_;                     // By placement.
+  std::map<std::string, Reference> references_;                      // By entry key.
+  std::map<std::string, Inode> removed_inodes_;                      // By key.
+  std::vector<std::pair<std::string, InodeAddress>> trash_entries_;  // Keys and their inodes.
   std::vector<std::string> holder_keys_;
   std::set<std::string> used_root_names_;
   const Node* lost_and_found_ = nullptr;
@@ -362,8 +475,9 @@ class TreeRepairPlanner {
 
 }  // namespace
 
-TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
-  return TreeRepairPlanner().plan_repair(scan);
+TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
+                            uint64_t allocated_inode_count) {
+  return TreeRepairPlanner(allocated_inode_count).plan_repair(scan);
 }
 
 }  // namespace canopy

@@ -15,7 +15,8 @@ struct TreeRepair {
 // Calls `scan` up to three times, which must visit the same records each time. Erases only names
 // that lead nowhere and older copies of an inode; what has no path is linked into a new lost+found
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid
-// records.
-TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan);
+// records. New directories get inode numbers above the counter `allocated_inode_count`.
+TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
+                            uint64_t allocated_inode_count = 0);
 
 }  // namespace canopy

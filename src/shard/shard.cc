@@ -4,6 +4,7 @@
 #include "migration/importer.h"
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
+#include "shard/admin_call_history.h"
 #include "shard/admin_service.h"
 #include "shard/channel_batch_check.h"
 #include "shard/message_prefetch.h"
@@ -92,8 +93,7 @@ class Shard::Components : public BalancerHost {
       return transport_.context.output.send_to_client(
           route, encode(MessageType::kAdminReply, call_id, reply));
     }
-    const AdminReply reply =
-        std::visit([&](const auto& body) { return execute_admin_request(body); }, request);
+    const AdminReply reply = execute_admin_call(route.client, call_id, request);
     const std::string message = encode(MessageType::kAdminReply, call_id, reply);
     if (std::holds_alternative<OpenSnapshot>(request)) {
       transport_.context.output.reply_without_commit(route, message);
@@ -210,6 +210,14 @@ class Shard::Components : public BalancerHost {
          transport_.urgent_hints.finish_turn(now_ns), transport_.hint_publisher.finish_turn(now_ns),
          transport_.channels.finish_turn(now_ns)});
     return std::min(deadline_ns, transport_.messenger.flush_messages(now_ns));
+  }
+
+  AdminReply execute_admin_call(NodeId client, uint64_t call_id, const AdminRequest& request) {
+    if (can_undo_later_command(request) && !admin_calls_.add_call(client, call_id)) {
+      if (!std::holds_alternative<SwapRestoreState>(request)) return ShardStatus{};
+      return load_restore_state(transport_.context.get_state());
+    }
+    return std::visit([&](const auto& body) { return execute_admin_request(body); }, request);
   }
 
   template <typename Request>
@@ -375,6 +383,7 @@ class Shard::Components : public BalancerHost {
                              gate_,      driver_,    batch_,   balancer_,     sampler_};
   SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
   RestoreService restore_{transport_, records_, changes_, namespace_};
+  AdminCallHistory admin_calls_{transport_.context.store};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
                               exporter_,  balancer_,  controls_,    sampler_};
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.urgent_hints,

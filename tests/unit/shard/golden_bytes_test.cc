@@ -561,6 +561,16 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                                           .bytes = "e"});
 }
 
+TEST(GoldenBytesTest, ControlPlane) {
+  expect_bytes("0d00000000000000000000000005", ShardEntry{.repair_id = 5});
+  expect_bytes("050000010501", SetServerMode{.map_version = 5, .preserves_drain = true});
+  expect_bytes("0400000105", SalvageShards{.map_version = 5});
+  expect_bytes("0400010506", SetFrozen{.map_version = 5, .repair_id = 6});
+  expect_bytes("0d00000000000000000200000001", ReplicaStatus{.has_unfinished_restore = true});
+  expect_bytes("0f000000000000000000000000000001", ReplicaReport{.needs_freeze = true});
+  expect_bytes("0c000000000000000000000001", ServerReport{.has_used_directory = true});
+}
+
 TEST(GoldenBytesTest, ServerLayer) {
   expect_bytes("03010102", ClockSample{.sent_ns = 1, .wall_ns = 2});
 }

@@ -6,9 +6,15 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxActiveRootCount = 256;
+// A root that has had no response for this long does not count as active.
+constexpr Nanoseconds kStallTimeoutNs = 250 * kMillisecond;
 constexpr Nanoseconds kMaxWaitNs = 100 * kMillisecond;
 // A scan that finds no change is stored this rarely.
 constexpr Nanoseconds kIdleReportIntervalNs = 30 * kSecond;
+
+void check_not_evicted(int error) {
+  if (error == kClientEvicted) throw UnavailableError("an administrator has evicted its client");
+}
 
 }  // namespace
 
@@ -16,8 +22,12 @@ void QuotaMonitor::run_step() {
   update_roots();
   const Nanoseconds now_ns = client_.get_monotonic_ns();
   std::vector<Root*> active_roots;
+  size_t due_count = 0;
   for (auto& [inode_number, root] : roots_) {
-    if (root.start_ns <= now_ns) active_roots.push_back(&root);
+    if (root.start_ns > now_ns) continue;
+    ++due_count;
+    if (root.phase == Phase::kPaused || root.has_responses()) root.progress_ns = now_ns;
+    if (now_ns - root.progress_ns < kStallTimeoutNs) active_roots.push_back(&root);
   }
   if (active_roots.size() > kMaxActiveRootCount) {
     std::ranges::stable_sort(active_roots, {}, [](const Root* root) {
@@ -26,7 +36,7 @@ void QuotaMonitor::run_step() {
     active_roots.resize(kMaxActiveRootCount);
   }
   for (Root* root : active_roots)
-    advance_root(*root, std::max<size_t>(UsageScan::kMaxOutstandingCount / active_roots.size(), 1));
+    advance_root(*root, std::max<size_t>(UsageScan::kMaxOutstandingCount / due_count, 1));
   client_.wait_until([&] { return has_responses(); }, now_ns + kMaxWaitNs);
 }
 
@@ -40,10 +50,8 @@ QuotaMonitor::PendingResponse QuotaMonitor::start_request(Request request) {
 
 bool QuotaMonitor::has_responses() const {
   if (pending_registry_ && *pending_registry_) return true;
-  return std::ranges::any_of(roots_, [](const auto& entry) {
-    const Root& root = entry.second;
-    return (root.pending && *root.pending) || (root.scan && root.scan->has_responses());
-  });
+  return std::ranges::any_of(roots_,
+                             [](const auto& entry) { return entry.second.has_responses(); });
 }
 
 void QuotaMonitor::update_roots() {
@@ -54,6 +62,7 @@ void QuotaMonitor::update_roots() {
   if (!response) return;
   pending_registry_.reset();
   next_registry_ns_ = client_.get_monotonic_ns() + kMinPauseNs;
+  check_not_evicted(response->error);
   if (response->error != 0) return;
   std::map<uint64_t, Root> previous_roots = std::exchange(roots_, {});
   for (const InodeAddress& address : decode<QuotaRegistry>(response->value)) {
@@ -73,6 +82,7 @@ void QuotaMonitor::advance_root(Root& root, size_t max_outstanding_count) {
     const std::unique_ptr<Response> response = std::exchange(*root.pending, {});
     if (!response) return;
     root.pending.reset();
+    check_not_evicted(response->error);
     if (root.phase == Phase::kReporting) return pause_root(root);
     start_scan(root, *response);
   }
@@ -93,9 +103,11 @@ void QuotaMonitor::start_scan(Root& root, const Response& status) {
   root.phase = Phase::kScanning;
   root.stored = decode<QuotaStatus>(status.value).measurement;
   root.has_failed = false;
-  root.scan = std::make_unique<UsageScan>(
-      client_, Credentials{}, "/", status,
-      [&root](const std::string& /*path*/, int /*error*/) { root.has_failed = true; });
+  root.scan = std::make_unique<UsageScan>(client_, Credentials{}, "/", status,
+                                          [&root](const std::string& /*path*/, int error) {
+                                            check_not_evicted(error);
+                                            root.has_failed = true;
+                                          });
   root.scan->enable_flag_updates();
 }
 

@@ -20,7 +20,8 @@ class QuotaMonitor {
   // `client` must not have a client key.
   explicit QuotaMonitor(BlockingClient& client) : client_(client) {}
 
-  // Advances the scans, and then waits for a response, for at most 100 ms.
+  // Advances the scans, and then waits for a response, for at most 100 ms. Throws
+  // UnavailableError once the client has been evicted, which only a new client id ends.
   void run_step();
 
  private:
@@ -32,10 +33,13 @@ class QuotaMonitor {
     Phase phase = Phase::kPaused;
     Nanoseconds start_ns = 0;  // Of the current scan or, in kPaused, of the next one.
     Nanoseconds report_ns = 0;
-    UsageMeasurement stored;  // Before the scan.
+    Nanoseconds progress_ns = 0;  // Of the start of the scan, or of its last response.
+    UsageMeasurement stored;      // Before the scan.
     PendingResponse pending;
     std::unique_ptr<UsageScan> scan;
     bool has_failed = false;
+
+    bool has_responses() const { return (pending && *pending) || (scan && scan->has_responses()); }
   };
 
   PendingResponse start_request(Request request);

@@ -16,8 +16,9 @@
 
 namespace canopy::fuse {
 
-// The CPU time of a thread in clock ticks; std::nullopt if it has ended, has stopped or sleeps
-// interruptibly, which it does not between a reply and its processing. 0 if that is unknown.
+// The CPU time of a thread in clock ticks; std::nullopt if it has ended, has stopped, or sleeps
+// interruptibly or outside FUSE, which it does not between a reply and its processing. 0 if that is
+// unknown.
 using ThreadProbe = std::function<std::optional<uint64_t>(pid_t)>;
 
 // The ThreadProbe that reads /proc.

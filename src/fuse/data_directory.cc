@@ -242,6 +242,10 @@ Status DataDirectory::sync_object_name(uint64_t inode_number) const {
   return {};
 }
 
+Status DataDirectory::check_writable() const {
+  return get_call_status(faccessat(root_.get(), ".", W_OK, 0));
+}
+
 Status DataDirectory::remove_object(uint64_t inode_number) const {
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
     RETURN_IF_ERROR(get_call_status(unlinkat(root_.get(), path.c_str(), 0)));

@@ -65,6 +65,8 @@ class DataDirectory {
   Status link_object(uint64_t inode_number, const FileDescriptor& file) const;
   // Makes the object's name durable.
   Status sync_object_name(uint64_t inode_number) const;
+  // Fails if this host cannot remove objects, as on read-only storage.
+  Status check_writable() const;
   // Succeeds if the object does not exist.
   Status remove_object(uint64_t inode_number) const;
   // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no

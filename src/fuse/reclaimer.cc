@@ -1,5 +1,9 @@
 #include "fuse/reclaimer.h"
 
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -10,6 +14,15 @@ constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a
 }  // namespace
 
 Result<bool> Reclaimer::scan_page(Caller& caller) {
+  const Status writability = services_.data.check_writable();
+  const bool has_declined = services_.session.set_declines_reclamation(!writability.is_ok());
+  if (!writability.is_ok()) {
+    if (!has_declined) {
+      spdlog::warn("{}: {}; only other mounts can delete the objects of removed files",
+                   services_.data.get_path().native(), std::strerror(writability.error));
+    }
+    return false;
+  }
   if (const SessionStatus session = services_.session.get_status();
       session.is_oldest && session.sequence != inspected_sequence_) {
     ASSIGN_OR_RETURN(may_start, inspect_partitions(caller, session));
@@ -44,7 +57,7 @@ Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& 
     if (partition == own_partition) continue;
     ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
     if (!status.min_acknowledged_sequence) continue;
-    if (partition < own_partition) return false;
+    if (partition < own_partition && !status.declines_reclamation) return false;
     is_acknowledged &= *status.min_acknowledged_sequence > scan_end_sequences_[partition];
   }
   return is_acknowledged;
@@ -65,6 +78,7 @@ Status Reclaimer::finish_scan(Caller& caller) {
 Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans) {
   MetadataService& metadata = services_.metadata;
   std::vector<PendingResponse> erasures;
+  bool has_logged_error = false;
   for (const Orphan& orphan : orphans) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
     const uint64_t inode_number = orphan.address.inode_number;
@@ -73,9 +87,12 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
     for (const Registration& registration : orphan.registrations) {
       std::ignore = metadata.evict_ended_session(caller, handle, registration.session);
     }
-    if (orphan.registrations.empty() && previous_orphans_.contains(inode_number) &&
-        services_.data.remove_object(inode_number).is_ok()) {
+    if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number)) continue;
+    if (const Status status = services_.data.remove_object(inode_number); status.is_ok()) {
       erasures.push_back(metadata.start_request(make_mount_request(handle, EraseOrphan{})));
+    } else if (!std::exchange(has_logged_error, true)) {
+      spdlog::warn("cannot delete the object of inode {}: {}", inode_number,
+                   std::strerror(status.error));
     }
   }
   for (PendingResponse& erasure : erasures) {

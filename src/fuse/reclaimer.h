@@ -10,10 +10,10 @@
 
 namespace canopy::fuse {
 
-// Only the mount with the oldest session of the first partition that has any scans, but concurrent
-// scans are safe too. A scan reclaims the unregistered orphans that the previous scan found as
-// well. Between the two, every session has acknowledged a new sequence number of its partition (see
-// open_file_table.h). Not thread-safe.
+// Of the mounts that can write the data directory, only that with the oldest session of the first
+// partition scans, but concurrent scans are safe too. A scan reclaims the unregistered orphans that
+// the previous scan found as well. Between the two, every session has acknowledged a new sequence
+// number of its partition (see open_file_table.h). Not thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}

@@ -16,7 +16,8 @@ SessionStatus Session::get_status() const {
 Status Session::renew_session(Caller& caller) {
   std::unique_lock lock(mutex_);
   RenewSession call{status_.session, std::max(acknowledged_sequence_, status_.session),
-                    static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_};
+                    static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_,
+                    declines_reclamation_};
   lock.unlock();
   Nanoseconds sent_ns = 0;
   SessionStatus status{.session = call.session};

@@ -32,6 +32,8 @@ class Session {
   Status close_session(Caller& caller);
   // Sets RenewSession::acknowledged_sequence.
   void acknowledge_sequence(uint64_t sequence);
+  // Sets RenewSession::declines_reclamation, and returns its previous value.
+  bool set_declines_reclamation(bool declines) { return declines_reclamation_.exchange(declines); }
   // Waits until the last successful renewal was sent less than half of the timeout ago.
   Result<SessionId> wait_for_lease(Caller& caller);
   // Whether wait_for_lease would return `session` at once.
@@ -43,6 +45,7 @@ class Session {
   const Nanoseconds timeout_ns_;
   const uint64_t data_directory_id_;
   std::atomic<Nanoseconds> clock_offset_ns_ = 0;
+  std::atomic<bool> declines_reclamation_ = false;
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable renewed_;

@@ -47,17 +47,18 @@ struct RenewSession {
   // The mount has registered each open file that it last saw linked before it received this value.
   uint64_t acknowledged_sequence = 0;
   uint64_t timeout_ms = 0;
-  uint64_t data_directory_id = 0;  // The first session fixes it for the cluster.
+  uint64_t data_directory_id = 0;     // The first session fixes it for the cluster.
+  bool declines_reclamation = false;  // The mount cannot delete objects.
 };
 CANOPY_EXTENSIBLE_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms,
-                         data_directory_id)
+                         data_directory_id, declines_reclamation)
 
 struct SessionStatus {
   SessionId session = 0;  // 0 if `data_directory_id` differs from that of the call.
   uint64_t data_directory_id = 0;
   uint64_t sequence = 0;  // Every renewal raises it.
   uint64_t min_acknowledged_sequence = 0;
-  bool is_oldest = false;   // In its partition.
+  bool is_oldest = false;   // In its partition, of those that do not decline reclamation.
   Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
   bool has_other_partitions = false;
 
@@ -90,8 +91,10 @@ struct PartitionStatus {
   uint64_t sequence = 0;
   std::optional<uint64_t> min_acknowledged_sequence;  // std::nullopt without sessions.
   bool has_other_partitions = false;
+  bool declines_reclamation = false;  // Whether it has sessions, and all of them do.
 };
-CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, has_other_partitions)
+CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, has_other_partitions,
+                         declines_reclamation)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 

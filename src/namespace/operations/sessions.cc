@@ -31,6 +31,7 @@ struct Header {
   // `sequence` after the last repair. Sessions with an id up to this cannot be renewed.
   uint64_t start_sequence = 0;
   std::vector<TimeoutGroup> timeout_groups;
+  std::vector<SessionId> declining_sessions;  // See RenewSession::declines_reclamation.
 
   // An outage of the partition, during which no session could be renewed, counts only this much.
   uint64_t get_max_time_step_ms() const {
@@ -38,7 +39,7 @@ struct Header {
   }
 };
 CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
-                     has_other_partitions, start_sequence, timeout_groups)
+                     has_other_partitions, start_sequence, timeout_groups, declining_sessions)
 
 struct Session {
   SessionId id = 0;
@@ -141,6 +142,17 @@ uint64_t find_min_acknowledged_sequence(const std::vector<Session>& sessions) {
   return std::ranges::min(sessions, {}, &Session::acknowledged_sequence).acknowledged_sequence;
 }
 
+// Returns the oldest of `sessions` that does not decline reclamation, or 0.
+SessionId find_reclaiming_session(const Header& header, const std::vector<Session>& sessions) {
+  SessionId oldest = 0;
+  for (const Session& session : sessions) {
+    if ((oldest == 0 || session.id < oldest) &&
+        std::ranges::count(header.declining_sessions, session.id) == 0)
+      oldest = session.id;
+  }
+  return oldest;
+}
+
 // Sends a new mount to another partition if partition 0 is full. Returns whether it has.
 Result<bool> redirect_mount(OperationContext& context, Partition& partition, Header& header) {
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
@@ -217,16 +229,20 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                 [&](const TimeoutGroup& group) { return group.timeout_ms == call.timeout_ms; });
   header.timeout_groups.push_back({call.timeout_ms, renewed.deadline_ms});
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header, renewed));
+  std::erase_if(header.declining_sessions, [&](SessionId id) {
+    return id == renewed.id || find_session(sessions, id) == sessions.end();
+  });
+  if (call.declines_reclamation) header.declining_sessions.push_back(renewed.id);
   partition.write_record(kHeaderIndex, header);
-  context.response.value = encode(
-      SessionStatus{.session = renewed.id,
-                    .data_directory_id = call.data_directory_id,
-                    .sequence = header.sequence,
-                    .min_acknowledged_sequence =
-                        std::min(header.sequence, find_min_acknowledged_sequence(sessions)),
-                    .is_oldest = std::ranges::min(sessions, {}, &Session::id).id == renewed.id,
-                    .time_ns = execution.get_time_ns(),
-                    .has_other_partitions = header.has_other_partitions});
+  context.response.value =
+      encode(SessionStatus{.session = renewed.id,
+                           .data_directory_id = call.data_directory_id,
+                           .sequence = header.sequence,
+                           .min_acknowledged_sequence =
+                               std::min(header.sequence, find_min_acknowledged_sequence(sessions)),
+                           .is_oldest = find_reclaiming_session(header, sessions) == renewed.id,
+                           .time_ns = execution.get_time_ns(),
+                           .has_other_partitions = header.has_other_partitions});
   return {};
 }
 
@@ -270,8 +286,10 @@ Status execute_call(OperationContext& context, const InspectPartition& call) {
   PartitionStatus status{
       .sequence = header.sequence,
       .has_other_partitions = call.partition != 0 || header.has_other_partitions};
-  if (!sessions.empty())
+  if (!sessions.empty()) {
     status.min_acknowledged_sequence = find_min_acknowledged_sequence(sessions);
+    status.declines_reclamation = find_reclaiming_session(header, sessions) == 0;
+  }
   context.response.value = encode(status);
   return {};
 }

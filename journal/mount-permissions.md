@@ -30,7 +30,7 @@ Reads approve every inode: the kernel has checked attributes that were fetched d
   Counting them for the threads that had received them was wrong too, because the kernel discards replies. A node whose permissions have changed is now [checked against the caller's credentials](bug-chmod-ignored-while-file-is-written.md).
 - **A client key** can claim any uid but 0, so an approval gives it nothing new if it covers only inodes and ids other than root's. A root-owned inode gets its group's permissions, as any claimed group would.
 - **The sticky bit** needs the approval of the entry's inode, which [only a capability gives](bug-sticky-directory-unlink-race.md). That of the directory alone would cover a replaced entry.
-- **A create that finds a file.** The kernel checks no mode after `CREATE`. The mount opens such a file only if its mode permits that for any groups, and otherwise answers ESTALE, so that the kernel opens it itself.
+- **A create that finds a file.** The kernel checks no mode after `CREATE`. The mount [checks it](bug-create-fails-with-estale.md).
 
 [mount-lookups.md](mount-lookups.md) has the cost in requests.
 
@@ -39,6 +39,6 @@ Reads approve every inode: the kernel has checked attributes that were fetched d
 - `setattr_prepare` uses the cached owner, without a getattr. After another mount's `chown`, the new owner's `fchmod` fails with EPERM until any call has fetched the attributes.
   FUSE cannot prevent this together with the bypasses above: `fuse_do_setattr` skips the check (`ATTR_FORCE`) only without `default_permissions`, `chmod_common` and `notify_change` send no request before it,
   and no notification changes the cached owner. The call is refused, never wrongly allowed.
-- The kernel does not know of root squash. For root, `access` and the opens of FIFOs and sockets follow the kernel; every other call is checked as nobody.
+- The kernel does not know of root squash. For root, the calls that docs/mount.md lists follow the kernel; every other call is checked as nobody.
 - `fuse_change_attributes` drops a reply if another one was applied since its request was sent, even if that has older attributes. Both the lookup and the getattr of one call would have to lose that race
   against replies from before a `chmod`. A completed write has the same effect, which [makes it common](bug-chmod-ignored-while-file-is-written.md).

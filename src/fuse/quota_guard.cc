@@ -14,8 +14,12 @@ Result<Response> execute_quota_query(Caller& caller, const MountServices& servic
   Result<KnownInode> inode = services.inodes.find_inode(inode_number);
   if (inode.get_status().is_ok() && !S_ISDIR(inode.get_value().attributes.mode))
     inode = services.inodes.find_inode(inode.get_value().parent_inode_number);
-  if (!inode.get_status().is_ok() || inode.get_value().attributes.quota_flags == 0)
-    return Status{ENODATA};
+  if (!inode.get_status().is_ok()) return Status{ENODATA};
+  // No getattr precedes a statfs, so `quota_flags` may be outdated. That of the mount point relies
+  // on them nevertheless, because umount(8) calls it, also during an outage.
+  const bool uses_flags =
+      inode_number == kRootInodeNumber || !std::holds_alternative<GetQuota>(query);
+  if (uses_flags && inode.get_value().attributes.quota_flags == 0) return Status{ENODATA};
   Result<Response> response = services.metadata.execute_request(
       caller, make_quota_query({std::move(inode.get_value().handle), {}}, query));
   if (response.get_status().error == ESTALE) return Status{ENODATA};

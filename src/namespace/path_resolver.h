@@ -39,13 +39,13 @@ class PathResolver {
     return resolve_node(request_.location, (request_.flags & kFollowSymlink) != 0);
   }
   bool is_confined() const { return confinement_ != nullptr; }
+  uint64_t get_root_inode_number() const {
+    return is_confined() ? confinement_->get_root_inode_number() : kRootInodeNumber;
+  }
 
  private:
   using Resolution = std::shared_ptr<const PathCache::Resolution>;
 
-  uint64_t get_root_inode_number() const {
-    return is_confined() ? confinement_->get_root_inode_number() : kRootInodeNumber;
-  }
   Status count_symlink(const Inode& symlink);
   InodeAddress get_parent_address(const Node& directory) const;
   // On a cache miss, continues from the resolution of a path that is one component shorter, up to

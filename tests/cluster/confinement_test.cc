@@ -1,6 +1,7 @@
 // A key that is confined to /lab, in a tree that spans three shards.
 #include "cluster/access_fixture.h"
 #include "model/mount_messages.h"
+#include "model/quota_messages.h"
 
 namespace canopy {
 namespace {
@@ -54,6 +55,16 @@ class ConfinementTest : public AccessFixture {
   std::optional<ClusterConnection> confined_connection_;
   std::optional<Client> confined_;
 };
+
+TEST_F(ConfinementTest, SeesOnlyTheQuotasOfItsSubtree) {
+  const Request query = make_quota_query({{}, "/a/deep"}, GetQuota{});
+  check_canopy({"quota", "set", "/", "--files", "1000"});
+  EXPECT_EQ(confined_->issue_request(query).error, ENODATA);
+  check_canopy({"quota", "set", "/lab", "--files", "100"});
+  const Response response = confined_->issue_request(query);
+  ASSERT_EQ(response.error, 0);
+  EXPECT_EQ(decode<QuotaStatus>(response.value).quota.inode_limit, 100);
+}
 
 TEST_F(ConfinementTest, PathsAndSymlinksStayInside) {
   ASSERT_EQ(unconfined_->create_file("/file").error, 0);

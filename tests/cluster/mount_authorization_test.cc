@@ -3,6 +3,7 @@
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
@@ -11,6 +12,7 @@
 #include <thread>
 
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -194,7 +196,41 @@ TEST_P(MountAuthorizationTest, AclDeniesAGroupAtTheDescriptorLimit) {
   EXPECT_THAT(unlink_as_user(kOwner, limited / "denied/file", {kDeniedGroup}), is_refusal);
 }
 
-class DefaultMountAuthorizationTest : public MountAuthorizationTest {};
+TEST_P(MountAuthorizationTest, CreateOpensTheFileThatAnotherMemberOfTheGroupHasCreated) {
+  run_script(second, "mkdir -m 2777 shared; chgrp 5001 shared");
+  const mode_t previous_umask = umask(002);
+  const auto create_files = [](uid_t uid, const fs::path& path) {
+    for (int round = 0; round < 400 && !HasFailure(); ++round) {
+      EXPECT_EQ(open_as_user(uid, path, O_CREAT | O_RDWR, {5001}), 0);
+      unlink_as_user(uid, path);
+    }
+  };
+  const std::array mounts{first, second, add_mount("third", get_options())};
+  const fs::path non_member_path = add_mount("fourth", get_options()) / "shared/lock";
+  {
+    const std::jthread non_member = start_loop([&] {
+      struct stat attributes {};
+      const int error = call_as_user(4009, [&] {
+        const FileDescriptor file(
+            open(non_member_path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0666));
+        return file.is_open() ? fstat(file.get(), &attributes) : -1;
+      });
+      EXPECT_TRUE(error != 0 || attributes.st_uid == 4009) << "st_uid=" << attributes.st_uid;
+    });
+    std::vector<std::jthread> members(mounts.size());
+    for (size_t index = 0; index < mounts.size(); ++index)
+      members[index] = std::jthread(create_files, kOwner + index, mounts[index] / "shared/lock");
+  }
+  umask(previous_umask);
+}
+
+class DefaultMountAuthorizationTest : public MountAuthorizationTest {
+ protected:
+  fs::path add_client_key_mount() {
+    return add_mount("squashed",
+                     {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Mount, DefaultMountAuthorizationTest,
                          testing::Values("Default", "Proxied"),
@@ -230,6 +266,113 @@ TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsForm
     setpriv --bounding-set -all --inh-caps -all python3 -c 'import os; os.fchmod(3, 0o777)' || true
     stat -c %a second/file)"),
             "600\n");
+}
+
+TEST_P(DefaultMountAuthorizationTest, StatWithClientKeyKeepsSetIdBitsAfterWriteOfRoot) {
+  const fs::path squashed = add_client_key_mount();
+  run_script(second, "touch file; chown 4001:4001 file; chmod 6755 file");
+  const FileDescriptor file = open_file(first / "file", O_WRONLY);
+  for (const int size : {1, 2, 3}) {
+    write_text(file, "x");
+    const struct stat attributes = read_attributes(squashed / "file");
+    EXPECT_EQ(attributes.st_size, size);
+    EXPECT_EQ(attributes.st_mode, S_IFREG | 06755);
+  }
+}
+
+TEST_P(DefaultMountAuthorizationTest, WriteRemovesSetIdBitsThatAnotherMountHasSetSinceTheOpen) {
+  const FileDescriptor file = open_file(first / "file", O_CREAT | O_WRONLY);
+  const auto write_byte = [&] { return write(file.get(), "x", 1); };
+  ASSERT_EQ(fchown(file.get(), kOwner, kOwner), 0);
+  for (const fs::path& observer : {first, second, add_client_key_mount()}) {
+    ASSERT_EQ(call_as_user(kOtherUser, write_byte), 0);
+    ASSERT_EQ(chmod((second / "file").c_str(), 06777), 0);
+    ASSERT_EQ(call_as_user(kOtherUser, write_byte), 0);
+    EXPECT_EQ(read_attributes(observer / "file").st_mode, S_IFREG | 0777) << observer;
+  }
+}
+
+TEST_P(DefaultMountAuthorizationTest, CapabilityDecidesWhetherAWriteKeepsSetIdBits) {
+  const std::string script = R"(
+    user='--reuid 4002 --regid 4002 --clear-groups'
+    for options in '' "$user" '--bounding-set -fsetid' "$user --inh-caps +fsetid --ambient-caps +fsetid"; do
+      for command in 'echo >> file' 'echo > file' 'truncate -s 9 file' 'fallocate -l 9 file'; do
+        echo text > file; chown 4001:4001 file; chmod 6777 file
+        setpriv $options sh -c "$command"
+        stat -c "$options $command: %a" file; rm file
+      done
+    done)";
+  const fs::path local = get_scratch().get_path() / "local";
+  fs::create_directory(local);
+  EXPECT_EQ(run_script(first, script), run_script(local, script));
+}
+
+TEST_P(DefaultMountAuthorizationTest, ChownWithoutIdsOfAnotherUsersSetIdFileFails) {
+  run_script(second, "touch file; chown 4001:4001 file; chmod 4777 file");
+  const auto change_owner = [&] { return chown((first / "file").c_str(), -1, -1); };
+  // The mount cannot read the system call of a caller that is preempted.
+  EXPECT_TRUE(wait_until([&] { return call_as_user(kOtherUser, change_owner) == EPERM; }));
+  EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 04777);
+}
+
+// After a refused lookup, Linux 6.12 invalidates the dentry. "." has no lookup, so it shows on
+// every kernel that the getattr is refused instead.
+TEST_P(DefaultMountAuthorizationTest, RefusesASearchBeforeItsLookup) {
+  run_script(second, "mkdir -p project/run; chown -R 4001:4001 project; chmod 700 project");
+  const fs::path project = add_client_key_mount() / "project";
+  const FileDescriptor start = open_file(project, O_PATH);
+  // The mount cannot read the path of a caller that is preempted.
+  EXPECT_TRUE(wait_until([&] {
+    FileDescriptor directory;
+    const auto open_directory = [&] {
+      directory = FileDescriptor(openat(start.get(), "run", O_PATH | O_CLOEXEC));
+      return directory.get();
+    };
+    EXPECT_EQ(call_as_user(kOwner, open_directory), 0);
+    struct stat attributes {};
+    EXPECT_EQ(get_errno(stat((project / "run").c_str(), &attributes)), EACCES);
+    return get_errno(fstatat(start.get(), ".", &attributes, 0)) == EACCES &&
+           fs::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())) == project / "run";
+  }));
+}
+
+TEST_P(DefaultMountAuthorizationTest, AncestorOfCachedSealedTreeHasCurrentDefaultAclAndQuota) {
+  fs::create_directories(second / "project/tree/inner");
+  check_canopy({"subtree", "seal", "/project/tree"});
+  const fs::path project = first / "project";
+  for (int round = 0; round < 3; ++round) read_attributes(project / "tree/inner");
+  for (const bool has_acl : {false, true, false, true}) {
+    run_script(second, has_acl ? "setfacl -dm u:4001:rwx project" : "setfacl -k project");
+    EXPECT_EQ(get_errno(getxattr(project.c_str(), "system.posix_acl_default", nullptr, 0)),
+              has_acl ? 0 : ENODATA);
+  }
+  check_canopy({"quota", "set", "/project", "--files", "1000"});
+  struct statvfs usage {};
+  ASSERT_EQ(statvfs(project.c_str(), &usage), 0);
+  EXPECT_EQ(usage.f_files, 1000);
+}
+
+// The kernel checks the cached owner, and sends no request.
+TEST_P(DefaultMountAuthorizationTest, NewOwnerCanChangeAnOpenFile) {
+  write_text(second / "file", "");
+  const FileDescriptor file = open_file(first / "file", O_RDONLY);
+  ASSERT_EQ(chown((second / "file").c_str(), kOwner, kOwner), 0);
+  const auto change_mode = [&] { return fchmod(file.get(), 0640); };
+  EXPECT_KNOWN_BUG(EXPECT_EQ(call_as_user(kOwner, change_mode), 0));
+  ASSERT_EQ(read_attributes(first / "file").st_uid, kOwner);
+  EXPECT_EQ(call_as_user(kOwner, change_mode), 0);
+}
+
+// The kernel discards the replies with the new mode. The set-up is a race, so it is repeated.
+TEST_P(DefaultMountAuthorizationTest, RemoteChmodGrantsAccessWhileTheFileIsWritten) {
+  const FileDescriptor file = open_file(first / "file", O_CREAT | O_WRONLY);
+  const auto is_open_refused = [&] {
+    check_system_call(fchmod(file.get(), 0600), "fchmod");
+    const std::jthread writer = start_writer(file);
+    check_system_call(chmod((second / "file").c_str(), 0644), "chmod");
+    return open_as_user(kOtherUser, first / "file", O_RDONLY) == EACCES;
+  };
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_open_refused)));
 }
 
 }  // namespace

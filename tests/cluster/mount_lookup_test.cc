@@ -90,6 +90,50 @@ TEST_F(MountTest, EveryPathToADirectoryReturnsItsCurrentTimes) {
   }
 }
 
+TEST_F(MountTest, LstatThroughSymlinkWithTrailingSlashReturnsCurrentTimes) {
+  run_script(second,
+             "mkdir -p project/run; ln -s .. project/run/top; ln -s top project/run/alias;"
+             "touch -d @1 project; mkdir project/new");
+  for (const char* path : {"top/", "top/.", "alias/"})
+    EXPECT_EQ(read_mtime_ns(first / "project/run" / path), read_mtime_ns(second / "project"))
+        << path;
+}
+
+ino_t read_parent_entry(const FileDescriptor& directory) {
+  dirent64 entry{};
+  check_system_call(lseek(directory.get(), 1, SEEK_SET), "lseek");
+  check_system_call(getdents64(directory.get(), &entry, sizeof entry), "getdents64");
+  EXPECT_STREQ(entry.d_name, "..");
+  return entry.d_ino;
+}
+
+TEST_F(MountTest, ParentEntryHasTheInodeNumberOfTheParent) {
+  run_script(second, "mkdir -p old/local old/remote new/child");
+  const ino_t expected = read_attributes(second / "new").st_ino;
+  const fs::path subtree = add_mount("subtree", {"--subtree", "/new"});
+  EXPECT_EQ(read_parent_entry(open_file(subtree / "child", O_RDONLY)), expected);
+  EXPECT_EQ(read_parent_entry(open_file(subtree, O_RDONLY)), expected);
+  const FileDescriptor local = open_file(first / "old/local", O_RDONLY);
+  fs::rename(first / "old/local", first / "new/local");
+  EXPECT_EQ(read_parent_entry(local), expected);
+  const FileDescriptor remote = open_file(first / "old/remote", O_PATH);
+  fs::rename(second / "old/remote", second / "new/remote");
+  EXPECT_EQ(read_parent_entry(FileDescriptor(openat(remote.get(), ".", O_CLOEXEC))), expected);
+}
+
+TEST_F(MountTest, ParentIsNotDeniedAfterMoveIntoUnlistableDirectory) {
+  if (geteuid() != 0) GTEST_SKIP() << "root squash hides only the directories of root";
+  run_script(second, "mkdir -p queued/job; mkdir -m 711 running; touch running/input");
+  const fs::path squashed =
+      add_mount("squashed", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  const FileDescriptor job = open_file(squashed / "queued/job", O_PATH);
+  fs::rename(second / "queued/job", second / "running/job");
+  // The former parent yields ENOENT if the mount cannot read the path of a preempted caller.
+  int error = 0;
+  ASSERT_TRUE(wait_until([&] { return (error = stat_name(job.get(), "../input")) != ENOENT; }));
+  EXPECT_THAT(error, testing::AnyOf(0, ESTALE));
+}
+
 // The parameter is the value of --acl.
 class MountLookupCostTest : public MountTest, public testing::WithParamInterface<std::string> {
  protected:

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/kernel/sealed_replies.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -52,11 +54,15 @@ Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,
 
 Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number,
                                    std::string_view name) {
+  if (name == kDefaultAclXattr) RETURN_IF_ERROR(refresh_cached_ancestor(request, inode_number));
   // A permission check follows a getattr, and a getxattr(2) of a path follows a lookup.
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   // `ls -l` queries each entry unless it gets EOPNOTSUPP.
   if (!does_kernel_check_acls(request) && attributes.acl_summary == 0) return Status{EOPNOTSUPP};
   if (name == kDefaultAclXattr) {
+    // Otherwise the kernel keeps the reply for as long as the dentry. Offset -1 spares the pages.
+    if (may_be_cached_ancestor(request, attributes))
+      fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);
     if (!has_default_acl(attributes)) return Status{ENODATA};
     ASSIGN_OR_RETURN(response, request.execute_at(inode_number, {.operation = Operation::kGetXattr,
                                                                  .name = std::string(name)}));
@@ -87,6 +93,7 @@ Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request c
   // `cp -a` removes the default ACL of each directory.
   if (change.operation == Operation::kRemoveXattr && change.name == kDefaultAclXattr && is_owner &&
       !has_default_acl(attributes) && attributes.sealed_tree == 0 &&
+      !may_be_cached_ancestor(request, attributes) &&
       request.use_prefetch([&](PathPrefetch& prefetch) {
         return prefetch.has_current_attributes(request, attributes.inode_number);
       })) {

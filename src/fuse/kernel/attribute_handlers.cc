@@ -6,6 +6,7 @@
 #include "fuse/kernel/description_size.h"
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "namespace/permissions.h"
 
 namespace canopy::fuse {
 namespace {
@@ -97,19 +98,30 @@ Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t
   return request.send_attributes(convert_attributes(inode.attributes));
 }
 
+// A setattr without fields is a chown(-1, -1), or precedes a write that removes set-ID bits. Fails
+// with EPERM for a chown that would remove them without the rights of the owner.
+Result<bool> should_send_empty_chown(KernelRequest& request, uint64_t inode_number) {
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  if (!S_ISDIR(attributes.mode) &&
+      compute_unprivileged_mode(request.get_user(), attributes) != attributes.mode &&
+      is_in_chown_call(request.get_thread())) {
+    ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
+    if (!acts_as_owner) return Status{EPERM};
+    return true;
+  }
+  const uid_t uid = fuse_req_ctx(request.native)->uid;
+  return uid == 0 ? !request.file_system.squashes_root : uid == attributes.uid;
+}
+
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0)
     return handle_truncation(request, inode_number, values->st_size, info);
   Request change = make_setattr(*values, fields);
-  // chown(-1, -1) has no fields. It removes set-ID bits, which only the owner and root may do.
-  const uid_t uid = fuse_req_ctx(request.native)->uid;
-  const bool is_root = uid == 0 && !request.file_system.squashes_root;
-  if (change.flags == 0 &&
-      (is_root ||
-       (uid != 0 && uid == request.file_system.inodes.find_attributes(inode_number).uid))) {
-    change.flags = kSetUid | kSetGid;
+  if (change.flags == 0) {
+    ASSIGN_OR_RETURN(is_chown, should_send_empty_chown(request, inode_number));
+    if (is_chown) change.flags = kSetUid | kSetGid;
     change.uid = change.gid = kUnchangedId;
   }
   RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));

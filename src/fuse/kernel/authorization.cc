@@ -73,8 +73,7 @@ bool is_checked_by_kernel(const KernelRequest& request, const Attributes& attrib
 Result<Requirement> require_access_or_ownership(KernelRequest& request,
                                                 const Attributes& attributes, uint32_t access) {
   if (get_caller_uid(request) == attributes.uid) return Requirement{};
-  ASSIGN_OR_RETURN(acts_as_owner,
-                   has_capability(request, CAP_FOWNER, attributes, /*needs_mapped_gid=*/false));
+  ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
   return acts_as_owner ? Requirement{.owner_capability = CAP_FOWNER} : Requirement{access};
 }
 
@@ -90,7 +89,9 @@ Result<Requirement> get_target_requirement(KernelRequest& request, const Request
       }
       if ((change.flags & kSetAtimeNow) != 0 && (change.flags & kSetMtimeNow) != 0)
         return require_access_or_ownership(request, attributes, W_OK);
-      return (change.flags & ~(kSetUid | kSetGid)) != 0 ? ownership : Requirement{};
+      if ((change.flags & ~(kSetUid | kSetGid)) != 0) return ownership;
+      // Root's chown(-1, -1) may stand for the removal of set-ID bits by a write.
+      return change.flags != 0 && get_caller_uid(request) != 0 ? ownership : Requirement{};
     case Operation::kSetXattr:
     case Operation::kRemoveXattr:
       if (is_acl_xattr(change.name)) return ownership;
@@ -209,6 +210,11 @@ Status check_access_by_credentials(KernelRequest& request, KernelNodeId node,
   const Inode inode{.attributes = acl.attributes,
                     .xattrs = {{std::string(kAccessAclXattr), std::move(acl.value)}}};
   return {is_granted_to_ids(user, inode, access) ? 0 : EACCES};
+}
+
+Result<bool> may_act_as_owner(KernelRequest& request, const Attributes& attributes) {
+  if (request.make_approved_user().uid == attributes.uid) return true;
+  return has_capability(request, CAP_FOWNER, attributes, /*needs_mapped_gid=*/false);
 }
 
 Result<Credentials> authorize_change(KernelRequest& request, const Request& change) {

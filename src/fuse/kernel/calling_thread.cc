@@ -211,6 +211,16 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
   return !registers.empty() && std::strtoll(registers.c_str(), nullptr, 10) != *call_number;
 }
 
+bool is_in_chown_call(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  if (!call) return false;
+#ifdef SYS_chown
+  if (call->number == SYS_chown || call->number == SYS_lchown) return true;
+#endif
+  return call->number == SYS_fchown || call->number == SYS_fchownat;
+}
+
 std::optional<WriteCall> read_write_call(pid_t thread) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);

@@ -47,6 +47,9 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode);
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 
+// False if `thread` cannot be read.
+bool is_in_chown_call(pid_t thread);
+
 struct WriteCall {
   uint64_t size = 0;  // Of all buffers.
   int flags = 0;      // Of pwritev2(2).

@@ -124,11 +124,11 @@ Status handle_lseek(KernelRequest& request, uint64_t inode_number, off_t offset,
 
 Credentials get_writer(KernelRequest& request, const FileDescription& description) {
   const fuse_ctx& context = *fuse_req_ctx(request.native);
+  // Reading /proc is slow, and only these bits depend on the groups and capabilities.
+  const uint32_t mode =
+      request.file_system.inodes.find_attributes(description.file->get_inode_number()).mode;
+  if ((mode & (S_ISUID | S_ISGID)) != 0 && request.get_thread() != 0) return request.get_user();
   if (context.uid == description.unsquashed_uid) return description.user;
-  // Reading the groups from /proc is slow, and only this bit depends on them.
-  const InodeTable& inodes = request.file_system.inodes;
-  if ((inodes.find_attributes(description.file->get_inode_number()).mode & S_ISGID) != 0)
-    return request.get_user();
   Credentials user{context.uid, context.gid};
   if (request.file_system.squashes_root) squash_root(user);
   return user;

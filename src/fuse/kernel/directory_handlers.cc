@@ -2,6 +2,7 @@
 #include <map>
 
 #include "fuse/kernel/handlers.h"
+#include "fuse/kernel/parent_dentries.h"
 #include "model/key.h"
 
 namespace canopy::fuse {
@@ -111,7 +112,8 @@ Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, o
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));
     RETURN_IF_ERROR(fetch_page(request, directory, 0, page));
     if (offset == 0) buffer.add_entry({".", inode.attributes.inode_number, S_IFDIR}, 1);
-    buffer.add_entry({"..", inode.parent_inode_number, S_IFDIR}, kFirstEntryOffset);
+    ASSIGN_OR_RETURN(parent_inode_number, fetch_parent_inode_number(request, inode));
+    buffer.add_entry({"..", parent_inode_number, S_IFDIR}, kFirstEntryOffset);
     offset = kFirstEntryOffset;
   }
   // An empty reply ends the listing, but an empty page does not.

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "fuse/kernel/acl_handlers.h"
+#include "fuse/kernel/authorization.h"
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/sealed_replies.h"
 
@@ -150,13 +151,14 @@ Status send_create_reply(KernelRequest& request, const fuse_entry_param& entry,
   return send_reply(request, fuse_reply_buf, bytes.data(), sizeof(fuse_entry_out) + sizeof reply);
 }
 
-// The kernel treats the result of a create as a new regular file, and does not check its mode.
-bool may_open_unchecked(KernelRequest& request, const Attributes& attributes, int flags) {
-  const uint32_t access = get_open_access(flags);
-  const uint32_t allowed = fuse_req_ctx(request.native)->uid == attributes.uid
-                               ? attributes.mode >> 6
-                               : attributes.mode >> 3 & attributes.mode;
-  return S_ISREG(attributes.mode) && get_acl_digest(attributes) == 0 && (access & ~allowed) == 0;
+// Whether a create in `directory` may open an existing inode with `attributes`. The kernel accepts
+// only a regular file, and would apply fs.protected_regular only after the truncation.
+bool can_open_in_create(KernelRequest& request, uint64_t directory, const Attributes& attributes,
+                        int flags) {
+  const bool may_be_protected =
+      (request.file_system.inodes.find_attributes(directory).mode & S_ISVTX) != 0 &&
+      attributes.uid != fuse_req_ctx(request.native)->uid;
+  return S_ISREG(attributes.mode) && !(may_be_protected && (flags & O_TRUNC) != 0);
 }
 
 // Another client may have added `name` since the kernel's lookup. After ESTALE, the kernel opens
@@ -168,7 +170,7 @@ Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
     if (result.get_status().error != EEXIST || (flags & O_EXCL) != 0) return result;
     result = request.execute_at(directory, {Operation::kStat, creation.location});
     if (result.get_status().is_ok() &&
-        !may_open_unchecked(request, result.get_value().attributes, flags))
+        !can_open_in_create(request, directory, result.get_value().attributes, flags))
       return Status{ESTALE};
     if (result.get_status().error != ENOENT) return result;
   }
@@ -194,8 +196,15 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
   ASSIGN_OR_RETURN(entry, request.make_entry({request.node, name}, std::move(unwritten)));
   file_system.inodes.update_inode(inode.attributes.inode_number, inode);
   request.node = entry.ino;
-  Result<OpenReply> reply = open_description(request, inode.attributes.inode_number, info->flags,
-                                             response.created, writer, mode);
+  // The kernel treats the result as a new file, and does not check its mode.
+  const Status permission = response.created
+                                ? Status{}
+                                : check_access_by_credentials(request, entry.ino, inode.attributes,
+                                                              get_open_access(info->flags));
+  Result<OpenReply> reply = permission.is_ok()
+                                ? open_description(request, inode.attributes.inode_number,
+                                                   info->flags, response.created, writer, mode)
+                                : permission;
   if (reply.get_status().is_ok()) return send_create_reply(request, entry, reply.get_value());
   request.remove_references(entry.ino, 1);
   return reply.get_status();

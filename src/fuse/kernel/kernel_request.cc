@@ -1,5 +1,6 @@
 #include "fuse/kernel/kernel_request.h"
 
+#include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -24,6 +25,15 @@ timespec make_timespec(Nanoseconds time_ns) {
 
 InodePermissions get_permissions(const struct stat& attributes) {
   return {attributes.st_ino, attributes.st_mode, attributes.st_uid, attributes.st_gid};
+}
+
+// For a write, CAP_FSETID of a nested user namespace does not count.
+bool may_keep_set_id_bits(KernelRequest& request) {
+  Result<const ThreadCredentials*> credentials = request.read_credentials();
+  if (!credentials.get_status().is_ok() || !credentials.get_value()->has_capability(CAP_FSETID))
+    return false;
+  Result<bool> is_own_namespace = has_own_uid_map(request.get_thread());
+  return is_own_namespace.get_status().is_ok() && is_own_namespace.get_value();
 }
 
 }  // namespace
@@ -111,10 +121,14 @@ Result<std::vector<uint32_t>> KernelRequest::read_groups() {
 
 Credentials KernelRequest::get_user() {
   Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
+  const Attributes attributes = file_system.inodes.find_attributes(nodes.get_inode_number(node));
+  if ((attributes.mode & (S_ISUID | S_ISGID)) != 0 && !file_system.squashes_root) {
+    if (may_keep_set_id_bits(*this)) return {};
+    if (is_root(user)) user.uid = make_group_member({}).uid;
+  }
   if (!is_root(user)) {
     if (Result<std::vector<uint32_t>> groups = read_groups(); groups.get_status().is_ok()) {
-      const uint32_t gid = file_system.inodes.find_attributes(nodes.get_inode_number(node)).gid;
-      user.groups = limit_groups(std::move(groups.get_value()), {gid});
+      user.groups = limit_groups(std::move(groups.get_value()), {attributes.gid});
     }
   }
   if (file_system.squashes_root) squash_root(user);

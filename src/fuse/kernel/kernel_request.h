@@ -54,8 +54,8 @@ class KernelRequest : public Caller, public PageCache {
   Result<const ThreadCredentials*> read_credentials();
   // All supplementary groups of the caller, after root squash. Fails in the same way.
   Result<std::vector<uint32_t>> read_groups();
-  // The caller as the user of a write. Not for permission checks: the groups may be incomplete,
-  // which can only make the write remove a set-group-ID bit.
+  // The caller as the user of a write, which decides on set-ID bits: if the node has one, uid 0
+  // stands for CAP_FSETID. Not for permission checks: what /proc does not show counts as absent.
   Credentials get_user();
   // Without groups, and with an approval of every inode unless the caller is squashed.
   Credentials make_approved_user() const;

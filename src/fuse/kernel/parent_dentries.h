@@ -10,5 +10,7 @@ namespace canopy::fuse {
 // `request.node`. Fails with ESTALE if the kernel does not move one, and with ENOENT if a directory
 // has left the mounted subtree.
 Status update_parent_dentries(KernelRequest& request, std::string path);
+// The st_ino of the parent of the request's directory, for the entry ".." of its listing.
+Result<uint64_t> fetch_parent_inode_number(KernelRequest& request, const KnownInode& directory);
 
 }  // namespace canopy::fuse

@@ -1,7 +1,6 @@
 #include "fuse/kernel/path_prefetch.h"
 
 #include <absl/strings/str_join.h>
-#include <fmt/core.h>
 
 #include "fuse/kernel/authorization.h"
 #include "model/client_messages.h"
@@ -52,6 +51,18 @@ std::optional<uint64_t> find_known_parent(const InodeTable& inodes, uint64_t dir
   Result<KnownInode> parent = inodes.find_inode(child.get_value().parent_inode_number);
   if (!parent.get_status().is_ok()) return std::nullopt;
   return parent.get_value().attributes.inode_number;
+}
+
+// Whether `argument` is the absolute path of the request's node, followed by another component.
+bool is_below_node(const KernelRequest& request, const SystemCallPath& argument) {
+  const std::string prefix = get_connection(request.native).mount_point + "/";
+  if (!argument.path.starts_with(prefix)) return false;
+  std::string path = argument.path.substr(prefix.size());
+  for (KernelNodeId node = kRootNode; node != 0 && !peek_component(path).empty();
+       node = request.nodes.find_named_node({node, take_component(path)})) {
+    if (node == request.node) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -115,8 +126,15 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
 }
 
 Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attributes& attributes) {
-  if (paths_.empty()) return {};
   const bool is_directory = S_ISDIR(attributes.mode);
+  if (paths_.empty()) {
+    // find_inner_path cannot reach a mount point below a file system that revalidates its dentries.
+    const bool is_searched = is_directory && call_ &&
+                             std::ranges::any_of(call_->paths, [&](const SystemCallPath& argument) {
+                               return is_below_node(request, argument);
+                             });
+    return is_searched ? check_node_access(request, attributes, X_OK) : Status{};
+  }
   const auto is_in_directory = [&](const Lookup& lookup) {
     return lookup.directory == attributes.inode_number;
   };
@@ -194,6 +212,8 @@ Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
 Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode& directory) {
   InnerPath rest = std::move(pending_paths_.front());
   pending_paths_.pop_front();
+  // Such a path follows its last symlink even in an lstat.
+  const bool needs_directory = rest.path.ends_with('/') || rest.path.ends_with("/.");
   const std::vector<std::string> names = take_names(rest.path);
   if (!names.empty()) {
     const size_t previous_count = lookups_.size();
@@ -207,10 +227,12 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
     const KnownInode& inode = result.get_value().inode;
     rest.directory = inode.attributes.inode_number;
     const std::span unresolved = std::span(names).subspan(lookups_.size() - previous_count);
-    const bool is_final = unresolved.empty() && rest.path.empty();
+    const bool is_final = unresolved.empty() && rest.path.empty() && !needs_directory;
     if (S_ISLNK(inode.attributes.mode) && (!is_final || call_->follows_final_symlink)) {
-      rest = {last->directory, fmt::format("{}/{}/{}", inode.symlink_target,
-                                           absl::StrJoin(unresolved, "/"), rest.path)};
+      std::string path = inode.symlink_target;
+      for (const std::string& name : unresolved) path += "/" + name;
+      if (needs_directory || !rest.path.empty()) path += "/" + rest.path;
+      rest = {last->directory, std::move(path)};
       if (rest.path.starts_with('/')) {
         std::optional<InnerPath> inner = resolve_path(request, *call_, {AT_FDCWD, rest.path});
         if (!inner) return {};
@@ -265,7 +287,8 @@ PathPrefetch::Lookup* PathPrefetch::find_lookup_of(uint64_t inode_number) {
 
 bool PathPrefetch::needs_times(const KernelRequest& request, uint64_t directory) const {
   if (!may_return_times()) return false;
-  if (target_) return directory == *target_;
+  // After the last predicted lookup, another directory shows that the prediction may be wrong.
+  if (target_) return directory == *target_ || lookups_.empty();
   if (request.file_system.sealed.has_holds())
     return true;  // The next lookup may have been skipped.
   // A path that returns to the entry looks like the start of another call.

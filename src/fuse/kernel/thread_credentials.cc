@@ -69,6 +69,11 @@ Result<bool> is_id_mapped(pid_t thread, const char* map_name, uint32_t id) {
   return text == own_text;
 }
 
+Result<bool> has_own_uid_map(pid_t thread) {
+  // No range contains this id, so only an equal map counts.
+  return is_id_mapped(thread, "uid_map", UINT32_MAX);
+}
+
 std::vector<uint32_t> limit_groups(std::vector<uint32_t> groups,
                                    const std::vector<uint32_t>& relevant_gids) {
   if (groups.size() <= kMaxGroupCount) return groups;

@@ -26,6 +26,8 @@ Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid);
 // Whether the user namespace of `thread` maps `id`. `map_name` is "uid_map" or "gid_map".
 // Fails in the same way.
 Result<bool> is_id_mapped(pid_t thread, const char* map_name, uint32_t id);
+// Whether the user namespace of `thread` has the uid_map of this process. Fails in the same way.
+Result<bool> has_own_uid_map(pid_t thread);
 
 // Returns at most kMaxGroupCount of `groups`, including those that are in `relevant_gids`.
 std::vector<uint32_t> limit_groups(std::vector<uint32_t> groups,

@@ -66,7 +66,8 @@ void apply_writes(const OperationContext& context, const SettleContents& call,
   } else {
     set_write_time(context.execution, inode, last_write.time_ns, last_write.time_ns);
   }
-  remove_privileges_on_write(get_writing_user(context, last_write.user), inode);
+  if (call.last_write)
+    remove_privileges_on_write(get_writing_user(context, last_write.user), inode);
   if (is_only_writer) return;
   // The object does not show which of the writers has changed it.
   for (const Writer& writer : state.writers) {

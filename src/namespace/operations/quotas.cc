@@ -62,6 +62,12 @@ Status execute_query(OperationContext& context, const Node& directory, const Get
   const auto select_any = [](const Quota&) { return true; };
   ASSIGN_OR_RETURN(root, find_quota_root(execution, directory, select_any, /*is_exhaustive=*/true));
   if (!root) return {ENODATA};
+  if (context.resolver.is_confined()) {
+    // The usage of an enclosing quota includes files outside the subtree.
+    ASSIGN_OR_RETURN(is_inside,
+                     is_within(execution, *root, context.resolver.get_root_inode_number()));
+    if (!is_inside) return {ENODATA};
+  }
   ASSIGN_OR_RETURN(
       path, context.resolver.is_confined() ? std::string() : read_directory_path(execution, *root));
   ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(

@@ -24,6 +24,7 @@ struct MountArguments {
   std::string passthrough = "on";
   std::string polling = "on";
   std::string acl = "full";
+  std::string unknown_storage = "refuse";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
 };
@@ -55,6 +56,12 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
           "--acl", arguments.acl,
           "Whether POSIX ACLs apply in full; restrict is faster, but only for trees without ACLs")
       ->check(CLI::IsMember({"restrict", "full"}))
+      ->capture_default_str();
+  command
+      .add_option(
+          "--unknown-storage", arguments.unknown_storage,
+          "Whether to trust the locks and cache of a data directory on an unknown file system")
+      ->check(CLI::IsMember({"refuse", "trust"}))
       ->capture_default_str();
   command.add_option("--subtree", arguments.subtree, "Directory of the cluster to mount")
       ->check([](const std::string& path) {
@@ -124,7 +131,8 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.subtree,
                                    arguments.passthrough == "on",
                                    arguments.acl == "full",
-                                   arguments.polling == "on" && get_core_count() > 1};
+                                   arguments.polling == "on" && get_core_count() > 1,
+                                   arguments.unknown_storage == "trust"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   try {
     fuse::run_mount(configuration, options, [&] {

@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 
 #include "io/files.h"
 #include "io/random.h"
@@ -53,24 +52,6 @@ StorageKind read_storage_kind(const FileDescriptor& directory) {
   const auto type = static_cast<uint32_t>(usage.f_type);
   if (type == NFS_SUPER_MAGIC) return StorageKind::kNfs;
   return std::ranges::count(kLocalTypes, type) > 0 ? StorageKind::kLocal : StorageKind::kOther;
-}
-
-// With these options, an NFS client keeps fcntl locks to itself, so appends would overwrite others.
-void check_nfs_locking(const FileDescriptor& directory, const fs::path& path) {
-  struct statx attributes {};
-  check_system_call(statx(directory.get(), "", AT_EMPTY_PATH, STATX_MNT_ID, &attributes),
-                    path.native());
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (!line.starts_with(fmt::format("{} ", attributes.stx_mnt_id))) continue;
-    for (const char* option : {",local_lock=all", ",local_lock=posix"}) {
-      if (line.find(option, line.rfind(' ')) == std::string::npos) continue;
-      throw std::system_error(
-          ENOLCK, std::generic_category(),
-          fmt::format("{} is mounted with {}; mount it without nolock and local_lock",
-                      path.native(), option + 1));
-    }
-  }
 }
 
 // The target of a symlink is created atomically, so concurrent first mounts agree on it.
@@ -119,7 +100,6 @@ DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool cre
   }
   id_ = read_or_create_id(path_ / "id");
   storage_kind_ = read_storage_kind(root_);
-  if (storage_kind_ == StorageKind::kNfs) check_nfs_locking(root_, path);
   has_first_layout_ = has_first_layout(path_);
   check_system_call(fsync(root_.get()), path_.native());
   check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());

@@ -70,13 +70,15 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user,
   lock.unlock();
   Status status = register_writer(caller, user);
   const uint64_t content_version = get_attributes().content_version;
-  if (status.is_ok()) status = change();
+  const bool is_registered = status.is_ok();
+  if (is_registered) status = change();
   if (status.is_ok()) {
     record_write(user, content_version);
     // If the session has expired during the change, the file may have been settled without it.
     std::ignore = register_writer(caller, nullptr);
   }
   lock.lock();
+  unsettled_failure_count_ += is_registered && !status.is_ok();
   active_users_.erase(std::ranges::find(active_users_, user));
   return status;
 }
@@ -168,7 +170,7 @@ bool FileWriter::may_be_registered() {
 
 Result<bool> FileWriter::has_unsettled_writes() {
   std::unique_lock lock(mutex_);
-  if (last_write_ || !active_users_.empty()) return true;
+  if (last_write_ || unsettled_failure_count_ > 0 || !active_users_.empty()) return true;
   if (!is_mappable_) return false;
   const ObjectState settled = settled_object_.value_or(ObjectState{});
   lock.unlock();
@@ -230,6 +232,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
     if (registration != registration_) call.ended_writers.push_back(registration);
   }
   const uint64_t change_count = change_count_;
+  const uint64_t failure_count = unsettled_failure_count_;
   lock.unlock();
 
   RETURN_IF_ERROR(object_.flush_writes());
@@ -251,6 +254,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
     return std::ranges::count(call.ended_writers, registration) > 0;
   });
   if (change_count_ == change_count) last_write_.reset();
+  unsettled_failure_count_ -= failure_count;
   return std::move(settlement);
 }
 

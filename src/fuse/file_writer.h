@@ -86,7 +86,8 @@ class FileWriter {
   bool is_file_new_ = false;
   std::vector<const Credentials*> active_users_;  // The `user` of each running change_object.
   uint64_t change_count_ = 0;
-  std::optional<LastWrite> last_write_;  // Set until it is settled.
+  uint64_t unsettled_failure_count_ = 0;  // A failed change may have had a partial effect.
+  std::optional<LastWrite> last_write_;   // Set until it is settled.
   std::optional<ObjectState> settled_object_;
 };
 

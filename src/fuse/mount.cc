@@ -8,6 +8,7 @@
 #include "fuse/cluster_service.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/reclaimer.h"
+#include "fuse/storage_check.h"
 
 namespace canopy::fuse {
 namespace {
@@ -126,6 +127,7 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   check_proc_namespace();
   const TlsContext tls_context(configuration.tls);
   const DataDirectory data(options.data_directory, tls_context.get_cluster_id());
+  check_storage(data, options.trusts_unknown_storage);
   const SystemClock clock;
   ClusterService metadata(configuration, tls_context, kStartTimeoutNs, options.allows_polling);
   Session session(metadata, clock, options.session_timeout_ns, data.get_id());

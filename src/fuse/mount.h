@@ -18,6 +18,10 @@ struct MountOptions {
   // the calls that the kernel decides alone ignore them. See journal/posix-acls.md.
   bool has_full_acls = true;
   bool allows_polling = true;  // Busy polling; see journal/mount-latency.md.
+  // Accepts a data directory on any type of file system. It is off because locks or caches that are
+  // local to a host lose appends. Turn it on for coherent storage, or if all mounts run on one
+  // host. See journal/bug-unsafe-storage-accepted.md.
+  bool trusts_unknown_storage = false;
 };
 
 // Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may

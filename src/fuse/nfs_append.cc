@@ -1,10 +1,13 @@
 #include "fuse/nfs_append.h"
 
 #include <linux/aio_abi.h>
+#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
+#include <cstring>
 
 namespace canopy::fuse {
 namespace {
@@ -13,14 +16,31 @@ namespace {
 constexpr int kMaxConfirmationCount = 8;
 
 struct AioContext {
-  AioContext() { syscall(SYS_io_setup, 1, &id); }
+  AioContext() = default;
   AioContext(const AioContext&) = delete;
   AioContext& operator=(const AioContext&) = delete;
   ~AioContext() {
     if (id != 0) syscall(SYS_io_destroy, id);
   }
 
-  aio_context_t id = 0;  // 0 if the kernel has refused it.
+  // Callers would repeat a write that fails with io_setup's EAGAIN, so this fails with EIO.
+  Status open_context() {
+    static std::atomic<bool> has_logged = false;
+    if (id != 0) return {};
+    if (syscall(SYS_io_setup, 1, &id) == 0) {
+      has_logged = false;
+      return {};
+    }
+    if (!has_logged.exchange(true)) {
+      spdlog::error(
+          "appends to NFS fail, because io_setup failed: {}; raise fs.aio-max-nr, or allow the AIO "
+          "system calls",
+          std::strerror(errno));
+    }
+    return {EIO};
+  }
+
+  aio_context_t id = 0;
 };
 
 }  // namespace
@@ -32,22 +52,20 @@ Result<uint64_t> confirm_size(int descriptor, uint64_t cached_size) {
     const ssize_t expected_count = size > 0 ? 1 : 0;
     const ssize_t read_count = pread(descriptor, bytes.data(), bytes.size(), size - expected_count);
     RETURN_IF_ERROR(get_call_status(read_count));
-    if (read_count == expected_count) break;
+    if (read_count == expected_count) return size;
     ASSIGN_OR_RETURN(state, read_object_state(descriptor));
     size = state.size;
   }
-  return size;
+  spdlog::warn("an append to NFS fails, because other writes changed the size {} times meanwhile",
+               kMaxConfirmationCount);
+  return Status{EIO};
 }
 
 // A fatal signal ends the wait of a pwrite but not its requests. An asynchronous write holds a
 // reference to the file description until it has completed.
 Result<size_t> write_retaining_lock(int descriptor, std::string_view bytes, uint64_t offset) {
-  thread_local const AioContext context;
-  if (context.id == 0) {
-    const ssize_t size = pwrite(descriptor, bytes.data(), bytes.size(), offset);
-    RETURN_IF_ERROR(get_call_status(size));
-    return size;
-  }
+  thread_local AioContext context;
+  RETURN_IF_ERROR(context.open_context());
   iocb request{};
   request.aio_lio_opcode = IOCB_CMD_PWRITE;
   request.aio_fildes = descriptor;

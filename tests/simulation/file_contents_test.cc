@@ -1,4 +1,4 @@
-// Reads and write-backs of an open file.
+// Reads, write-backs and failed changes of an open file.
 #include <future>
 #include <latch>
 
@@ -38,6 +38,17 @@ TEST_F(FileContentsTest, FailedWritebackFailsEverySync) {
             EBADF);
   ASSERT_EQ(dup2(writable.get(), descriptor), descriptor);
   for (int count = 0; count < 2; ++count) EXPECT_EQ(file->sync_contents(first).error, EBADF);
+}
+
+TEST_F(FileContentsTest, StatShowsSizeAfterChangeThatFailedPartway) {
+  const auto file = require_value(first.create_file("/a/f"));
+  const auto extend_and_fail = [&] {
+    RETURN_IF_ERROR(file->object.set_size(1000));
+    return Status{ENOSPC};
+  };
+  ASSERT_EQ(file->writer.change_object(first, nullptr, extend_and_fail).error, ENOSPC);
+  EXPECT_EQ(require_value(first.stat_file("/a/f")).size, 1000);
+  EXPECT_FALSE(require_value(file->writer.has_unsettled_writes()));
 }
 
 }  // namespace

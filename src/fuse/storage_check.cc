@@ -1,0 +1,76 @@
+#include "fuse/storage_check.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+namespace canopy::fuse {
+namespace {
+
+// Their locks and caches are coherent across hosts, or they exist on only one.
+constexpr auto kKnownTypes =
+    std::to_array<std::string_view>({"nfs", "nfs4", "ceph", "gfs2", "gpfs", "lustre", "ramfs"});
+
+struct UnsafeOption {
+  std::string_view name;
+  std::string_view effect;
+};
+
+constexpr std::string_view kLocalLocks = "its locks do not exclude other hosts";
+constexpr std::string_view kLateWrites = "a write that has timed out can overwrite a later one";
+constexpr auto kUnsafeOptions = std::to_array<UnsafeOption>({
+    {"nolock", kLocalLocks},
+    {"local_lock=all", kLocalLocks},
+    {"local_lock=posix", kLocalLocks},
+    {"localflock", kLocalLocks},
+    {"localflocks", kLocalLocks},
+    {"noflock", kLocalLocks},
+    {"nobrl", kLocalLocks},
+    {"soft", kLateWrites},
+    {"softerr", kLateWrites},
+});
+
+}  // namespace
+
+void check_storage(const DataDirectory& data, bool trusts_unknown_type) {
+  if (data.get_storage_kind() == StorageKind::kLocal) return;
+  struct statx attributes {};
+  check_system_call(statx(AT_FDCWD, data.get_path().c_str(), 0, STATX_MNT_ID, &attributes),
+                    data.get_path().native());
+  std::ifstream mount_table("/proc/self/mountinfo");
+  check_shared_mount(mount_table, attributes.stx_mnt_id, trusts_unknown_type);
+}
+
+void check_shared_mount(std::istream& mount_table, uint64_t mount_id, bool trusts_unknown_type) {
+  for (std::string line; std::getline(mount_table, line);) {
+    // The last three fields are the type, the source and the file system's options.
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const auto separator = std::ranges::find(fields, "-");
+    if (fields[0] != std::to_string(mount_id) || fields.end() - separator < 4) continue;
+    const std::string& type = separator[1];
+    const std::vector<std::string> options = absl::StrSplit(separator[3], ',');
+    for (const UnsafeOption& option : kUnsafeOptions) {
+      if (std::ranges::count(options, option.name) == 0) continue;
+      throw std::runtime_error(fmt::format(
+          "the data directory's file system has the option {}, so {}; mount it without that option",
+          option.name, option.effect));
+    }
+    if (trusts_unknown_type || std::ranges::count(kKnownTypes, type) > 0) return;
+    throw std::runtime_error(
+        fmt::format("the data directory's file system has the type {}, whose fcntl locks and cache "
+                    "may not be coherent across hosts; if they are, or if all mounts run on this "
+                    "host, use --unknown-storage trust",
+                    type));
+  }
+  throw std::runtime_error(
+      fmt::format("cannot check the options of the data directory's file system: "
+                  "/proc/self/mountinfo has no mount id {}",
+                  mount_id));
+}
+
+}  // namespace canopy::fuse

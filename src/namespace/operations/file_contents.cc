@@ -101,6 +101,28 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
   return true;
 }
 
+// A user who has written a file keeps that right until the close, also after a chown to root.
+bool may_settle(const OperationContext& context, const Inode& inode) {
+  return may_change_contents(context, inode) ||
+         (inode.file_state &&
+          !std::ranges::all_of(inode.file_state->writers, &Writer::is_privileged));
+}
+
+// For a caller who may not settle `inode`: reduces `settled` to the removal of the ended writers.
+// Returns false if that would hide a size, or the mtime of another mount's write.
+bool reduce_to_writer_removal(const SettleContents& call, const Inode& inode, Inode& settled) {
+  if (settled.file_state->writers.size() == inode.attributes.writer_count ||
+      settled.attributes.size != inode.attributes.size ||
+      (settled.attributes != inode.attributes && !call.last_write && !call.is_mappable)) {
+    return false;
+  }
+  std::vector<Writer> writers = std::move(settled.file_state->writers);
+  settled = inode;
+  if (writers.empty()) settled.file_state->mtime_set_ns = 0;
+  settled.file_state->writers = std::move(writers);
+  return true;
+}
+
 // Applies `call` to `inode` if it is to be stored.
 Result<Settlement> settle_inode(const OperationContext& context, const SettleContents& call,
                                 Inode& inode) {
@@ -113,7 +135,8 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   settlement.has_conflict = !apply_settlement(context, call, settled);
   if (settlement.has_conflict) mark_trace_point("contents.conflict");
   settlement.is_stored =
-      !inode.is_sealed() && may_change_contents(context, inode) &&
+      !inode.is_sealed() &&
+      (may_settle(context, inode) || reduce_to_writer_removal(call, inode, settled)) &&
       (settled.attributes != inode.attributes || settled.file_state != inode.file_state);
   settled.file_state->content_version += settlement.is_stored;
   settled.describe_contents();

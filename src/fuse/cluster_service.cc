@@ -9,10 +9,6 @@ constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
 // Longer than most commits on a local network.
 constexpr Nanoseconds kBusyPollTimeoutNs = 1500 * kMicrosecond;
 
-bool is_ready(const PendingResponse& pending) {
-  return pending.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-}
-
 }  // namespace
 
 ClusterService::ClusterService(const ClientConfiguration& configuration,

@@ -8,8 +8,18 @@
 #include <csignal>
 
 #include "fuse/nfs_append.h"
+#include "io/tls_network.h"
 
 namespace canopy::fuse {
+namespace {
+
+// The highest eighth of the numbers stays available for connections, without which no file could
+// be closed, and for short reads such as those of /proc.
+bool is_reserved_descriptor(int descriptor) {
+  return static_cast<size_t>(descriptor) >= get_descriptor_limit() / 8 * 7;
+}
+
+}  // namespace
 
 Status FileObject::open_object(bool is_writable) {
   if (is_open() && (is_writable_ || !is_writable)) return {};
@@ -24,6 +34,7 @@ Status FileObject::store_descriptor(Result<FileDescriptor> object, bool is_writa
   RETURN_IF_ERROR(object.get_status());
   const std::lock_guard lock(open_mutex_);
   if (!object_.is_open()) {
+    if (is_reserved_descriptor(object.get_value().get())) return {ENFILE};
     object_ = std::move(object.get_value());
     predicted_size_ = 0;
     descriptor_ = object_.get();

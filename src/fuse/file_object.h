@@ -19,7 +19,7 @@ class FileObject {
   bool is_open() const { return descriptor_ >= 0; }
   bool is_writable() const { return is_writable_; }
   int get_descriptor() const { return descriptor_; }
-  // Also for an object that is open already. Fails with ENOENT.
+  // Also for an object that is open already. Fails with ENOENT, or with ENFILE near RLIMIT_NOFILE.
   Status open_object(bool is_writable);
   // See DataDirectory::create_object.
   Status create_object(uint64_t size);

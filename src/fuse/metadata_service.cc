@@ -2,6 +2,15 @@
 
 namespace canopy::fuse {
 
+Status Caller::run_subtasks(std::vector<Subtask> subtasks) {
+  Status result;
+  for (Subtask& subtask : subtasks) {
+    if (const Status status = std::exchange(subtask.run, {})(*this); !status.is_ok())
+      result = status;
+  }
+  return result;
+}
+
 Result<Response> MetadataService::wait_for_response(Caller& caller, PendingResponse& pending,
                                                     bool is_repeatable) {
   while (!wait_until_ready(pending)) {
@@ -15,7 +24,9 @@ Result<Response> MetadataService::wait_for_response(Caller& caller, PendingRespo
 Result<Response> MetadataService::execute_request(Caller& caller, Request request) {
   const bool is_repeatable = !is_mutation(request.operation);
   PendingResponse pending = start_request(std::move(request));
-  return wait_for_response(caller, pending, is_repeatable);
+  Result<Response> result = wait_for_response(caller, pending, is_repeatable);
+  if (pending.valid() && !is_repeatable) caller.retain_response(std::move(pending));
+  return result;
 }
 
 Result<bool> MetadataService::has_session_ended(Caller& caller, SessionId session) {

@@ -1,6 +1,7 @@
 // How a mount's threads call the cluster.
 #pragma once
 
+#include <functional>
 #include <future>
 
 #include "base/result.h"
@@ -10,17 +11,34 @@
 namespace canopy::fuse {
 
 inline constexpr std::chrono::milliseconds kInterruptPollInterval{50};
+// Of each kind of background work: how many threads may wait for unavailable shards.
+inline constexpr size_t kMaxBlockedThreadCount = 4096;
+
+using PendingResponse = std::future<Response>;
+
+template <typename T>
+bool is_ready(const std::future<T>& future) {
+  return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
 
 // On whose behalf a thread blocks.
 class Caller {
  public:
+  struct Subtask {
+    uint64_t key = 0;  // Identifies the file on which it works.
+    std::function<Status(Caller&)> run;
+  };
+
   virtual ~Caller() = default;
   // Whether the current wait must end with EINTR. Unless `is_repeatable`, the awaited request may
   // still take effect afterwards.
   virtual bool is_interrupted(bool is_repeatable) = 0;
+  // Receives the response of a mutation whose MetadataService::execute_request was interrupted.
+  virtual void retain_response(PendingResponse /*pending*/) {}
+  // Runs independent `subtasks`, and returns the last error. An override may instead run them
+  // concurrently after it returns, and omit each whose key is that of an unfinished one.
+  virtual Status run_subtasks(std::vector<Subtask> subtasks);
 };
-
-using PendingResponse = std::future<Response>;
 
 // Thread-safe.
 class MetadataService {

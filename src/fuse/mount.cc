@@ -3,10 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <cstring>
-
 #include "fuse/cluster_service.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/periodic_task.h"
 #include "fuse/reclaimer.h"
 #include "fuse/storage_check.h"
 
@@ -29,32 +28,6 @@ class DeadlineCaller : public Caller {
 
  private:
   Nanoseconds deadline_ns_;
-};
-
-// A thread that calls `step` after each `interval_ns`, until it is destroyed.
-class PeriodicTask : private Caller {
- public:
-  PeriodicTask(const char* name, Nanoseconds interval_ns, std::function<Status(Caller&)> step)
-      : thread_([=, this, step = std::move(step)] {
-          while (!wait_for_stop(interval_ns)) {
-            const int error = step(*this).error;
-            if (error != 0 && error != EINTR) spdlog::warn("{}: {}", name, std::strerror(error));
-          }
-        }) {}
-  ~PeriodicTask() override {
-    stop_.set_value();
-    thread_.join();
-  }
-
- private:
-  bool wait_for_stop(Nanoseconds timeout_ns) const {
-    return stopped_.wait_for(std::chrono::nanoseconds(timeout_ns)) == std::future_status::ready;
-  }
-  bool is_interrupted(bool /*is_repeatable*/) override { return wait_for_stop(0); }
-
-  std::promise<void> stop_;
-  std::future<void> stopped_ = stop_.get_future();
-  std::thread thread_;
 };
 
 void check_start_status(Status status, const std::string& step) {
@@ -143,25 +116,31 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const absl::Cleanup close_session = [&] {
     DeadlineCaller caller(kShutdownTimeoutNs);
     if (!files.settle_open_files(caller, /*is_unmounting=*/true).is_ok() ||
-        !drop_sealed_trees(sealed, caller) || !session.close_session(caller).is_ok())
+        !files.resume_releases(caller).is_ok() || !drop_sealed_trees(sealed, caller) ||
+        !session.close_session(caller).is_ok())
       spdlog::warn("cannot close session {}; it will expire", session.get_status().session);
   };
 
-  // Separate threads, because a shard that is down must not delay the renewals.
+  // Separate threads, because a task that waits for an unavailable shard must not delay the others.
   const Nanoseconds interval_ns = session.get_renewal_interval_ns();
   const PeriodicTask renewal("session renewal", interval_ns,
                              std::bind_front(renew_session, std::ref(session)));
   // Lags by one interval, so that a file that is open for less than that is rarely registered.
   uint64_t sequence = 0;
   const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {
-    RETURN_IF_ERROR(files.register_files(caller, sequence, [&](uint64_t inode_number) {
-      return sealed.find_inode(inode_number).has_value();
-    }));
-    sequence = session.get_status().sequence;
-    RETURN_IF_ERROR(files.settle_open_files(caller));
-    RETURN_IF_ERROR(sealed.release_ended_holders(caller));
-    return files.settle_abandoned_files(caller);
+    return files.register_files(
+        caller, std::exchange(sequence, session.get_status().sequence),
+        [&](uint64_t inode_number) { return sealed.find_inode(inode_number).has_value(); });
   });
+  const PeriodicTask settlement("settlement of open files", interval_ns,
+                                [&](Caller& caller) { return files.settle_open_files(caller); });
+  const PeriodicTask writer_eviction(
+      "settlement of abandoned files", interval_ns,
+      std::bind_front(&OpenFileTable::settle_abandoned_files, &files));
+  const PeriodicTask holder_eviction("release of sealed trees", interval_ns,
+                                     std::bind_front(&SealedCache::release_ended_holders, &sealed));
+  const PeriodicTask file_release("release of closed files", kOpenWriterScanIntervalNs,
+                                  std::bind_front(&OpenFileTable::resume_releases, &files));
   const PeriodicTask writer_registration(
       "writer registration", kOpenWriterScanIntervalNs,
       std::bind_front(&OpenFileTable::register_open_writers, &files));

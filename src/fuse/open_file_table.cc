@@ -22,10 +22,30 @@ bool stays_writable_elsewhere(FileObject& object, int probe_count) {
   return false;
 }
 
+Status end_registrations(Caller& caller, OpenFile& file) {
+  const Status settlement = file.writer.release_writer(caller);
+  RETURN_IF_ERROR(file.registration.release_registration(caller));
+  return settlement;
+}
+
 // Returns nullptr if every entry of the inode is lost.
 auto* find_usable_entry(auto& entries, uint64_t inode_number) {
   auto [begin, end] = entries.equal_range(inode_number);
   return begin == end || (--end)->second.file->is_lost() ? nullptr : &end->second;
+}
+
+// Runs `step` as a subtask for each of `files`. Ignores the errors of lost files.
+Status run_for_files(Caller& caller, const auto& files, const auto& step) {
+  std::vector<Caller::Subtask> subtasks;
+  subtasks.reserve(files.size());
+  for (const std::shared_ptr<OpenFile>& file : files) {
+    const auto run_step = [file, step](Caller& worker) {
+      const Status status = step(worker, file);
+      return file->is_lost() ? Status{} : status;
+    };
+    subtasks.push_back({reinterpret_cast<uintptr_t>(file.get()), run_step});
+  }
+  return caller.run_subtasks(std::move(subtasks));
 }
 
 }  // namespace
@@ -76,9 +96,45 @@ Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFil
     const std::lock_guard lock(mutex_);
     if (mapped_files_.try_emplace(file->get_inode_number(), file).second) return {};
   }
-  const Status settlement = file->writer.release_writer(caller);
-  RETURN_IF_ERROR(file->registration.release_registration(caller));
-  return settlement;
+  const Status status = end_registrations(caller, *file);
+  if (status.error == EINTR) {
+    const std::lock_guard lock(mutex_);
+    unreleased_files_.insert(file);
+  }
+  return status;
+}
+
+void OpenFileTable::abandon_writer(const KnownInode& inode, const Registration& writer) {
+  auto file = std::make_shared<OpenFile>(services_, inode, 0);
+  file->writer.adopt_registration(writer, {}, inode.attributes.mode);
+  const std::lock_guard lock(mutex_);
+  unreleased_files_.insert(std::move(file));
+}
+
+void OpenFileTable::abandon_creation(PendingResponse creation, const Registration& writer) {
+  const std::lock_guard lock(mutex_);
+  abandoned_creations_.emplace(writer, std::move(creation));
+}
+
+Status OpenFileTable::resume_releases(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  auto creations = std::exchange(abandoned_creations_, {});
+  lock.unlock();
+  for (auto& [writer, creation] : creations) {
+    if (!is_ready(creation)) {
+      abandon_creation(std::move(creation), writer);
+    } else if (const Response response = creation.get(); response.error == 0 && response.created) {
+      abandon_writer({response.handle, response.attributes}, writer);
+    }
+  }
+  lock.lock();
+  const auto files = unreleased_files_;
+  lock.unlock();
+  return run_for_files(caller, files, [this](Caller& worker, const auto& file) {
+    const Status status = end_registrations(worker, *file);
+    if (const std::lock_guard guard(mutex_); status.error != EINTR) unreleased_files_.erase(file);
+    return status;
+  });
 }
 
 std::shared_ptr<OpenFile> OpenFileTable::find_file(uint64_t inode_number) const {
@@ -165,13 +221,18 @@ Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
     const std::lock_guard lock(mutex_);
     min_linked_sequence_ = sequence;
   }
-  for (const auto& file : list_files()) {
-    if (is_sealed && is_sealed(file->get_inode_number())) continue;
-    const Status status = file->registration.register_if_older(caller, sequence);
-    if (!status.is_ok() && !file->is_lost()) return status;
-  }
-  services_.session.acknowledge_sequence(sequence);
-  return {};
+  std::vector<std::shared_ptr<OpenFile>> files = list_files();
+  if (is_sealed)
+    std::erase_if(files, [&](const auto& file) { return is_sealed(file->get_inode_number()); });
+  if (files.empty()) services_.session.acknowledge_sequence(sequence);
+  // Never reaches 0 if a subtask fails or is omitted.
+  const auto unregistered_count = std::make_shared<std::atomic<size_t>>(files.size());
+  return run_for_files(caller, files, [=, this](Caller& worker, const auto& file) {
+    const Status status = file->registration.register_if_older(worker, sequence);
+    if ((status.is_ok() || file->is_lost()) && --*unregistered_count == 0)
+      services_.session.acknowledge_sequence(sequence);
+    return status;
+  });
 }
 
 Status OpenFileTable::register_open_writers(Caller& caller) {
@@ -179,46 +240,56 @@ Status OpenFileTable::register_open_writers(Caller& caller) {
   std::unique_lock lock(mutex_);
   for (auto& [inode_number, entry] : entries_) {
     const bool is_writable = entry.file->writable_description_count > 0;
-    if (!std::exchange(entry.was_writable, is_writable) || !is_writable || entry.file->is_lost())
-      continue;
-    ++entry.open_count;  // A concurrent last close would precede the registration.
-    files.push_back(entry.file);
+    if (std::exchange(entry.was_writable, is_writable) && is_writable) files.push_back(entry.file);
   }
   lock.unlock();
-  Status result;
-  for (const auto& file : files) {
-    file->writer.keep_registration(caller);
-    if (const Status status = close_file(caller, file); !status.is_ok()) result = status;
-  }
-  return result;
+  return run_for_files(caller, files, std::bind_front(&OpenFileTable::register_open_writer, this));
+}
+
+Status OpenFileTable::register_open_writer(Caller& caller, const std::shared_ptr<OpenFile>& file) {
+  std::unique_lock lock(mutex_);
+  Entry* entry = find_usable_entry(entries_, file->get_inode_number());
+  if (entry == nullptr || entry->file != file || file->writable_description_count == 0) return {};
+  ++entry->open_count;  // A concurrent last close would precede the registration.
+  lock.unlock();
+  file->writer.keep_registration(caller);
+  return close_file(caller, file);
 }
 
 Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
-  Status result;
-  const auto record_status = [&](const OpenFile& file, Status status) {
-    if (!status.is_ok() && !file.is_lost()) result = status;
-  };
+  return run_for_files(caller, list_files(), [=, this](Caller& worker, const auto& file) -> Status {
+    RETURN_IF_ERROR(release_if_unmapped(worker, file));
+    return is_unmounting ? file->writer.release_writer(worker) : file->writer.renew_writer(worker);
+  });
+}
+
+// A file that is still mapped never leaves `mapped_files_`, so register_files cannot miss it.
+Status OpenFileTable::release_if_unmapped(Caller& caller, const std::shared_ptr<OpenFile>& file) {
   std::unique_lock lock(mutex_);
-  const auto mapped_files = std::exchange(mapped_files_, {});
+  const auto entry = mapped_files_.find(file->get_inode_number());
+  if (entry == mapped_files_.end() || entry->second != file) return {};
   lock.unlock();
-  for (const auto& [inode_number, file] : mapped_files)
-    record_status(*file, release_file(caller, file, /*probe_count=*/1));
-  for (const auto& file : list_files()) {
-    FileWriter& writer = file->writer;
-    record_status(*file,
-                  is_unmounting ? writer.release_writer(caller) : writer.renew_writer(caller));
-  }
-  return result;
+  if (file->object.is_writable_elsewhere()) return {};
+  lock.lock();
+  mapped_files_.erase(file->get_inode_number());
+  lock.unlock();
+  // Probes again, because another close of the inode may have relied on the erased entry.
+  return release_file(caller, file, /*probe_count=*/1);
 }
 
 Status OpenFileTable::settle_abandoned_files(Caller& caller) {
   std::unique_lock lock(mutex_);
   const auto files = std::exchange(written_files_, {});
   lock.unlock();
-  WriterEviction eviction(services_.metadata, services_.data);
-  for (const auto& [inode_number, file] : files)
-    RETURN_IF_ERROR(eviction.settle_file(caller, file));
-  return {};
+  const auto eviction = std::make_shared<WriterEviction>(services_.metadata, services_.data);
+  std::vector<Caller::Subtask> subtasks;
+  for (const auto& entry : files) {
+    const auto settle_file = [eviction, file = entry.second](Caller& worker) {
+      return eviction->settle_file(worker, file);
+    };
+    subtasks.push_back({entry.first, settle_file});
+  }
+  return caller.run_subtasks(std::move(subtasks));
 }
 
 std::vector<std::shared_ptr<OpenFile>> OpenFileTable::list_files() const {

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "fuse/open_file.h"
 
@@ -22,8 +23,14 @@ class OpenFileTable {
   Registration make_writer_registration();
   // Requires an inode that is in the InodeTable. Fails with ESTALE if it may have been reclaimed.
   Result<std::shared_ptr<OpenFile>> open_file(Caller& caller, uint64_t inode_number);
-  // Undoes one open_file, also if it fails to settle the writes.
+  // Undoes one open_file, also if it fails to settle the writes. After EINTR, resume_releases
+  // finishes a last close.
   Status close_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
+  // Makes resume_releases end `writer`, which the kCreate of `inode` has registered and which no
+  // open file has adopted.
+  void abandon_writer(const KnownInode& inode, const Registration& writer);
+  // The same for a kCreate that may still take effect.
+  void abandon_creation(PendingResponse creation, const Registration& writer);
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
 
@@ -41,6 +48,8 @@ class OpenFileTable {
   // See FileWriter::set_attributes.
   Status set_attributes(Caller& caller, uint64_t inode_number, Request request);
 
+  // The remaining ones are periodic, and pass one subtask per file to Caller::run_subtasks.
+
   // Registers the files that `sequence` requires, and acknowledges it. `is_sealed` tells by the
   // inode number that a file is certain to have a link.
   Status register_files(Caller& caller, uint64_t sequence,
@@ -51,6 +60,7 @@ class OpenFileTable {
   Status settle_open_files(Caller& caller, bool is_unmounting = false);
   // Settles the files in which report_attributes has found writers whose sessions have ended.
   Status settle_abandoned_files(Caller& caller);
+  Status resume_releases(Caller& caller);
 
  private:
   struct Entry {
@@ -66,6 +76,8 @@ class OpenFileTable {
       absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled);
   Result<Attributes> settle_for_report(Caller& caller, OpenFile& file);
   Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file, int probe_count);
+  Status register_open_writer(Caller& caller, const std::shared_ptr<OpenFile>& file);
+  Status release_if_unmapped(Caller& caller, const std::shared_ptr<OpenFile>& file);
   void record_writers(uint64_t inode_number, std::vector<Registration> writers);
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
 
@@ -76,6 +88,8 @@ class OpenFileTable {
   std::multimap<uint64_t, Entry> entries_;
   // The kernel releases a file while passthrough mappings of it remain. It stays a writer here.
   std::map<uint64_t, std::shared_ptr<OpenFile>> mapped_files_;
+  std::map<Registration, PendingResponse> abandoned_creations_;
+  std::set<std::shared_ptr<OpenFile>> unreleased_files_;  // For resume_releases.
   std::map<uint64_t, WrittenFile> written_files_;
   uint64_t min_linked_sequence_ = 0;  // Of a new entry.
 };

@@ -24,14 +24,20 @@ Result<Settlement> run_settlement(SettleContents call, ObjectReader read_object,
   }
 }
 
+Result<bool> WriterEviction::has_session_ended(Caller& caller, SessionId session) {
+  if (const std::lock_guard lock(mutex_); has_ended_by_session_.contains(session))
+    return bool{has_ended_by_session_[session]};
+  ASSIGN_OR_RETURN(has_ended, metadata_.has_session_ended(caller, session));
+  const std::lock_guard lock(mutex_);
+  has_ended_by_session_[session] = has_ended;
+  return has_ended;
+}
+
 Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool is_forced) {
   SettleContents call{.time_granularity_ns = data_.get_time_granularity_ns()};
   for (const Registration& writer : file.writers) {
-    if (!has_ended_by_session_.contains(writer.session)) {
-      ASSIGN_OR_RETURN(has_ended, metadata_.has_session_ended(caller, writer.session));
-      has_ended_by_session_[writer.session] = has_ended;
-    }
-    if (has_ended_by_session_[writer.session]) call.ended_writers.push_back(writer);
+    ASSIGN_OR_RETURN(has_ended, has_session_ended(caller, writer.session));
+    if (has_ended) call.ended_writers.push_back(writer);
   }
   if (call.ended_writers.empty() && !is_forced) return {};
   const auto send = [&](const SettleContents& attempt) {

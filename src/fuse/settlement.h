@@ -16,7 +16,7 @@ using SettlementSender = absl::FunctionRef<Result<Response>(const SettleContents
 Result<Settlement> run_settlement(SettleContents call, ObjectReader read_object,
                                   SettlementSender send);
 
-// Settles files on behalf of the writers whose sessions have ended. Not thread-safe.
+// Settles files on behalf of the writers whose sessions have ended. Thread-safe.
 class WriterEviction {
  public:
   // Asks about each session only once, so an instance should be short-lived.
@@ -27,8 +27,11 @@ class WriterEviction {
   Status settle_file(Caller& caller, const WrittenFile& file, bool is_forced = false);
 
  private:
+  Result<bool> has_session_ended(Caller& caller, SessionId session);
+
   MetadataService& metadata_;
   const DataDirectory& data_;
+  std::mutex mutex_;  // Guards the next member.
   absl::flat_hash_map<SessionId, bool> has_ended_by_session_;
 };
 

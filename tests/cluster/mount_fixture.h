@@ -42,6 +42,7 @@ class MountTest : public ClusterTest {
   // Runs `script` with `bash -e` in `directory`. Returns stdout; throws unless it succeeds.
   static std::string run_script(const std::filesystem::path& directory, const std::string& script);
 
+  uint32_t server_count = 3;  // Set it before SetUp.
   std::filesystem::path first;
   std::filesystem::path second;
   Arguments common_options;  // Of every mount that is added afterwards.

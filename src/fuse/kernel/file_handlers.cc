@@ -1,4 +1,5 @@
 // Opens and closes regular files.
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
 #include <cstring>
@@ -6,6 +7,7 @@
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/release_caller.h"
 #include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
@@ -42,7 +44,7 @@ Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint6
   return file->is_lost() ? Status{ESTALE} : status;
 }
 
-// A failure to open the object is left to the read or write that needs it.
+// Except at the descriptor limit, a failure to open the object is left to the call that needs it.
 Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool is_new,
                         bool wants_passthrough) {
   RETURN_IF_ERROR(file.registration.check_locks(request));
@@ -53,7 +55,7 @@ Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool 
   if (!is_new && (mode != O_WRONLY || wants_passthrough)) status = file.prepare_reading(request);
   if (status.is_ok() && mode != O_RDONLY && wants_passthrough && !file.object.is_open())
     status = file.open_writable_object(request);
-  return status.error == EINTR ? status : Status{};
+  return status.error == EINTR || status.error == ENFILE ? status : Status{};
 }
 
 // Passthrough serves mappings, and read-only descriptions altogether. All writes come to the mount,
@@ -97,8 +99,9 @@ Status prepare_sealed_reading(KernelRequest& request, OpenFile& file, const Seal
 }
 
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
+// It is reset once the file has adopted it.
 Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
-                                   bool is_new, std::optional<Registration> writer = {},
+                                   bool is_new, std::optional<Registration>* writer = nullptr,
                                    mode_t creation_mode = 0) {
   if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
   KernelConnection& connection = get_connection(request.native);
@@ -119,7 +122,8 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
       description.bypasses_cache = description.backing_id != 0;
       return Status{};
     }
-    if (writer) file.writer.adopt_registration(*writer, description.user, creation_mode);
+    if (writer != nullptr && *writer)
+      file.writer.adopt_registration(*std::exchange(*writer, {}), description.user, creation_mode);
     RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
     return select_data_path(request, file, flags, is_new, wants_passthrough, description);
   };
@@ -187,10 +191,16 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                          .flags = kExclusive | kWithContents,
                          .mode = mode,
                          .value = writer ? encode(*writer) : ""};
-  ASSIGN_OR_RETURN(response, create_or_find_file(request, directory, apply_umask(request, creation),
-                                                 info->flags));
+  Result<Response> result =
+      create_or_find_file(request, directory, apply_umask(request, creation), info->flags);
+  if (writer && request.interrupted_response.valid())
+    file_system.files.abandon_creation(std::move(request.interrupted_response), *writer);
+  ASSIGN_OR_RETURN(response, std::move(result));
   if (!response.created) writer.reset();
   const KnownInode inode{response.handle, response.attributes, sequence};
+  absl::Cleanup abandon_writer = [&] {
+    if (writer) file_system.files.abandon_writer(inode, *writer);
+  };
   KnownInode unwritten = inode;  // Spares make_entry the search for an object.
   if (writer) unwritten.attributes.writer_count = 0;
   ASSIGN_OR_RETURN(entry, request.make_entry({request.node, name}, std::move(unwritten)));
@@ -203,7 +213,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                                                               get_open_access(info->flags));
   Result<OpenReply> reply = permission.is_ok()
                                 ? open_description(request, inode.attributes.inode_number,
-                                                   info->flags, response.created, writer, mode)
+                                                   info->flags, response.created, &writer, mode)
                                 : permission;
   if (reply.get_status().is_ok()) return send_create_reply(request, entry, reply.get_value());
   request.remove_references(entry.ino, 1);
@@ -227,16 +237,18 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
 Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& released = get_file_description(info);
-  std::ignore = released.file->unlock_owners(
-      request, [&](const LockOwner&, FileRegistration::Description description) {
-        return description == &released;
-      });
   KernelConnection& connection = get_connection(request.native);
   connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
+  request.nodes.remove_open(request.node);
+  ReleaseCaller caller(request.native);
+  std::ignore = released.file->unlock_owners(
+      caller, [&](const LockOwner&, FileRegistration::Description description) {
+        return description == &released;
+      });
   released.file->writable_description_count -= released.is_writable;
-  const Status status = close_node(request, released.file);
-  request.get_descriptions().remove_description(info->fh);
-  return send_status(request, status);
+  std::ignore = request.file_system.files.close_file(caller, released.file);
+  connection.descriptions.remove_description(info->fh);
+  return {};
 }
 
 }  // namespace

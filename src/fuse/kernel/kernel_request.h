@@ -29,6 +29,7 @@ struct KernelConnection {
   AclCache acls;
   std::atomic<bool> has_warned_of_acl = false;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
+  std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };
 
 KernelConnection& get_connection(fuse_req_t request);
@@ -38,6 +39,9 @@ class KernelRequest : public Caller, public PageCache {
   KernelRequest(fuse_req_t request, KernelNodeId target);
 
   bool is_interrupted(bool is_repeatable) override;
+  void retain_response(PendingResponse pending) override {
+    interrupted_response = std::move(pending);
+  }
   // These two may also follow the reply.
   void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) override;
   void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
@@ -98,6 +102,7 @@ class KernelRequest : public Caller, public PageCache {
   KernelNodeId destination_parent = 0;  // Of a link or a rename.
   FileSystem& file_system;
   NodeTable& nodes;
+  PendingResponse interrupted_response;  // Of a mutation that has failed with EINTR.
 
  private:
   Status add_credentials(Request& request);

@@ -1,0 +1,49 @@
+// Mounts that lack descriptors or writable storage.
+#include <sys/mount.h>
+
+#include "cluster/mount_fixture.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST_F(MountTest, ReconnectsAtDescriptorLimit) {
+  run_script(second, "for index in {0..199}; do echo text > $index; done");
+  const fs::path limited = add_mount("limited", {}, {"prlimit", "--nofile=200"});
+  std::vector<FileDescriptor> files;
+  int error = 0;
+  while (error == 0) {
+    const fs::path path = limited / std::to_string(files.size());
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    error = get_errno(descriptor);
+    files.emplace_back(descriptor);
+  }
+  ASSERT_EQ(error, ENFILE);
+  for (const ServerId server : {0, 1, 2}) restart_server(server);
+  EXPECT_EQ(read_attributes(limited / "199").st_size, 5);
+  files.clear();
+  EXPECT_TRUE(wait_until([&] {
+    return FileDescriptor(open((limited / "199").c_str(), O_RDONLY | O_CLOEXEC)).is_open();
+  }));
+}
+
+TEST_F(MountTest, ReclaimsAlthoughOldestMountHasReadOnlyStorage) {
+  const fs::path data = get_data_directory();
+  if (mount(data.c_str(), data.c_str(), nullptr, MS_BIND, nullptr) < 0)
+    GTEST_SKIP() << "cannot create a bind mount";
+  EXPECT_EQ(mount(nullptr, data.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
+  common_options = {"--session-timeout", "8"};
+  add_mount("read-only", {"-o", "ro"});
+  ASSERT_EQ(umount2(data.c_str(), MNT_DETACH), 0);  // That mount keeps its descriptor.
+  remove_mount(first);
+  remove_mount(second);
+  const fs::path file = add_mount("writable") / "file";
+  write_text(file, "text");
+  ASSERT_EQ(count_objects(), 1);
+  fs::remove(file);
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+}
+
+}  // namespace
+}  // namespace canopy

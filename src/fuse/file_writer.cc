@@ -64,18 +64,20 @@ Attributes FileWriter::get_attributes() const {
 }
 
 Status FileWriter::change_object(Caller& caller, const Credentials* user,
-                                 absl::FunctionRef<Status()> change) {
+                                 absl::FunctionRef<Status()> change, CallPart part) {
   std::unique_lock lock(mutex_);
   active_users_.push_back(user);
+  has_released_ |= !part.is_last;  // Keeps the registration for the next part.
+  const bool has_registration = !part.is_first && registration_;
   lock.unlock();
-  Status status = register_writer(caller, user);
+  Status status = has_registration ? Status{} : register_writer(caller, user);
   const uint64_t content_version = get_attributes().content_version;
   const bool is_registered = status.is_ok();
   if (is_registered) status = change();
   if (status.is_ok()) {
     record_write(user, content_version);
     // If the session has expired during the change, the file may have been settled without it.
-    std::ignore = register_writer(caller, nullptr);
+    if (part.is_last) std::ignore = register_writer(caller, nullptr);
   }
   lock.lock();
   unsettled_failure_count_ += is_registered && !status.is_ok();

@@ -18,6 +18,13 @@ enum class WriterRelease : uint8_t {
   kAlways,  // Also without unsettled writes.
 };
 
+// The position of a change in its system call. The AppendLock is held between the parts, so they
+// must not wait for the cluster.
+struct CallPart {
+  bool is_first = true;
+  bool is_last = true;  // Also if that is unknown.
+};
+
 // Thread-safe.
 class FileWriter {
  public:
@@ -30,7 +37,8 @@ class FileWriter {
   // `user`, also removes the privileges that a write by that user removes.
   Status register_writer(Caller& caller, const Credentials* user);
   // Runs `change` on the object while registered. `user` is nullptr for stores to a mapping.
-  Status change_object(Caller& caller, const Credentials* user, absl::FunctionRef<Status()> change);
+  Status change_object(Caller& caller, const Credentials* user, absl::FunctionRef<Status()> change,
+                       CallPart part = {});
   // Registers until release_writer, because the kernel can change the object without a request.
   Status register_mappable(Caller& caller);
   // Registers, and makes WriterRelease::kFirstTime keep that. Does not repeat a refused attempt.

@@ -73,13 +73,15 @@ Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int when
 }
 
 Status OpenFile::change_contents(Caller& caller, const Credentials* user,
-                                 absl::FunctionRef<Status()> change, bool replaces_contents) {
+                                 absl::FunctionRef<Status()> change, bool replaces_contents,
+                                 CallPart part) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  return writer.change_object(caller, user, [&] {
+  const auto open_and_change = [&] {
     RETURN_IF_ERROR(open_writable_object(caller, replaces_contents));
     RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
     return change();
-  });
+  };
+  return writer.change_object(caller, user, open_and_change, part);
 }
 
 Result<AppendLock::Guard> OpenFile::acquire_append_lock(Caller& caller, bool is_exclusive) {
@@ -109,19 +111,24 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
     outcome.size = size;
     return Status{};
   };
-  RETURN_IF_ERROR(change_contents(caller, &user, [&] {
+  const auto write_object = [&] {
     if (!write.is_append)
       return write_through_pages([&] { return object.write_bytes(write.bytes, write.offset); });
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, write.is_continued));
     return write_through_pages([&]() -> Result<size_t> {
       ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, std::nullopt));
       RETURN_IF_ERROR(object.flush_writes());
-      if (write.is_continued && size == write.bytes.size())
+      // A last part then waits for the lease, during which a retained lock could not expire.
+      const Session& session = calls.services.session;
+      if (write.is_continued && size == write.bytes.size() &&
+          (!write.part.is_last || session.has_lease(session.get_status().session)))
         outcome.retention_id = guard.retain_lock();
       guard.release_lock();
       return size;
     });
-  }));
+  };
+  RETURN_IF_ERROR(
+      change_contents(caller, &user, write_object, /*replaces_contents=*/false, write.part));
   return outcome;
 }
 

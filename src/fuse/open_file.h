@@ -20,6 +20,7 @@ struct KernelWrite {
   WritePath path = WritePath::kCached;
   bool is_append = false;  // Then `offset` is the cached size, which ignores other mounts' writes.
   bool is_continued = false;  // Of an append: the next one may be a part of the same system call.
+  CallPart part;
 };
 
 struct WriteOutcome {
@@ -92,7 +93,8 @@ class OpenFile {
   Result<std::optional<uint64_t>> open_existing_object();
   // Runs `change` on the writable object, while the file's registration and locks are valid.
   Status change_contents(Caller& caller, const Credentials* user,
-                         absl::FunctionRef<Status()> change, bool replaces_contents = false);
+                         absl::FunctionRef<Status()> change, bool replaces_contents = false,
+                         CallPart part = {});
   Result<AppendLock::Guard> acquire_append_lock(Caller& caller, bool is_exclusive);
 };
 

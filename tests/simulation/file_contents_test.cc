@@ -51,5 +51,21 @@ TEST_F(FileContentsTest, StatShowsSizeAfterChangeThatFailedPartway) {
   EXPECT_FALSE(require_value(file->writer.has_unsettled_writes()));
 }
 
+// A simulated mount's wait for the lease fails with EINTR.
+TEST_F(FileContentsTest, OnlyFirstPartOfAnAppendWaitsForTheLease) {
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  const auto append_part = [&](fuse::CallPart part) {
+    const fuse::KernelWrite write{
+        .bytes = "x", .is_append = true, .is_continued = !part.is_last, .part = part};
+    return file->write_bytes(first, {}, write).get_status().error;
+  };
+  ASSERT_EQ(append_part({.is_last = false}), 0);
+  EXPECT_EQ(require_value(first.stat_file("/a/f")).writer_count, 1);
+  run_for(kSessionTimeout / 2);
+  EXPECT_EQ(append_part({.is_first = false, .is_last = false}), 0);
+  EXPECT_EQ(append_part({.is_first = false}), 0);
+  EXPECT_EQ(append_part({}), EINTR);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

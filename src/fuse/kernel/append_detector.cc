@@ -2,8 +2,6 @@
 
 #include <sys/uio.h>
 
-#include "fuse/kernel/calling_thread.h"
-
 namespace canopy::fuse {
 namespace {
 
@@ -17,25 +15,25 @@ constexpr std::chrono::milliseconds kPossiblePartTimeout{100};
 
 }  // namespace
 
-std::chrono::milliseconds AppendDetector::classify_write(pid_t thread, bool is_at_end,
-                                                         KernelWrite& write) {
+std::chrono::milliseconds AppendDetector::classify_write(pid_t thread, KernelWrite& write) {
   const size_t size = write.bytes.size();
   const bool is_cached = write.path == WritePath::kCached;
   const bool may_be_part =
       is_cached ? (write.offset + size) % kMinPageSize == 0 : size >= kMaxRequestPageCount;
   const std::lock_guard lock(mutex_);
-  // At the end of the object, either flag makes a difference only during another mount's append.
-  const bool needs_call = std::exchange(is_first_write_, false) || has_seen_append_flag_ ||
-                          !is_at_end || (write.is_append && may_be_part);
-  const std::optional<WriteCall> call = needs_call ? read_write_call(thread) : std::nullopt;
-  if (call && (call->flags & RWF_APPEND) != 0) write.is_append = has_seen_append_flag_ = true;
+  const std::optional<WriteCall> call = read_write_call(thread, write.offset, size);
+  // A signal or an unreadable buffer ends a call without a request.
+  if (call != std::exchange(last_call_, call)) appended_size_ = 0;
+  if (call && (call->flags & RWF_APPEND) != 0) write.is_append = true;
   if (call && (call->flags & kNoAppendFlag) != 0) write.is_append = false;
 
   const bool is_full = is_cached || size > (kMaxRequestPageCount - 1) * kMinPageSize;
+  const std::optional<uint64_t> call_size = call ? call->size : std::nullopt;
   write.is_continued =
-      write.is_append && may_be_part && (call ? appended_size_ + size < call->size : is_full);
-  appended_size_ = write.is_continued && call ? appended_size_ + size : 0;
-  return call ? kKnownPartTimeout : kPossiblePartTimeout;
+      write.is_append && may_be_part && (call_size ? appended_size_ + size < *call_size : is_full);
+  write.part = {.is_first = appended_size_ == 0, .is_last = !write.is_continued || !call_size};
+  appended_size_ = write.part.is_last ? 0 : appended_size_ + size;
+  return call_size ? kKnownPartTimeout : kPossiblePartTimeout;
 }
 
 void AppendDetector::abort_call() {

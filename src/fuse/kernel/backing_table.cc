@@ -1,9 +1,12 @@
 #include "fuse/kernel/backing_table.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
 #include <cstring>
+
+#include "io/file_descriptor.h"
 
 namespace canopy::fuse {
 namespace {
@@ -23,7 +26,12 @@ int BackingTable::add_open(int device, KernelNodeId node, int object_descriptor)
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[node];
   if (entry.open_count++ > 0 || object_descriptor < 0) return entry.backing_id;
-  const BackingMap map{object_descriptor};
+  // The kernel keeps this description after a crash of the mount, so it must not hold the
+  // AppendLock.
+  const FileDescriptor backing(
+      open(fmt::format("/proc/self/fd/{}", object_descriptor).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!backing.is_open()) return 0;
+  const BackingMap map{backing.get()};
   entry.backing_id = std::max(ioctl(device, kOpenBacking, &map), 0);
   if (entry.backing_id == 0 && errno != ENOMEM && is_usable_.exchange(false))
     spdlog::info("not using FUSE passthrough: {}", std::strerror(errno));

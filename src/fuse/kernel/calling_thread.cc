@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -145,6 +146,48 @@ uint32_t convert_open_flags(uint64_t flags) {
          ((flags & O_ACCMODE) != O_RDONLY ? W_OK : 0);
 }
 
+// Empty unless all `count` elements are readable.
+template <typename Element>
+std::vector<Element> read_array(pid_t thread, uint64_t address, size_t count) {
+  const std::string bytes = read_memory(thread, address, count * sizeof(Element));
+  if (count == 0 || bytes.size() != count * sizeof(Element)) return {};
+  std::vector<Element> elements(count);
+  std::memcpy(elements.data(), bytes.data(), bytes.size());
+  return elements;
+}
+
+std::optional<uint64_t> read_vector_size(pid_t thread, uint64_t address, uint64_t count) {
+  if (count > IOV_MAX) return std::nullopt;
+  std::optional<uint64_t> size;
+  for (const iovec& buffer : read_array<iovec>(thread, address, count))
+    size = size.value_or(0) + buffer.iov_len;
+  return size;
+}
+
+// Whether the io_submit `call` has a request with RWF_APPEND, and none without it that would write
+// `size` bytes at `offset`.
+bool is_submitted_append(pid_t thread, const SystemCall& call, uint64_t offset, uint64_t size) {
+  constexpr uint64_t kMaxRequestCount = 1024;
+  bool has_append = false;
+  for (const uint64_t address : read_array<uint64_t>(
+           thread, call.arguments[2], std::min(call.arguments[1], kMaxRequestCount))) {
+    for (const iocb& request : read_array<iocb>(thread, address, 1)) {
+      const bool is_vector = request.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      if (!is_vector && request.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
+      const uint64_t request_size =
+          is_vector ? read_vector_size(thread, request.aio_buf, request.aio_nbytes).value_or(0)
+                    : request.aio_nbytes;
+      const auto request_offset = static_cast<uint64_t>(request.aio_offset);
+      if ((request.aio_rw_flags & RWF_APPEND) != 0) {
+        has_append = true;
+      } else if (request_offset <= offset && offset + size <= request_offset + request_size) {
+        return false;
+      }
+    }
+  }
+  return has_append && call.arguments[1] <= kMaxRequestCount;
+}
+
 }  // namespace
 
 uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
@@ -221,21 +264,23 @@ bool is_in_chown_call(pid_t thread) {
   return call->number == SYS_fchown || call->number == SYS_fchownat;
 }
 
-std::optional<WriteCall> read_write_call(pid_t thread) {
+std::optional<WriteCall> read_write_call(pid_t thread, uint64_t offset, uint64_t size) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
   if (!call) return std::nullopt;
   const auto& [descriptor, address, count, low_offset, high_offset, flags] = call->arguments;
-  if (call->number == SYS_write || call->number == SYS_pwrite64) return WriteCall{count};
-  const bool has_flags = call->number == SYS_pwritev2;
-  if ((!has_flags && call->number != SYS_writev && call->number != SYS_pwritev) || count > IOV_MAX)
+  WriteCall write{.thread = thread, .arguments = call->arguments};
+  if (call->number == SYS_write || call->number == SYS_pwrite64) {
+    write.size = count;
+  } else if (call->number == SYS_writev || call->number == SYS_pwritev ||
+             call->number == SYS_pwritev2) {
+    write.size = read_vector_size(thread, address, count);
+    if (call->number == SYS_pwritev2) write.flags = static_cast<int>(flags);
+  } else if (call->number == SYS_io_submit && is_submitted_append(thread, *call, offset, size)) {
+    write.flags = RWF_APPEND;
+  } else {
     return std::nullopt;
-  const std::string bytes = read_memory(thread, address, count * sizeof(iovec));
-  std::vector<iovec> buffers(bytes.size() / sizeof(iovec));
-  if (buffers.empty() || buffers.size() != count) return std::nullopt;
-  std::memcpy(buffers.data(), bytes.data(), bytes.size());
-  WriteCall write{.flags = has_flags ? static_cast<int>(flags) : 0};
-  for (const iovec& buffer : buffers) write.size += buffer.iov_len;
+  }
   return write;
 }
 

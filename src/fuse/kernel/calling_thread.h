@@ -51,12 +51,18 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 bool is_in_chown_call(pid_t thread);
 
 struct WriteCall {
-  uint64_t size = 0;  // Of all buffers.
-  int flags = 0;      // Of pwritev2(2).
+  std::optional<uint64_t> size;  // Of all buffers.
+  int flags = 0;                 // Of pwritev2(2).
+  pid_t thread = 0;
+  std::array<uint64_t, 6> arguments{};
+
+  bool operator==(const WriteCall&) const = default;
 };
 
-// Returns std::nullopt if `thread` cannot be read, or is not in a variant of write(2).
-std::optional<WriteCall> read_write_call(pid_t thread);
+// The call that has sent a write of `size` bytes at `offset`. Returns std::nullopt if `thread`
+// cannot be read, or is neither in a variant of write(2) nor submitting an append with
+// io_submit(2).
+std::optional<WriteCall> read_write_call(pid_t thread, uint64_t offset, uint64_t size);
 // Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
 std::optional<int> read_seek_descriptor(pid_t thread);
 

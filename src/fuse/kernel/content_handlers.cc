@@ -32,14 +32,6 @@ Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, o
   return status;
 }
 
-// False if the answer would cost a request to a network file system.
-bool is_end_of_object(const KernelRequest& request, const FileObject& object, uint64_t offset) {
-  if (request.file_system.data.get_storage_kind() != StorageKind::kLocal || !object.is_open())
-    return false;
-  Result<uint64_t> size = object.read_cached_size();
-  return size.get_status().is_ok() && size.get_value() == offset;
-}
-
 // After another mount's change of the size, the kernel has cached an append at a wrong offset. It
 // may hold that page's lock until the reply.
 void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_offset) {
@@ -63,21 +55,24 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
     RETURN_IF_ERROR(file->write_bytes(request, description.user, write).get_status());
     return send_reply(request, fuse_reply_write, size);
   }
-  if (const Status refusal = check_byte_quota(request, *file); !refusal.is_ok()) {
+  write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
+  write.is_append = (info->flags & O_APPEND) != 0;
+  const std::chrono::milliseconds part_timeout =
+      description.appends->classify_write(request.get_thread(), write);
+  if (const Status refusal = write.part.is_first ? check_byte_quota(request, *file) : Status{};
+      !refusal.is_ok()) {
     description.appends->abort_call();
     return refusal;
   }
-  write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
-  write.is_append = (info->flags & O_APPEND) != 0;
-  const std::chrono::milliseconds part_timeout = description.appends->classify_write(
-      request.get_thread(), is_end_of_object(request, file->object, offset), write);
   Result<WriteOutcome> result =
       file->write_bytes(request, get_writer(request, description), write, &request);
   Status status = result.get_status();
   const WriteOutcome outcome = status.is_ok() ? result.get_value() : WriteOutcome{};
   // O_SYNC includes this bit. The kernel follows only a cached write with an fsync.
   if (status.is_ok() && (info->flags & O_DSYNC) != 0 && description.bypasses_cache)
-    status = file->sync_object(request);
+    status = file->object.sync_contents();
+  if (status.is_ok() && (info->flags & O_DSYNC) != 0 && !outcome.retention_id)
+    status = file->registration.check_locks(request);
   if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
 
   if (status.is_ok()) std::ignore = send_reply(request, fuse_reply_write, outcome.size);

@@ -9,7 +9,7 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kTemporaryIdentityName = "identity.tmp";
 constexpr std::string_view kChecksumLabel = "checksum=";

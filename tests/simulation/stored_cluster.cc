@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMapFileName = "cluster-map";
 constexpr std::string_view kTreeFileName = "expected-tree.txt";
+constexpr std::string_view kSessionFileName = "session";
 
 fs::path get_data_directory(const fs::path& directory, ServerId server) {
   return directory / fmt::format("server-{}", server);
@@ -46,6 +47,7 @@ std::string describe_xattrs(SimulatedCluster& cluster, const std::string& path) 
 void write_stored_cluster(const StoredCluster& stored, const fs::path& directory) {
   write_file(directory / kMapFileName, stored.state.cluster_map);
   write_file(directory / kTreeFileName, stored.expected_tree);
+  write_file(directory / kSessionFileName, std::to_string(stored.session));
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
     for (const auto& [name, bytes] : stored.state.disks.at(server)) {
       write_file(get_data_directory(directory, server) / name, bytes);
@@ -55,6 +57,8 @@ void write_stored_cluster(const StoredCluster& stored, const fs::path& directory
 
 StoredCluster read_stored_cluster(const fs::path& directory) {
   StoredCluster stored{{read_file(directory / kMapFileName)}, read_file(directory / kTreeFileName)};
+  if (fs::exists(directory / kSessionFileName))
+    stored.session = std::stoull(read_file(directory / kSessionFileName));
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
     SimulatedDisk::Snapshot& disk = stored.state.disks.emplace_back();
     for (const auto& file : fs::directory_iterator(get_data_directory(directory, server))) {

@@ -11,12 +11,14 @@ namespace canopy::simulation {
 inline constexpr uint32_t kStoredServerCount = 3;
 inline constexpr uint64_t kStoredEvictedClient = 3;
 inline constexpr uint32_t kStoredDeniedUid = 12;  // By the ACLs of /a/acl.
-// Holds an exclusive lock on /a/locked, and keeps one unlinked file open.
-inline constexpr Registration kStoredRegistration{.session = 1, .open_id = 7};
 
 struct StoredCluster {
   DurableState state;
   std::string expected_tree;  // From describe_tree, once all work in flight has finished.
+  SessionId session = 1;      // Of the mount. The data sets of formats 1 and 2 have no file for it.
+
+  // Holds an exclusive lock on /a/locked, and keeps one unlinked file open.
+  Registration get_registration() const { return {.session = session, .open_id = 7}; }
 };
 
 void write_stored_cluster(const StoredCluster& stored, const std::filesystem::path& directory);

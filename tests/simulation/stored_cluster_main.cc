@@ -84,16 +84,17 @@ void create_records(SimulatedCluster& cluster) {
   for (const Request& request : requests) cluster.require_success(request);
 }
 
-void create_mount_records(SimulatedCluster& cluster) {
-  cluster.require_success(
+void create_mount_records(SimulatedCluster& cluster, StoredCluster& stored) {
+  const Response renewal = cluster.require_success(
       make_mount_request(get_session_table_handle(),
                          RenewSession{.timeout_ms = kMaxSessionTimeoutMs, .data_directory_id = 1}));
+  stored.session = decode<SessionStatus>(renewal.value).session;
   for (const char* path : {"/a/locked", "/b/orphan"}) {
     Request create = make_create(path);
     create.flags |= kWithContents;
     cluster.require_success(make_mount_request(
         cluster.require_success(create).handle,
-        SetFileLock{{.registration = kStoredRegistration, .type = LockType::kExclusive}}));
+        SetFileLock{{.registration = stored.get_registration(), .type = LockType::kExclusive}}));
   }
   cluster.require_success(make_unlink("/b/orphan"));
 }
@@ -112,8 +113,8 @@ void create_acl_records(SimulatedCluster& cluster) {
   cluster.require_success(make_mkdir("/a/acl/inherited"));
 }
 
-// Requires create_mount_records, whose session holds the sealed tree.
-void create_policy_records(SimulatedCluster& cluster) {
+// `session` holds the sealed tree.
+void create_policy_records(SimulatedCluster& cluster, SessionId session) {
   for (const Request& request :
        {make_mkdir("/a/sealed"), make_create("/a/sealed/file"), make_mkdir("/a/quota"),
         make_mkdir("/a/quota/full"), make_create("/a/quota/full/file"), make_mkdir("/a/trash"),
@@ -123,8 +124,8 @@ void create_policy_records(SimulatedCluster& cluster) {
   BlockingClient client = cluster.get_client().make_blocking_client();
   seal_tree(client, {}, "/a/sealed");
   const Response top = cluster.require_success(make_stat("/a/sealed"));
-  cluster.require_success(make_mount_request(
-      top.handle, HoldSealedTree{top.attributes.inode_number, kStoredRegistration.session}));
+  cluster.require_success(
+      make_mount_request(top.handle, HoldSealedTree{top.attributes.inode_number, session}));
   set_quota(client, "/a/quota", {.inode_limit = 2, .byte_limit = 1 << 20});
   const auto fail = [](const std::string& path, int error) {
     throw SimulationFailure(fmt::format("path={} error={}", path, error));
@@ -189,7 +190,8 @@ StoredCluster generate_stored_cluster() {
   create_directories(cluster);
   create_administration_records(cluster);
   create_records(cluster);
-  create_mount_records(cluster);
+  StoredCluster stored;
+  create_mount_records(cluster, stored);
   // A rename by a confined key gives the inode an entry hint.
   confined_root = cluster.require_success(make_stat("/b")).handle;
   SimulatedClient& confined = cluster.add_client(Role::kAdministrator, confined_root);
@@ -197,12 +199,12 @@ StoredCluster generate_stored_cluster() {
     throw SimulationFailure("the rename by a confined key failed");
   }
   create_acl_records(cluster);
-  create_policy_records(cluster);
+  create_policy_records(cluster, stored.session);
   cluster.add_client().execute_request(make_create("/a/retried"));  // Its retry record stays.
   const FilterId filter = start_work(cluster);
   require_records_in_all_tables(cluster);
 
-  StoredCluster stored{{encode_stored_map(cluster.get_cluster_map())}};
+  stored.state.cluster_map = encode_stored_map(cluster.get_cluster_map());
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
     stored.state.disks.push_back(cluster.get_disk(server).take_snapshot());
   }

@@ -61,19 +61,19 @@ TEST_P(FormatVersionTest, FinishesTheMovesAndRenamesInFlight) {
 }
 
 TEST_P(FormatVersionTest, KeepsSessionsFileLocksAndOrphans) {
-  execute_mount_call(get_session_table_handle(), CheckSession{kStoredRegistration.session});
+  execute_mount_call(get_session_table_handle(), CheckSession{stored.session});
   const auto result = decode<LockResult>(
       execute_mount_call(cluster.require_success(make_stat("/a/locked")).handle,
                          SetFileLock{.lock = {.type = LockType::kShared}, .is_test = true}));
   EXPECT_EQ(result.conflict,
-            (FileLock{.registration = kStoredRegistration, .type = LockType::kExclusive}));
+            (FileLock{.registration = stored.get_registration(), .type = LockType::kExclusive}));
 
   std::vector<std::vector<Registration>> orphan_registrations;
   for (OrphanPage page{{}, get_first_orphan_cursor()}; !page.next_cursor.empty();) {
     page = decode<OrphanPage>(execute_mount_call(page.next_cursor, ListOrphans{}));
     for (const Orphan& orphan : page.orphans) orphan_registrations.push_back(orphan.registrations);
   }
-  EXPECT_THAT(orphan_registrations, ElementsAre(ElementsAre(kStoredRegistration)));
+  EXPECT_THAT(orphan_registrations, ElementsAre(ElementsAre(stored.get_registration())));
 }
 
 TEST_P(FormatVersionTest, KeepsPinsPausesAndEvictions) {
@@ -114,7 +114,8 @@ TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
   EXPECT_EQ(responses.front().handle, expected.handle);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest, ::testing::Values("1", "2", "2-policies"));
+INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest,
+                         ::testing::Values("1", "2", "2-policies", "3"));
 
 // For the data sets with ACLs, a sealed tree, a quota and a trash.
 class StoredPolicyTest : public FormatVersionTest {
@@ -141,9 +142,8 @@ TEST_P(StoredPolicyTest, KeepsSealedTreeAndItsHolder) {
   EXPECT_EQ(get_error(make_rename("/a", "/renamed")), EBUSY);
   const Response top = cluster.require_success(make_stat("/a/sealed"));
   EXPECT_THAT(decode<TreeSealStatus>(execute_mount_call(top.handle, GetTreeSeal{})).holders,
-              ElementsAre(kStoredRegistration.session));
-  execute_mount_call(top.handle,
-                     ReleaseSealedTree{top.attributes.inode_number, kStoredRegistration.session});
+              ElementsAre(stored.session));
+  execute_mount_call(top.handle, ReleaseSealedTree{top.attributes.inode_number, stored.session});
   EXPECT_TRUE(unseal_tree(client, {}, "/a/sealed"));
   EXPECT_EQ(get_error(make_chmod("/a/sealed/file", 0600)), 0);
 }
@@ -168,7 +168,7 @@ TEST_P(StoredPolicyTest, RestoresFromTrash) {
   EXPECT_THAT(cluster.list_directory("/a/trash/directory"), ElementsAre("file"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, StoredPolicyTest, ::testing::Values("2-policies"));
+INSTANTIATE_TEST_SUITE_P(Versions, StoredPolicyTest, ::testing::Values("2-policies", "3"));
 
 }  // namespace
 }  // namespace canopy::simulation

@@ -36,9 +36,13 @@ void ClientSession::run_command(const GlobalOptions& global_options, Role requir
   try {
     command(session);
   } catch (const UnavailableError& error) {
+    session.flush_error();
     throw CommandError(ExitCode::kUnavailable, error.what());
   } catch (const std::filesystem::filesystem_error& error) {
     session.report_error(error.path1().native(), error.code().value());
+  } catch (...) {
+    session.flush_error();
+    throw;
   }
   if (!session.last_error_.empty()) throw CommandError(ExitCode::kFailure, session.last_error_);
 }
@@ -74,14 +78,22 @@ Response ClientSession::execute_and_report(const Request& request) {
   return response;
 }
 
-void ClientSession::report_error(std::string_view subject, int error) {
+void ClientSession::flush_error() {
   progress_.erase_line();
-  if (!last_error_.empty()) fmt::print(stderr, "canopy: {}\n", last_error_);
-  last_error_ = format_errno_message(subject, error);
+  if (!last_error_.empty()) fmt::print(stderr, "canopy: {}\n", std::exchange(last_error_, {}));
+}
+
+void ClientSession::report_failure(std::string message) {
+  flush_error();
+  last_error_ = std::move(message);
+}
+
+void ClientSession::report_error(std::string_view subject, int error) {
+  report_failure(format_errno_message(subject, error));
   if (error != kOutcomeUnknown) return;
   const std::string& cause = runtime_.get_last_network_error();
-  throw CommandError(ExitCode::kUnavailable,
-                     last_error_ + (cause.empty() ? "" : "; " + escape_text(cause)));
+  throw CommandError(ExitCode::kUnavailable, std::exchange(last_error_, {}) +
+                                                 (cause.empty() ? "" : "; " + escape_text(cause)));
 }
 
 void ClientSession::show_entry_count(std::string_view verb, size_t entry_count) {

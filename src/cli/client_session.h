@@ -36,6 +36,7 @@ class ClientSession {
   Response execute_and_report(const Request& request);
   // The command goes on to its remaining arguments and then fails. A timeout ends it at once.
   void report_error(std::string_view subject, int error);
+  void report_failure(std::string message);
 
   void show_entry_count(std::string_view verb, size_t entry_count);
   void print_text(std::string_view text);
@@ -44,6 +45,7 @@ class ClientSession {
 
  private:
   ClientSession(const ClientConfiguration& configuration, const TlsContext& tls_context);
+  void flush_error();
   void run_with_progress(const std::function<bool()>& is_done, Nanoseconds deadline_ns);
 
   const ClientConfiguration& configuration_;

@@ -82,29 +82,29 @@ void run_ln(ClientSession& session, const FsArguments& arguments) {
 }
 
 // Like rm(1), refuses to empty a directory that rmdir(2) could not remove by this path.
-void check_removable_path(const std::string& path) {
+bool is_removable_path(const std::string& path) {
   const std::string_view name = get_final_name(trim_trailing_slashes(path));
-  if (name.empty() || name == "." || name == "..") {
-    throw CommandError(ExitCode::kFailure,
-                       escape_text(path) + R"(: refusing to remove "/", "." or "..")");
-  }
+  return !name.empty() && name != "." && name != "..";
 }
 
 void run_rm(ClientSession& session, const FsArguments& arguments) {
   size_t entry_count = 0;
   const TreeObserver observer{
       [&](const std::string&, uint32_t) { session.show_entry_count("removing", ++entry_count); },
-      std::bind_front(&ClientSession::report_error, &session)};
-  execute_on_paths(session, arguments.paths, {Operation::kUnlink},
-                   [&](const std::string& path, const Response& response) {
-                     const int error = response.error;
-                     if (error == EISDIR && arguments.is_recursive) {
-                       check_removable_path(path);
-                       remove_tree(session.get_client(), session.get_credentials(), path, observer);
-                     } else if (error != 0 && (error != ENOENT || !arguments.is_forced)) {
-                       session.report_error(path, error);
-                     }
-                   });
+      [&](const std::string& path, int error) {
+        if (error != ENOENT || !arguments.is_forced) session.report_error(path, error);
+      }};
+  const auto handle_response = [&](const std::string& path, const Response& response) {
+    if (response.error == 0) return;
+    if (response.error != EISDIR || !arguments.is_recursive) {
+      observer.on_error(path, response.error);
+    } else if (is_removable_path(path)) {
+      remove_tree(session.get_client(), session.get_credentials(), path, observer);
+    } else {
+      session.report_failure(escape_text(path) + R"(: refusing to remove "/", "." or "..")");
+    }
+  };
+  execute_on_paths(session, arguments.paths, {Operation::kUnlink}, handle_response);
 }
 
 void run_rmdir(ClientSession& session, const FsArguments& arguments) {

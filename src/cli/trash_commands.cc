@@ -29,9 +29,8 @@ TrashContext make_trash_context(ClientSession& session) {
   return {session.get_client(), session.get_credentials(), std::move(report_once)};
 }
 
-TrashFilter make_trash_filter(const TrashArguments& arguments) {
-  const Nanoseconds now_ns =
-      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+TrashFilter make_trash_filter(ClientSession& session, const TrashArguments& arguments) {
+  const Nanoseconds now_ns = fetch_cluster_time(make_trash_context(session));
   TrashFilter filter;
   if (arguments.max_age_seconds) filter.min_time_ns = now_ns - *arguments.max_age_seconds * kSecond;
   if (arguments.min_age_seconds) filter.max_time_ns = now_ns - *arguments.min_age_seconds * kSecond;
@@ -90,16 +89,16 @@ void print_trash_item(ClientSession& session, const TrashItem& item, bool is_jso
 }
 
 void run_trash_list(ClientSession& session, const TrashArguments& arguments) {
-  for (const TrashItem& item :
-       list_trash(make_trash_context(session), arguments.path, make_trash_filter(arguments))) {
+  for (const TrashItem& item : list_trash(make_trash_context(session), arguments.path,
+                                          make_trash_filter(session, arguments))) {
     print_trash_item(session, item, arguments.is_json);
   }
 }
 
 void run_trash_restore(ClientSession& session, const TrashArguments& arguments) {
   const RestoreCounts counts =
-      restore_from_trash(make_trash_context(session), arguments.path, make_trash_filter(arguments),
-                         arguments.destination);
+      restore_from_trash(make_trash_context(session), arguments.path,
+                         make_trash_filter(session, arguments), arguments.destination);
   if (arguments.is_json) {
     return session.print_json(
         {{"restored_count", counts.restored_count}, {"skipped_count", counts.skipped_count}});
@@ -109,8 +108,8 @@ void run_trash_restore(ClientSession& session, const TrashArguments& arguments) 
 }
 
 void run_trash_purge(ClientSession& session, const TrashArguments& arguments) {
-  const uint64_t count =
-      purge_trash(make_trash_context(session), arguments.path, make_trash_filter(arguments));
+  const uint64_t count = purge_trash(make_trash_context(session), arguments.path,
+                                     make_trash_filter(session, arguments));
   if (arguments.is_json) return session.print_json({{"purged_count", count}});
   session.print_line(fmt::format("purged: {}", count));
 }

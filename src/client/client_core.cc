@@ -109,6 +109,8 @@ const ClusterMap& ClientCore::get_cluster_map() const { return state_->subscribe
 
 const ClientCounters& ClientCore::get_counters() const { return state_->requests.get_counters(); }
 
+Nanoseconds ClientCore::get_hybrid_time_ns() const { return state_->requests.get_hybrid_time_ns(); }
+
 void ClientCore::handle_message(const Peer& sender, std::string_view message) {
   if (sender.node.kind == NodeKind::kServer) state_->relays.record_input(sender.node.index);
   Decoder decoder(message);

@@ -66,6 +66,8 @@ class ClientCore : public Process {
   // Has version 0 until the first map arrives.
   const ClusterMap& get_cluster_map() const;
   const ClientCounters& get_counters() const;
+  // The cluster's time in the latest reply; 0 before the first.
+  Nanoseconds get_hybrid_time_ns() const;
   // The result of the last `finish_turn`, lowered by the requests submitted since.
   Nanoseconds get_next_timer_ns() const;
 

@@ -1,132 +1,21 @@
 #include "client/trash.h"
 
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
 
 #include <algorithm>
 #include <map>
 
 #include "client/path.h"
-#include "client/shared_path.h"
-#include "model/mount_messages.h"
+#include "client/trash_requests.h"
+#include "model/trash_id.h"
 
 namespace canopy {
 namespace {
 
-Request make_call(Location location, const MountCall& call) {
-  Request request = make_mount_request({}, call);
-  request.location = std::move(location);
-  return request;
-}
-
-bool is_absent(int error) { return error == ENOENT || error == ESTALE || error == ENOTDIR; }
-
-// Runs requests in concurrent batches. A handler may add further requests.
-class RequestQueue {
- public:
-  using Handler = std::function<void(const Response&)>;
-  static constexpr size_t kPageCost = 16;
-
-  RequestQueue(const TrashContext& context, std::string_view activity)
-      : context_(context), activity_(activity) {}
-
-  void add_request(Request request, Handler handler, size_t cost = 1) {
-    request.credentials = context_.credentials;
-    tasks_.push_back({std::move(request), std::move(handler), cost});
-  }
-
-  void report_lookup_error(const SharedPath& path, int error) const {
-    if (!is_absent(error)) context_.on_error(path.build_string(), error);
-  }
-
-  // For a request on `path`, whose absence is no error. `handler` gets only a success.
-  void add_lookup(SharedPath path, Request request, Handler handler, size_t cost = 1) {
-    const auto handle_response = [this, path = std::move(path),
-                                  handler = std::move(handler)](const Response& response) {
-      if (response.error == 0) return handler(response);
-      report_lookup_error(path, response.error);
-    };
-    add_request(std::move(request), handle_response, cost);
-  }
-
-  void list_subdirectories(const SharedPath& path, const Handle& handle,
-                           const std::function<void(const std::string& name)>& visit,
-                           uint64_t cookie = 0) {
-    const auto handle_page = [=, this](const Response& page) {
-      if (page.next_cookie != 0) list_subdirectories(path, handle, visit, page.next_cookie);
-      for (const DirectoryEntry& entry : page.entries) {
-        if (S_ISDIR(entry.file_type)) visit(entry.name);
-      }
-    };
-    add_lookup(path, {.operation = Operation::kReaddir, .location = {handle, {}}, .cookie = cookie},
-               handle_page, kPageCost);
-  }
-
-  void run_requests() {
-    while (!tasks_.empty()) {
-      std::vector<Request> requests;
-      std::vector<Handler> handlers;
-      for (size_t cost = 0; !tasks_.empty() && cost < kMaxBatchCost; tasks_.pop_back()) {
-        cost += tasks_.back().cost;
-        requests.push_back(std::move(tasks_.back().request));
-        handlers.push_back(std::move(tasks_.back().handler));
-      }
-      const std::vector<Response> responses = context_.client.execute_requests(std::move(requests));
-      for (size_t index = 0; index < responses.size(); ++index) {
-        if (responses[index].error == kOutcomeUnknown)
-          throw UnavailableError("the cluster did not answer; repeat the command to complete it");
-        handlers[index](responses[index]);
-      }
-      request_count_ += responses.size();
-      context_.client.report_progress(fmt::format("{}: {} requests", activity_, request_count_));
-    }
-  }
-
- private:
-  // Bounds the work that a command queues at a server, ahead of the requests of other clients.
-  static constexpr size_t kMaxBatchCost = 1024;
-
-  struct Task {
-    Request request;
-    Handler handler;
-    size_t cost = 1;
-  };
-
-  const TrashContext& context_;
-  const std::string_view activity_;
-  std::vector<Task> tasks_;  // A stack: depth first keeps it small.
-  uint64_t request_count_ = 0;
-};
-
-// Lists a directory only after it has its policy. From then on, no directory with another policy
-// can enter it, or change its name in it.
-void propagate_policy(RequestQueue& queue, const SharedPath& path, const Handle& handle) {
-  queue.list_subdirectories(path, handle, [&queue, path, handle](const std::string& name) {
-    const SharedPath child(path, name);
-    const auto visit_child = [&queue, child](const Response& response) {
-      if (decode<TrashPolicy>(response.value).tree != response.attributes.inode_number)
-        propagate_policy(queue, child, response.handle);
-    };
-    queue.add_lookup(child, make_call({handle, name}, InheritTrashPolicy{}), visit_child);
-  });
-}
-
-Response execute_request(const TrashContext& context, Request request) {
-  Response result;
-  RequestQueue queue(context, "starting");
-  queue.add_request(std::move(request), [&](const Response& response) { result = response; });
-  queue.run_requests();
-  return result;
-}
-
-Response execute_policy_call(const TrashContext& context, const std::string& path,
-                             const MountCall& call) {
-  Request request = make_call({{}, path}, call);
-  request.flags = kFollowSymlink;
-  Response response = execute_request(context, std::move(request));
-  if (response.error != 0) context.on_error(path, response.error);
-  return response;
-}
+using trash_requests::execute_request;
+using trash_requests::is_absent;
+using trash_requests::make_call;
+using trash_requests::RequestQueue;
 
 uint64_t get_trash_id(std::string_view key) {
   return load_big_endian64(split_record_key(key).suffix.data());
@@ -279,6 +168,13 @@ class TrashRestorer {
     return counts_;
   }
 
+  // For a directory that an interrupted restore_top has restored.
+  RestoreCounts resume_restore() {
+    items_by_depth_.erase(items_by_depth_.begin(), items_by_depth_.upper_bound(0));
+    restore_levels();
+    return counts_;
+  }
+
   RestoreCounts restore_top(const std::string& path, const std::string& destination) {
     if (top_item_ == nullptr) {
       context_.on_error(path, ENOENT);
@@ -344,7 +240,10 @@ class TrashRestorer {
     const auto handle_restore = [this, &versions, &latest](const Response& response) {
       if (response.error == EEXIST) {
         ++counts_.skipped_count;
-        return merge_directories(merges_all_versions_ ? versions : Items{&latest});
+        if (merges_all_versions_) return merge_directories(versions);
+        // In a directory that this call has restored, the name was created concurrently.
+        if (latest.parent_index) merge_directories({&latest});
+        return;
       }
       handle_response(latest, latest.path, response);
       if (response.error == 0 && merges_all_versions_)
@@ -396,21 +295,6 @@ class TrashRestorer {
 
 uint64_t TrashItem::get_id() const { return get_trash_id(key); }
 
-std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const std::string& path,
-                                            uint32_t retention_seconds) {
-  const Response top = execute_policy_call(context, path, SetTrashPolicy{retention_seconds});
-  if (top.error != 0) return std::nullopt;
-  RequestQueue queue(context, "updating directories");
-  propagate_policy(queue, SharedPath(normalize_path(path)), top.handle);
-  queue.run_requests();
-  return decode<TrashPolicy>(top.value);
-}
-
-std::optional<TrashPolicy> get_trash_policy(const TrashContext& context, const std::string& path) {
-  const Response response = execute_policy_call(context, path, GetTrashPolicy{});
-  return response.error == 0 ? std::optional(decode<TrashPolicy>(response.value)) : std::nullopt;
-}
-
 std::vector<TrashItem> list_trash(const TrashContext& context, const std::string& path,
                                   const TrashFilter& filter) {
   std::vector<TrashItem> items;
@@ -426,12 +310,26 @@ std::vector<TrashItem> list_trash(const TrashContext& context, const std::string
 
 RestoreCounts restore_from_trash(const TrashContext& context, const std::string& path,
                                  const TrashFilter& filter, const std::string& destination) {
-  TrashRestorer restorer(context, TrashScanner(context, path, filter).find_items());
-  if (!destination.empty()) return restorer.restore_top(path, normalize_path(destination));
+  const auto make_restorer = [&](const TrashFilter& selection) {
+    return TrashRestorer(context, TrashScanner(context, path, selection).find_items());
+  };
+  if (!destination.empty())
+    return make_restorer(filter).restore_top(path, normalize_path(destination));
   const Request stat{.location = {{}, normalize_path(path)}, .flags = kSkipDirectoryTimes};
-  return !filter.id && S_ISDIR(execute_request(context, stat).attributes.mode)
-             ? restorer.restore_missing_names(path)
-             : restorer.restore_top(path, {});
+  if (const Attributes existing = execute_request(context, stat).attributes;
+      S_ISDIR(existing.mode)) {
+    if (!filter.id) return make_restorer(filter).restore_missing_names(path);
+    if (is_trash_id_of(*filter.id, existing.inode_number))
+      return make_restorer({.min_time_ns = filter.min_time_ns}).resume_restore();
+  }
+  return make_restorer(filter).restore_top(path, {});
+}
+
+Nanoseconds fetch_cluster_time(const TrashContext& context) {
+  execute_request(context, {.location = {{}, "/"}, .flags = kSkipDirectoryTimes});
+  const Nanoseconds time_ns = context.client.get_core().get_hybrid_time_ns();
+  if (time_ns == 0) throw UnavailableError("the cluster did not report its time");
+  return time_ns;
 }
 
 // Purges the deepest items first, because an item is reachable only through its directory.

@@ -39,11 +39,14 @@ struct RestoreCounts {
 };
 
 // Makes the directory `path` the top of a tree or, with 0, a part of its parent's tree, if any.
+// Changes nothing if a directory of the tree cannot be listed, which counts as an error for `path`.
 // Both return the policy of `path`, or std::nullopt after an error for it.
 std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const std::string& path,
                                             uint32_t retention_seconds);
 std::optional<TrashPolicy> get_trash_policy(const TrashContext& context, const std::string& path);
 
+// The current time of the clock that dates removals.
+Nanoseconds fetch_cluster_time(const TrashContext& context);
 // Sorted by path and time.
 std::vector<TrashItem> list_trash(const TrashContext& context, const std::string& path,
                                   const TrashFilter& filter = {});

@@ -40,7 +40,8 @@ struct TreeNode {
   size_t pending_count = 1;  // Unfinished children and pages.
   bool has_failed = false;   // It or a descendant remains.
   bool has_reported_error = false;
-  bool is_detached = false;  // `path` no longer leads to this directory.
+  bool is_unreadable = false;  // It can still be removed if it is empty.
+  bool is_detached = false;    // `path` no longer leads to this directory.
 };
 
 struct Task {
@@ -146,12 +147,17 @@ class TreeWalker {
     const bool is_removed = error == ENOENT || error == ESTALE;
     if ((is_removed && node.parent) || std::exchange(node.has_reported_error, true)) return;
     node.has_failed = true;
-    observer_.on_error(node.path.build_string(), error);
+    observer_.on_error(node.path.build_string(), is_removed ? ENOENT : error);
   }
 
   void handle_response(const Task& task, Response& response) {
     const std::shared_ptr<TreeNode>& node = task.node;
-    if (response.error != 0) handle_error(*node, response.error);
+    if (is_removing_ && task.operation == Operation::kReaddir && response.error == EACCES) {
+      node->is_unreadable = true;
+    } else if (response.error != 0) {
+      handle_error(*node,
+                   node->is_unreadable && response.error == ENOTEMPTY ? EACCES : response.error);
+    }
     if (task.operation == Operation::kReaddir) {
       handle_page(node, task.interval.end_cookie, response);
     } else if (task.operation == Operation::kStat && response.error == 0) {

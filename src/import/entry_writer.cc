@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "model/acl.h"
 #include "model/mount_messages.h"
+#include "model/removal_flags.h"
 
 namespace canopy::importer {
 namespace {
@@ -62,16 +63,31 @@ void EntryWriter::handle_batch_response(std::span<ImportItem* const> items,
 
 void EntryWriter::handle_existing_entry(ImportItem& item) {
   fetch_attributes(item, [this, &item](Response& existing) {
-    const bool matches = matches_source(existing.attributes, item.source);
-    if (!matches && !(S_ISDIR(existing.attributes.mode) && S_ISDIR(item.source.mode)))
-      return remove_entry(item, existing.attributes.mode,
-                          [this, &item] { create_entries(std::array{&item}); });
-    item.destination = {existing.attributes.inode_number, std::move(existing.handle)};
-    item.is_from_earlier_run = true;
-    // A link or an unlink of the earlier run may have changed a directory's mtime.
-    if (S_ISDIR(item.source.mode)) set_attributes(item);
-    replace_xattrs(item);
+    const Attributes& attributes = existing.attributes;
+    const bool is_kept =
+        (S_ISDIR(attributes.mode) && S_ISDIR(item.source.mode)) ||
+        (matches_source(attributes, item.source) &&
+         (attributes.link_count == 1 ||
+          context_.hard_links.claim_existing_inode(attributes.inode_number, item.source.id)));
+    if (!is_kept || !S_ISLNK(attributes.mode))
+      return keep_or_replace_entry(item, existing, is_kept);
+    add_request(item, {Operation::kReadlink}, "cannot read the existing symlink",
+                [this, &item, existing](const Response& target) {
+                  keep_or_replace_entry(item, existing, target.value == item.source.symlink_target);
+                });
   });
+}
+
+void EntryWriter::keep_or_replace_entry(ImportItem& item, const Response& existing, bool is_kept) {
+  if (!is_kept) {
+    return remove_entry(item, existing.attributes.mode,
+                        [this, &item] { create_entries(std::array{&item}); });
+  }
+  item.destination = {existing.attributes.inode_number, existing.handle};
+  item.is_from_earlier_run = true;
+  // A link or an unlink of the earlier run may have changed a directory's mtime.
+  if (S_ISDIR(item.source.mode)) set_attributes(item);
+  replace_xattrs(item);
 }
 
 void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
@@ -97,7 +113,9 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
 void EntryWriter::remove_entry(const ImportItem& item, uint32_t existing_mode,
                                std::function<void()> on_success) {
   record_changed_directory(item);
-  add_request(item, {S_ISDIR(existing_mode) ? Operation::kRmdir : Operation::kUnlink},
+  add_request(item,
+              {.operation = S_ISDIR(existing_mode) ? Operation::kRmdir : Operation::kUnlink,
+               .flags = kBypassTrash},
               "cannot remove the outdated entry",
               [on_success = std::move(on_success)](const Response&) {
                 if (on_success) on_success();

@@ -12,8 +12,7 @@ namespace canopy::importer {
 // to the context. Not thread-safe.
 class EntryWriter {
  public:
-  explicit EntryWriter(const ImportContext& context)
-      : context_(context), pipeline_(context.options) {}
+  explicit EntryWriter(ImportContext& context) : context_(context), pipeline_(context.options) {}
 
   // `items` have one parent, and are in the order of hash_name. Sets their `destination`.
   void create_entries(std::span<ImportItem* const> items);
@@ -34,6 +33,7 @@ class EntryWriter {
  private:
   void handle_batch_response(std::span<ImportItem* const> items, const Response& response);
   void handle_existing_entry(ImportItem& item);
+  void keep_or_replace_entry(ImportItem& item, const Response& existing, bool is_kept);
   void fetch_attributes(const ImportItem& item, RequestPipeline::Callback on_success);
   void set_xattrs(ImportItem& item);
   // `description` is for the problem if `request` fails.
@@ -41,7 +41,7 @@ class EntryWriter {
                    RequestPipeline::Callback on_success = {});
   void record_changed_directory(const ImportItem& item);
 
-  const ImportContext& context_;
+  ImportContext& context_;
   RequestPipeline pipeline_;
   // Those whose mtime a link or an unlink has changed.
   std::vector<std::shared_ptr<const ImportDirectory>> changed_directories_;

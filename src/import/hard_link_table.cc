@@ -21,6 +21,11 @@ std::optional<ImportedFile> HardLinkTable::add_name(ImportItem item) {
   return ImportedFile{std::move(files_.extract(key).mapped().names)};
 }
 
+bool HardLinkTable::claim_existing_inode(uint64_t inode_number, const FileId& source) {
+  const std::lock_guard lock(mutex_);
+  return sources_by_inode_number_.try_emplace(inode_number, source).first->second == source;
+}
+
 std::vector<ImportedFile> HardLinkTable::take_remaining_files() {
   const std::lock_guard lock(mutex_);
   std::vector<ImportedFile> remaining_files;

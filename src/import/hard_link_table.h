@@ -27,6 +27,9 @@ class HardLinkTable {
   // Requires that `item` is imported, and that the promise is kept. Returns the file for its last
   // name.
   std::optional<ImportedFile> add_name(ImportItem item);
+  // Assigns the cluster's inode `inode_number`, which has several links from an earlier run, to
+  // `source`. Returns false if another file has it.
+  bool claim_existing_inode(uint64_t inode_number, const FileId& source);
   // The files that have further links.
   std::vector<ImportedFile> take_remaining_files();
 
@@ -45,6 +48,7 @@ class HardLinkTable {
 
   std::mutex mutex_;
   absl::flat_hash_map<Key, LinkedFile> files_;
+  absl::flat_hash_map<uint64_t, FileId> sources_by_inode_number_;
 };
 
 }  // namespace canopy::importer

@@ -7,6 +7,11 @@
 
 namespace canopy::importer {
 
+inline void throw_on_error(int error, const std::filesystem::path& path) {
+  if (error != 0)
+    throw std::filesystem::filesystem_error("import", path, {error, std::generic_category()});
+}
+
 struct ImportContext {
   const ImportOptions& options;
   const fuse::DataDirectory& data;

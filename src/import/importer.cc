@@ -7,6 +7,7 @@
 #include <future>
 
 #include "import/import_exclusion.h"
+#include "import/incomplete_files.h"
 #include "import/object_transfer.h"
 #include "import/scan_round.h"
 #include "io/configuration.h"
@@ -20,10 +21,6 @@ namespace fs = std::filesystem;
 
 // Per thread. See journal/import.md.
 constexpr size_t kMaxPendingRoundCount = 4;
-
-void throw_on_error(int error, const fs::path& path) {
-  if (error != 0) throw fs::filesystem_error("import", path, {error, std::generic_category()});
-}
 
 template <typename T>
 T get_or_throw(Result<T> result, const fs::path& path) {
@@ -109,7 +106,7 @@ std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& opt
 
 // Gives the destination the attributes of `root`, unless there is a problem. Returns whether it
 // did.
-bool publish_destination(const ImportContext& context, RequestPipeline& pipeline, ImportItem root) {
+bool publish_destination(ImportContext& context, RequestPipeline& pipeline, ImportItem root) {
   const std::string& path = context.options.destination;
   const auto may_publish = [&] {
     return context.options.ignores_problems || context.counters.problem_count == 0;
@@ -137,7 +134,7 @@ bool publish_destination(const ImportContext& context, RequestPipeline& pipeline
 }
 
 // A file without its contents is removed again.
-void run_transfer(const ImportContext& context, const TransferTask& files) {
+void run_transfer(ImportContext& context, const TransferTask& files) {
   const std::vector<Status> statuses = transfer_objects(context, files);
   EntryWriter writer(context);
   for (size_t index = 0; index < files.size(); ++index) {
@@ -227,14 +224,16 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   restrict_to_root(pipeline, destination.handle, options.destination);
   const auto root = std::make_shared<ImportDirectory>(
       ImportDirectory{options.source, source.id, source.mtime_ns, destination.handle});
+  const bool is_resumed = !is_directory_empty(pipeline, root->handle, options.destination);
   context.tasks.push_scans(0, {{root}});
   run_workers(context);
   std::vector<ImportedFile> files = context.hard_links.take_remaining_files();
   std::erase_if(files, [](const auto& file) { return file.names.front().source.size == 0; });
   context.tasks.push_transfers(std::move(files));
   run_workers(context);
+  if (is_resumed) remove_incomplete_files(context, root);
   // Makes the names of the objects durable, including those from an earlier run.
-  if (counters.copied_file_count + counters.adopted_file_count + counters.existing_entry_count > 0)
+  if (is_resumed || counters.copied_file_count + counters.adopted_file_count > 0)
     check_system_call(syncfs(data_root.get()), data.get_path().native());
   return publish_destination(context, pipeline, {root, std::move(source)});
 }

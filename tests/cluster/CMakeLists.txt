@@ -12,7 +12,7 @@ set_property(SOURCE release_data_test.cc PROPERTY COMPILE_DEFINITIONS
 
 add_library(canopy_clock_shim MODULE clock_shim/clock_shim.cc)
 add_dependencies(cluster_test canopy_clock_shim)
-set_property(SOURCE promise_check_test.cc PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE promise_check_test.cc trash_commands_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_CLOCK_SHIM="$<TARGET_FILE:canopy_clock_shim>")
 
 add_library(canopy_write_shim MODULE write_shim/write_shim.cc)

@@ -104,6 +104,16 @@ TEST_F(FsCommandsTest, ChangesAttributes) {
               fails_with(1, "(ENODATA)"));
 }
 
+TEST_F(FsCommandsTest, RemovalContinuesAfterRefusedPath) {
+  const CommandResult result = run_canopy({"fs", "rm", "-r", "/absent", "/a/.", "/b"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_EQ(result.errors,
+            "canopy: /absent: No such file or directory (ENOENT)\n"
+            "canopy: /a/.: refusing to remove \"/\", \".\" or \"..\"\n");
+  EXPECT_THAT(run_canopy({"fs", "stat", "/b"}), fails_with(1, "(ENOENT)"));
+  check_canopy({"fs", "stat", "/a"});
+}
+
 TEST_F(FsCommandsTest, ReportsEachFailureAndContinues) {
   const CommandResult result = run_canopy({"fs", "create", "/absent/file", "/a/file", "/a/file"});
   EXPECT_EQ(result.exit_code, 1);

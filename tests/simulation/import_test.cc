@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 
 #include "client/admin/backup.h"
+#include "client/trash.h"
 #include "fuse/object_checker.h"
 #include "import/importer.h"
 #include "io/files.h"
@@ -320,6 +321,59 @@ TEST_F(ImportTest, ResumptionReplacesChangedFiles) {
   EXPECT_TRUE(run_import());
   EXPECT_EQ(counters->copied_file_count, 1);
   verify_import();
+}
+
+TEST_F(ImportTest, ResumptionRemovesLeftoverFilesWithoutContents) {
+  write_file("copied", "contents");
+  fs::create_directories(source / "a/b");
+  write_file("a/b/empty", "");
+  write_file("a/b/pending", "contents");
+  run_after_creation("/imported/a/b/pending", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  const Request stat = make_stat("/imported/a/b");
+  const Nanoseconds mtime_ns = cluster.require_success(stat).attributes.mtime_ns;
+  for (const char* name : {"copied", "a"}) fs::remove_all(source / name);
+  EXPECT_TRUE(run_import());
+  EXPECT_THAT(cluster.list_directory("/imported"), testing::ElementsAre("a", "copied"));
+  EXPECT_THAT(cluster.list_directory("/imported/a/b"), testing::ElementsAre("empty"));
+  EXPECT_EQ(cluster.require_success(stat).attributes.mtime_ns, mtime_ns);
+}
+
+TEST_F(ImportTest, ResumptionReplacesSplitLinksAndChangedSymlinks) {
+  const auto write_symlink = [&](const char* target) {
+    const fs::path path = source / "symlink";
+    fs::remove(path);
+    fs::create_symlink(target, path);
+    const std::array<timespec, 2> times{};
+    ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW), 0);
+  };
+  write_symlink("v1");
+  write_file("first", "contents");
+  fs::create_hard_link(source / "first", source / "second");
+  fs::create_directories(source / "a/b");
+  run_after_creation("/imported/a/b", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+
+  write_symlink("v2");
+  fs::rename(source / "second", source / "../first");
+  fs::copy_file(source / "first", source / "second");
+  fs::last_write_time(source / "second", fs::last_write_time(source / "first"));
+  fs::create_hard_link(source / "second", source / "../second");
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportTest, OmittedFileBypassesTrash) {
+  const TrashContext context{
+      client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  set_trash_policy(context, "/", kSecondsPerDay);
+  write_file("file", "old");
+  fs::permissions(source, fs::perms::all);
+  run_after_creation("/imported/file", [&] { write_file("file", "longer"); });
+  options.ignores_problems = true;
+  EXPECT_TRUE(run_import());
+  EXPECT_THAT(cluster.list_directory("/imported"), IsEmpty());
+  EXPECT_THAT(list_trash(context, "/"), IsEmpty());
 }
 
 TEST_F(ImportTest, OmitsAndReportsWhatChangesDuringTheImport) {

@@ -95,6 +95,26 @@ TEST_F(TrashTest, SeparatesDirectoriesWithTheSameName) {
   EXPECT_EQ(get_trash_policy(owner, "/b/sub/old"), TrashPolicy{});
 }
 
+TEST_F(TrashTest, RepeatedRestoreByIdCompletesThatVersion) {
+  for (const std::string name : {"first", "second", "third"}) {
+    execute_as_owner({make_mkdir("/a/top/run"), make_mkdir("/a/top/run/sub"),
+                      make_create("/a/top/run/sub/" + name)});
+    remove_as_owner("/a/top/run");
+  }
+  const std::vector<TrashItem> items = list_trash(owner, "/a/top/run");
+  const TrashFilter filter{.id = items.at(1).get_id()};
+  client.set_progress_observer([&](std::string_view) {
+    if (get_error(make_stat("/a/top/run")) == 0) throw CommandCrash{};
+  });
+  EXPECT_THROW(restore_from_trash(owner, "/a/top/run", filter), CommandCrash);
+  client.set_progress_observer({});
+  restore_from_trash(owner, "/a/top/run", {.id = items.at(0).get_id()});
+  restore_from_trash(owner, "/a/top/run", {.id = 1});
+  EXPECT_THAT(take_errors(), ElementsAre(Pair("/a/top/run", EEXIST), Pair("/a/top/run", ENOENT)));
+  EXPECT_EQ(restore_from_trash(owner, "/a/top/run", filter).restored_count, 2);
+  EXPECT_THAT(list_directory("/a/top/run/sub"), ElementsAre("second"));
+}
+
 TEST_F(TrashTest, FiltersByTime) {
   execute_as_owner({make_create("/a/top/sub/early"), make_create("/a/top/sub/late"),
                     make_unlink("/a/top/sub/early")});
@@ -259,7 +279,11 @@ TEST_F(TrashTest, OnlyFilesAndTopDirectoriesCrossTheBoundary) {
 }
 
 TEST_F(TrashTest, FsckWarnsOfInterruptedCommand) {
-  client.set_progress_observer([](std::string_view) { throw CommandCrash{}; });
+  const Request get_policy =
+      make_mount_request(require_success(make_stat("/a/top")).handle, GetTrashPolicy{});
+  client.set_progress_observer([&](std::string_view) {
+    if (!decode<TrashPolicy>(require_success(get_policy).value).is_enabled()) throw CommandCrash{};
+  });
   EXPECT_THROW(set_trash_policy(owner, "/a/top", 0), CommandCrash);
   client.set_progress_observer({});
   EXPECT_THAT(run_fsck(client).warnings, ElementsAre(HasSubstr("/a/top/sub, lack the trash")));

@@ -67,6 +67,23 @@ TEST_F(TreeWalkerTest, RemovalStopsWhenTopDirectoryIsReplaced) {
   EXPECT_THAT(errors, ElementsAre(Pair("/a/tree", ENOENT)));
 }
 
+TEST_F(TreeWalkerTest, RemovesUnreadableDirectoryOnlyIfEmpty) {
+  for (const Request& request :
+       {make_mkdir("/a/own"), make_mkdir("/a/own/empty", 0), make_mkdir("/a/own/full", 0300),
+        make_create("/a/own/full/file")}) {
+    require_success(drop_privileges(request));
+  }
+  remove_tree(client, drop_privileges({}).credentials, "/a/own", make_observer({}, {}));
+  EXPECT_THAT(list_directory("/a/own"), ElementsAre("full"));
+  EXPECT_THAT(errors, ElementsAre(Pair("/a/own/full", EACCES)));
+}
+
+TEST_F(TreeWalkerTest, ReportsConcurrentRemovalOfTopDirectoryAsAbsence) {
+  require_success(make_mkdir("/a/empty"));
+  remove_tree(client, {}, "/a/empty", make_observer("/a/empty", {make_rmdir("/a/empty")}));
+  EXPECT_THAT(errors, ElementsAre(Pair("/a/empty", ENOENT)));
+}
+
 TEST_F(TreeWalkerTest, TraversalReportsNoNewNameUnderOldPath) {
   walk_tree(client, {}, "/a/tree",
             make_observer("/a/tree/run/sub",

@@ -1,6 +1,8 @@
 // Keeps removed names, and lists, restores and purges them. See model/trash.h.
 #include "namespace/operations/trash.h"
 
+#include "model/removal_flags.h"
+#include "model/trash_id.h"
 #include "namespace/operations/mount_calls.h"
 #include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
@@ -11,9 +13,10 @@ namespace {
 constexpr size_t kMaxVisitedCount = 512;
 
 // Every run of one transaction must choose the same key, so the id derives from the entry's value.
-Result<std::string> find_vacant_key(Execution& execution, const Entry& entry) {
-  for (uint64_t id = hash_name(entry.value);; ++id) {
-    std::string key = make_inode_key(entry.key, id);
+Result<std::string> find_vacant_key(Execution& execution, const Entry& entry,
+                                    uint64_t inode_number) {
+  for (uint32_t low_half = get_hash32(hash_name(entry.value));; ++low_half) {
+    std::string key = make_inode_key(entry.key, make_trash_id(inode_number, low_half));
     ASSIGN_OR_RETURN(value, execution.read_record(key));
     if (value.empty()) return key;
   }
@@ -135,6 +138,7 @@ Status apply_trash_policy(OperationContext& context, const Node& directory, cons
                           Node& node) {
   Execution& execution = context.execution;
   Inode& inode = node.inode;
+  if (context.has_flag(kBypassTrash) && is_root(context.user) && !inode.is_directory()) return {};
   const TrashPolicy policy = (inode.is_trash_top() ? inode : directory.inode).trash_policy;
   const bool may_hold_entries =
       inode.is_directory() && (inode.trash_policy.is_enabled() || inode.retention);
@@ -144,7 +148,7 @@ Status apply_trash_policy(OperationContext& context, const Node& directory, cons
   if (may_hold_entries) extend_removal(removal, inode);
   if (removal.policy.retention_seconds == 0) return {};
 
-  ASSIGN_OR_RETURN(key, find_vacant_key(execution, entry));
+  ASSIGN_OR_RETURN(key, find_vacant_key(execution, entry, node.get_inode_number()));
   node.key = make_inode_key(node.key, node.get_inode_number());
   RETURN_IF_ERROR(execution.read_record(node.key).get_status());
   add_retention(inode, removal);

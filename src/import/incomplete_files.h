@@ -1,0 +1,14 @@
+// An interrupted run leaves entries without objects, which a later run visits only if it finds them
+// in the source.
+#pragma once
+
+#include "import/import_context.h"
+
+namespace canopy::importer {
+
+// Removes each file below the destination of `root` whose object is missing. Throws
+// std::system_error if it cannot read a directory or an object's state.
+void remove_incomplete_files(ImportContext& context,
+                             const std::shared_ptr<const ImportDirectory>& root);
+
+}  // namespace canopy::importer

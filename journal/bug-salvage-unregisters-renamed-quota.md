@@ -6,6 +6,6 @@ Found by a model that tested the operator's tools.
 
 **Cause.** The registry had the key from after the rename, so the monitor got ESTALE and unregistered the root. fsck and the repair compared only inode numbers.
 
-**Fix.** Both check that the registered address leads to the inode, and the repair replaces one that does not.
+**Fix.** Both check that the registered address leads to the inode, and the repair replaces one that does not. That alone failed on a real cluster, where the monitor still had the old address. So its `RemoveQuota` must name the registered one.
 
 **Test.** `RecoveryTreeTest.QuotaStaysRegisteredAfterLossOfARename`.

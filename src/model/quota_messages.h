@@ -39,7 +39,8 @@ CANOPY_EXTENSIBLE_FIELDS(SetQuota, inode_limit, byte_limit)
 // On a handle, which may be stale. Returns the attributes and the handle unless it is. Fails with
 // ENODATA for another directory, and with EROFS in a sealed tree.
 struct RemoveQuota {
-  // Fails with ECANCELED unless the handle is stale. A removed root can return from the trash.
+  // Fails with ECANCELED unless the handle is stale, or if the registry has another address of its
+  // inode. A removed root can return from the trash.
   bool requires_stale_handle = false;
 };
 CANOPY_EXTENSIBLE_FIELDS(RemoveQuota, requires_stale_handle)

@@ -1,5 +1,6 @@
 // A restore or a salvage must not repeat an inode number, whose object may still exist.
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -27,6 +28,14 @@ TEST_F(RecoveryInodeNumberTest, RestoresDifferIfTheBackupIsOfARecentlyRestoredCl
   create_backup(*client, backup_file += "-2");
   const uint64_t first_number = restore_and_create_file();
   EXPECT_GT(restore_and_create_file(), first_number + kMinDistance);
+}
+
+TEST_F(RecoveryInodeNumberTest, SecondRestoreStartsAboveTheFirstIfTheClockWentBack) {
+  create_backup(*client, backup_file);
+  const uint64_t first_number = restore_and_create_file();
+  wall_offset_ns = -kSecond;
+  const uint64_t second_number = restore_and_create_file();
+  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, first_number));
 }
 
 TEST_F(RecoveryInodeNumberTest, SettlementSkipsSurplusObjectsIfTheClockWentBack) {

@@ -1,6 +1,7 @@
 // The sessions that exist before a restore, a salvage or a repair.
 #include "client/tree_sealer.h"
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -38,6 +39,18 @@ class RecoverySessionTest : public RecoveryFixture {
     const SetFileLock call{{.registration = {session, 1}, .type = LockType::kExclusive}};
     return !decode<LockResult>(execute_call(file, call).value).conflict;
   }
+  // Salvages `servers` from disks that precede a lock whose session has `timeout_ns`.
+  bool is_lost_lock_granted_during_lease(const std::vector<ServerId>& servers,
+                                         Nanoseconds timeout_ns) {
+    create_file("/b/file");
+    const Handle file = fetch_handle("/b/file");
+    const DiskCopies copies = copy_disks(servers);
+    const Nanoseconds lease_end_ns = cluster->get_now_ns() + timeout_ns / 2;
+    EXPECT_TRUE(try_lock(file, renew_session(0, timeout_ns)));
+    salvage_from_disks(copies);
+    EXPECT_TRUE(try_lock(file, renew_session()));
+    return cluster->get_now_ns() <= lease_end_ns;
+  }
 };
 
 TEST_F(RecoverySessionTest, RepairRefusesRenewalButKeepsLockUntilTheTimeout) {
@@ -74,14 +87,16 @@ TEST_F(RecoverySessionTest, UnsealAfterRepairWaitsForTheLeaseOfAHolder) {
 }
 
 TEST_F(RecoverySessionTest, LockThatSalvageLosesIsNotGrantedDuringItsLease) {
-  create_file("/b/file");
-  const Handle file = fetch_handle("/b/file");
-  const DiskCopies copies = copy_disks({3, 4, 5});
-  const Nanoseconds lease_end_ns = cluster->get_now_ns() + kTimeoutNs / 2;
-  ASSERT_TRUE(try_lock(file, renew_session()));
-  salvage_from_disks(copies);
-  EXPECT_TRUE(try_lock(file, renew_session()));
-  EXPECT_GT(cluster->get_now_ns(), lease_end_ns);
+  EXPECT_FALSE(is_lost_lock_granted_during_lease({3, 4, 5}, kTimeoutNs));
+}
+
+TEST_F(RecoverySessionTest, SalvageWaitsForTheLongestLeaseInTheSessionTable) {
+  EXPECT_FALSE(is_lost_lock_granted_during_lease({3, 4, 5}, 3 * kTimeoutNs));
+}
+
+TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
+  const bool is_granted = is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRepeatsNoId) {

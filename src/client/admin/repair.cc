@@ -19,8 +19,8 @@ constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
 // Expires the forwarding records, and exceeds the time of every request that has executed.
 constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
-// Of a mount with the default session timeout, and of its kernel's cache of a sealed tree.
-constexpr Nanoseconds kLeaseDurationNs = kDefaultSessionTimeoutMs / 2 * kMillisecond + 2 * kSecond;
+// For which a kernel can still cache a sealed tree after the lease of its mount has ended.
+constexpr Nanoseconds kKernelTimeoutNs = 2 * kSecond;
 constexpr Nanoseconds kStatusTimeoutNs = kSecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
@@ -33,14 +33,19 @@ class ClusterRepair {
 
   std::vector<FsckProblem> repair_shards() {
     RepairCounters counters;
+    uint64_t remaining_session_ms = kDefaultSessionTimeoutMs;  // Assumed for a lost session.
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      const RepairCounters stored = send_request(shard).counters;
+      const RepairStatus status = send_request(shard);
+      const RepairCounters& stored = status.counters;
+      remaining_session_ms = std::max(remaining_session_ms, status.max_remaining_session_ms);
       counters.logical_time_ms =
           std::max(counters.logical_time_ms, stored.logical_time_ms + kSkippedLogicalTimeMs);
       counters.allocated_inode_count =
           std::max(counters.allocated_inode_count, stored.allocated_inode_count);
     }
-    const Nanoseconds lease_end_ns = client_.get_monotonic_ns() + kLeaseDurationNs;
+    // A lease lasts for the first half of a session's timeout.
+    const Nanoseconds lease_end_ns =
+        client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kKernelTimeoutNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     const uint64_t inode_count = reset_protocols(counters);
@@ -56,7 +61,8 @@ class ClusterRepair {
     // A mount may rely on a lock or a seal of which no record is left.
     if (is_any_shard_salvaged() ||
         std::ranges::count(problems, ProblemKind::kWrongSeal, &FsckProblem::kind) > 0) {
-      client_.report_progress("waiting for the leases of the mounts to end");
+      client_.report_progress(fmt::format("waiting about {} s for the leases of the mounts to end",
+                                          remaining_session_ms / 2000));
       client_.wait_until([] { return false; }, lease_end_ns);
     }
     finish_repair();

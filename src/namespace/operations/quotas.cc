@@ -173,6 +173,11 @@ Status execute_call(OperationContext& context, const RemoveQuota& call) {
   ASSIGN_OR_RETURN(registry,
                    read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));
   RETURN_IF_ERROR(execution.read_record(measurement_key).get_status());
+  // A repair has corrected the address since the caller read the registry.
+  const bool has_other_key = std::ranges::any_of(registry, [&](const InodeAddress& registered) {
+    return registered.inode_number == address->inode_number && registered.key != address->key;
+  });
+  if (call.requires_stale_handle && has_other_key) return {ECANCELED};
 
   erase_root(registry, address->inode_number);
   execution.write_record(make_quota_registry_key(),

@@ -181,6 +181,25 @@ void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns) {
   }
 }
 
+uint64_t find_max_remaining_session_ms(const StateStore& state) {
+  uint64_t remaining_ms = 0;
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    const auto read_value = [&](uint64_t index) {
+      return std::string(
+          state.find_value(Table::kInode, make_session_table_key(partition, index)).value_or(""));
+    };
+    const auto header = decode_payload_record<Header>(read_value(kHeaderIndex));
+    if (header.sequence == 0) continue;
+    for (uint64_t index = 1; index <= kSessionBucketCount; ++index) {
+      for (const Session& session : decode_payload_record<Bucket>(read_value(index))) {
+        if (session.deadline_ms > header.time_ms)
+          remaining_ms = std::max(remaining_ms, session.deadline_ms - header.time_ms);
+      }
+    }
+  }
+  return remaining_ms;
+}
+
 std::optional<uint64_t> find_data_directory_id(std::string_view key, std::string_view value) {
   static const std::string header_key = make_session_table_key(0, kHeaderIndex);
   if (key != header_key) return std::nullopt;

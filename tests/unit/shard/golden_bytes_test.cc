@@ -421,6 +421,7 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                    .records = "c",
                                                    .reset = RepairCounters{},
                                                    .is_continued = true});
+  expect_bytes("050200000003", RepairStatus{.max_remaining_session_ms = 3});
   expect_bytes("0402000001", RepairStatus{.counters = {}, .has_protocol_records = true});
   expect_bytes("03010102", DigestHistory{.first_index = 1, .digests = {2}});
   expect_bytes("0d01010304050607016802000003",

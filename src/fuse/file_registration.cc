@@ -1,5 +1,7 @@
 #include "fuse/file_registration.h"
 
+#include "namespace/file_locks.h"
+
 namespace canopy::fuse {
 
 Status FileRegistration::register_if_older(Caller& caller, uint64_t sequence) {
@@ -60,15 +62,33 @@ void FileRegistration::record_shared_flock(const FileLock& lock) {
   shared_flock_owner_count_ = 1;
 }
 
+void FileRegistration::OwnerState::record_range(const FileLock& lock, Description description,
+                                                bool is_applied) {
+  FileLock range{.first_offset = lock.first_offset, .last_offset = lock.last_offset};
+  if (is_applied) {
+    for (auto& entry : ranges) apply_lock(entry.second, range);
+  }
+  if (lock.type == LockType::kUnlocked) return;
+  range.type = LockType::kShared;
+  apply_lock(ranges[description], range);
+}
+
 Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileLock lock,
                                                            Description description,
                                                            LockWait* wait) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  return set_lock(call_lock, caller, lock, description, wait);
+}
+
+Result<std::optional<FileLock>> FileRegistration::set_lock(const FileCalls::Lock& call_lock,
+                                                           Caller& caller, FileLock lock,
+                                                           Description description,
+                                                           LockWait* wait) {
   RETURN_IF_ERROR(join_session(call_lock, caller));
   // An interrupted request may still be granted, and must then be undone by the close.
   std::unique_lock owner_lock(owner_mutex_);
   OwnerState& owner = lock_owners_[lock.owner];
-  owner.description = description;
+  owner.ranges.try_emplace(description);
   owner.has_requested_exclusive |= lock.type == LockType::kExclusive;
   SetFileLock call{.lock = lock, .wait_id = wait == nullptr ? 0 : wait->get_id()};
   const bool is_flock = lock.owner.kind == LockKind::kFlock;
@@ -77,15 +97,18 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
     call.lock.owner.id = owner.cluster_id;
   }
   owner_lock.unlock();
-  may_be_registered_ = true;
-  ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, call));
+  Result<LockResult> outcome = execute_in_current_session(call_lock, caller, call);
+  owner_lock.lock();
+  const bool is_answered = outcome.get_status().is_ok();
+  if (!is_answered || !outcome.get_value().conflict)
+    owner.record_range(lock, description, is_answered);
+  ASSIGN_OR_RETURN(result, outcome);
   if (wait != nullptr) wait->set_retry_delay(std::chrono::milliseconds(result.retry_delay_ms));
   if (result.owner_has_locks) {
     if (is_flock && lock.type == LockType::kShared) record_shared_flock(call.lock);
     is_registered_ = true;
     locking_session_ = registration_.session;
   } else {
-    owner_lock.lock();
     lock_owners_.erase(lock.owner);
     if (lock_owners_.empty()) locking_session_ = 0;
   }
@@ -99,13 +122,40 @@ Result<std::optional<FileLock>> FileRegistration::test_lock(Caller& caller, File
   return result.conflict;
 }
 
-std::vector<std::pair<LockOwner, FileRegistration::Description>>
-FileRegistration::list_lock_owners() {
+Status FileRegistration::unlock_description(Caller& caller, Description description) {
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  Status result;
+  for (const LockOwner& owner : list_lock_owners(description)) {
+    std::unique_lock owner_lock(owner_mutex_);
+    const auto& ranges = lock_owners_.at(owner).ranges;
+    std::vector<FileLock> unlocks =
+        ranges.size() == 1 ? std::vector{FileLock{}} : ranges.at(description);
+    owner_lock.unlock();
+    for (FileLock& unlock : unlocks) {
+      unlock.owner = owner;
+      unlock.type = LockType::kUnlocked;
+      const Status status = set_lock(call_lock, caller, unlock, description, nullptr).get_status();
+      if (!status.is_ok()) result = status;
+    }
+    owner_lock.lock();
+    if (result.is_ok() && lock_owners_.contains(owner))
+      lock_owners_[owner].ranges.erase(description);
+  }
+  return result;
+}
+
+std::vector<LockOwner> FileRegistration::list_lock_owners(Description description) {
   const std::lock_guard lock(owner_mutex_);
-  std::vector<std::pair<LockOwner, Description>> owners;
-  owners.reserve(lock_owners_.size());
-  for (const auto& [owner, state] : lock_owners_) owners.emplace_back(owner, state.description);
+  std::vector<LockOwner> owners;
+  for (const auto& [owner, state] : lock_owners_) {
+    if (state.ranges.contains(description)) owners.push_back(owner);
+  }
   return owners;
+}
+
+bool FileRegistration::may_have_locks(const LockOwner& owner) {
+  const std::lock_guard lock(owner_mutex_);
+  return lock_owners_.contains(owner);
 }
 
 bool FileRegistration::may_have_exclusive_lock(const LockOwner& owner) {
@@ -128,6 +178,20 @@ Status FileRegistration::confirm_locks(Caller& caller) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
   return calls_.execute_call(call_lock, caller, RegisterFile{registration_, /*must_exist=*/true})
       .get_status();
+}
+
+// The servers also grant a lock to an ended session, and the next conflicting call removes it.
+Result<LockResult> FileRegistration::execute_in_current_session(const FileCalls::Lock& call_lock,
+                                                                Caller& caller,
+                                                                const SetFileLock& call) {
+  while (true) {
+    const SessionId session = registration_.session;
+    may_be_registered_ = true;
+    ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, call));
+    if (result.conflict || call.lock.type == LockType::kUnlocked) return result;
+    RETURN_IF_ERROR(join_session(call_lock, caller));
+    if (registration_.session == session) return result;
+  }
 }
 
 Result<LockResult> FileRegistration::execute_lock_call(const FileCalls::Lock& call_lock,

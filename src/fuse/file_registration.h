@@ -1,8 +1,6 @@
 // The registration that keeps an open file from being reclaimed, and the locks that belong to it.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 
 #include "fuse/file_calls.h"
@@ -30,8 +28,11 @@ class FileRegistration {
   Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
                                            LockWait* wait = nullptr);
   Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
-  // The owners that may have a lock. An owner's description is that of its last set_lock.
-  std::vector<std::pair<LockOwner, Description>> list_lock_owners();
+  // Unlocks the ranges that were last locked through `description`, also after a failed request.
+  // The kernel can give a new description the OFD lock owner of a closed one before this call.
+  Status unlock_description(Caller& caller, Description description);
+  bool may_have_locks(const LockOwner& owner);
+  bool may_have_locks(Description description) { return !list_lock_owners(description).empty(); }
   // Whether `owner` has requested an exclusive lock since it last had no lock.
   bool may_have_exclusive_lock(const LockOwner& owner);
   // Waits while the file has locks that may have expired. Fails with EIO if it is lost.
@@ -41,14 +42,24 @@ class FileRegistration {
 
  private:
   struct OwnerState {
-    Description description = nullptr;
+    // The ranges that may be locked, by the description of their last request.
+    std::map<Description, std::vector<FileLock>> ranges;
     bool has_requested_exclusive = false;
     uint64_t cluster_id = 0;  // The LockOwner::id of a flock in the cluster.
+
+    // `lock` has met no conflict. Unless `is_applied`, the outcome of its request is unknown.
+    void record_range(const FileLock& lock, Description description, bool is_applied);
   };
 
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
                       uint64_t min_linked_sequence = 0);
+  std::vector<LockOwner> list_lock_owners(Description description);
+  Result<std::optional<FileLock>> set_lock(const FileCalls::Lock& call_lock, Caller& caller,
+                                           FileLock lock, Description description, LockWait* wait);
+  // Repeats a granted `call` whose session has ended meanwhile.
+  Result<LockResult> execute_in_current_session(const FileCalls::Lock& call_lock, Caller& caller,
+                                                const SetFileLock& call);
   Result<LockResult> execute_lock_call(const FileCalls::Lock& call_lock, Caller& caller,
                                        SetFileLock call);
   // These require the FileCalls::Lock.

@@ -166,14 +166,20 @@ Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLoc
   return registration.set_lock(caller, lock, description, wait);
 }
 
-Status OpenFile::unlock_owners(
-    Caller& caller,
-    absl::FunctionRef<bool(const LockOwner&, FileRegistration::Description)> is_selected) {
-  for (const auto& [owner, description] : registration.list_lock_owners()) {
-    if (is_selected(owner, description))
-      RETURN_IF_ERROR(set_lock(caller, {.owner = owner}, description).get_status());
-  }
-  return {};
+// After a failed settlement this mount remains a writer, so the next holder reads the object.
+Status OpenFile::unlock_owner(Caller& caller, const LockOwner& owner,
+                              FileRegistration::Description description) {
+  if (!registration.may_have_locks(owner)) return {};
+  const Status settlement = writer.settle_writes(caller, WriterRelease::kNever);
+  RETURN_IF_ERROR(registration.set_lock(caller, {.owner = owner}, description).get_status());
+  return settlement;
+}
+
+Status OpenFile::unlock_description(Caller& caller, FileRegistration::Description description) {
+  if (!registration.may_have_locks(description)) return {};
+  const Status settlement = writer.settle_writes(caller, WriterRelease::kNever);
+  RETURN_IF_ERROR(registration.unlock_description(caller, description));
+  return settlement;
 }
 
 Status OpenFile::revalidate_cache(PageCache& cache, uint64_t node) {

@@ -68,10 +68,10 @@ class OpenFile {
   Result<std::optional<FileLock>> set_lock(Caller& caller, const FileLock& lock,
                                            FileRegistration::Description description,
                                            LockWait* wait = nullptr);
-  // Removes all locks of the selected owners. Does not wait for the cluster if none is selected.
-  Status unlock_owners(
-      Caller& caller,
-      absl::FunctionRef<bool(const LockOwner&, FileRegistration::Description)> is_selected);
+  // These two also unlock after a failed settlement, and send no request if there is no lock.
+  Status unlock_owner(Caller& caller, const LockOwner& owner,
+                      FileRegistration::Description description);
+  Status unlock_description(Caller& caller, FileRegistration::Description description);
   // After an open or a granted lock, shows the kernel what other mounts have written.
   Status revalidate_cache(PageCache& cache, uint64_t node);
 

@@ -23,6 +23,18 @@ struct OpenReply {
   int32_t backing_id = 0;
 };
 
+// Waits until the mount ends, whatever signal the calling process receives.
+class UninterruptibleCaller : public Caller {
+ public:
+  explicit UninterruptibleCaller(fuse_session* session) : session_(session) {}
+  bool is_interrupted(bool /*is_repeatable*/) override {
+    return fuse_session_exited(session_) != 0;
+  }
+
+ private:
+  fuse_session* session_;
+};
+
 Status close_node(KernelRequest& request, const std::shared_ptr<OpenFile>& file) {
   request.nodes.remove_open(request.node);
   return request.file_system.files.close_file(request, file);
@@ -220,17 +232,18 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
   return reply.get_status();
 }
 
-// Each close(2) sends a flush, and removes the fcntl locks of its process.
+// Each close(2) sends a flush, and removes the fcntl locks of its process. The kernel never
+// repeats it, and a killed process sends it with the signal still pending.
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  if (description.is_writable)
-    RETURN_IF_ERROR(file.writer.settle_writes(request, WriterRelease::kFirstTime));
+  const Status settlement = description.is_writable
+                                ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
+                                : Status{};
   if (file.is_lost()) return {EIO};
-  const auto is_closing_process = [&](const LockOwner& owner, FileRegistration::Description) {
-    return owner == LockOwner{LockKind::kFcntl, info->lock_owner};
-  };
-  RETURN_IF_ERROR(file.unlock_owners(request, is_closing_process));
+  UninterruptibleCaller caller(get_connection(request.native).session);
+  RETURN_IF_ERROR(file.unlock_owner(caller, {LockKind::kFcntl, info->lock_owner}, &description));
+  RETURN_IF_ERROR(settlement);
   return send_status(request, file.object.get_writeback_status());
 }
 
@@ -241,10 +254,7 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
   request.nodes.remove_open(request.node);
   ReleaseCaller caller(request.native);
-  std::ignore = released.file->unlock_owners(
-      caller, [&](const LockOwner&, FileRegistration::Description description) {
-        return description == &released;
-      });
+  std::ignore = released.file->unlock_description(caller, &released);
   released.file->writable_description_count -= released.is_writable;
   std::ignore = request.file_system.files.close_file(caller, released.file);
   connection.descriptions.remove_description(info->fh);

@@ -88,7 +88,8 @@ Status handle_setlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 
 Status handle_flock(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     int operation) {
-  const FileLock lock{.owner = {LockKind::kFlock, info->lock_owner},
+  // Unlike `lock_owner`, `fh` is not reused before the release has been handled.
+  const FileLock lock{.owner = {LockKind::kFlock, info->fh},
                       .type = (operation & LOCK_SH) != 0   ? LockType::kShared
                               : (operation & LOCK_EX) != 0 ? LockType::kExclusive
                                                            : LockType::kUnlocked};

@@ -375,5 +375,39 @@ TEST_P(DefaultMountAuthorizationTest, RemoteChmodGrantsAccessWhileTheFileIsWritt
   EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_open_refused)));
 }
 
+TEST_P(DefaultMountAuthorizationTest, RemoteChmodDeniesAWatchWhileTheFileIsWritten) {
+  const FileDescriptor file = open_file(first / "file", O_CREAT | O_WRONLY);
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  const auto add_watch = [&] {
+    return inotify_add_watch(watcher.get(), (first / "file").c_str(), IN_ATTRIB);
+  };
+  const auto is_watch_permitted = [&] {
+    check_system_call(fchmod(file.get(), 0604), "fchmod");
+    const std::jthread writer = start_writer(file);
+    check_system_call(chmod((second / "file").c_str(), 0600), "chmod");
+    return call_as_user(kOtherUser, add_watch) == 0;
+  };
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_watch_permitted)));
+}
+
+TEST_P(DefaultMountAuthorizationTest, UntraceableChownWithoutIdsOfAnotherUsersSetIdFileFails) {
+  run_script(second, "touch file; chown 4001:4001 file; chmod 4777 file");
+  const fs::path path =
+      add_mount("untraced", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace"}) / "file";
+  const int error = call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); });
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EPERM));
+  EXPECT_EQ(read_attributes(path).st_mode, S_IFREG | 04777);
+}
+
+TEST_P(DefaultMountAuthorizationTest, StatfsOfIdleMountPointShowsItsFirstQuota) {
+  check_canopy({"quota", "set", "/", "--files", "1000"});
+  struct statvfs usage {};
+  ASSERT_EQ(statvfs(first.c_str(), &usage), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(usage.f_files, 1000));
+  read_attributes(first);
+  ASSERT_EQ(statvfs(first.c_str(), &usage), 0);
+  EXPECT_EQ(usage.f_files, 1000);
+}
+
 }  // namespace
 }  // namespace canopy

@@ -88,6 +88,7 @@ class Execution {
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
   bool is_local_key(std::string_view key) const { return transport_.ownership.owns_key(key); }
+  bool holds_lock(std::string_view key) const { return transaction_.find_lock(key) != nullptr; }
   // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
   bool has_too_many_collisions(std::string_view entry_key) const;
   // Whether `key` is local and this shard has CapacityLevel::kFull.

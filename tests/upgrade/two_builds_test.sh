@@ -2,16 +2,20 @@
 # Builds the release that write_next_release.py simulates. Then upgrades a running cluster to it, one
 # process at a time and under a mount of each build, and checks every mix of the two builds.
 # Usage: two_builds_test.sh CANOPY_PROGRAM BUILD_DIRECTORY JOB_COUNT
+# Or, for two real releases: two_builds_test.sh OLD_PROGRAM NEW_PROGRAM
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/../..")
 current=$(realpath "$1")
-build_directory=$(realpath -m "$2")
-next=$build_directory/build/bin/canopy
-
-python3 "$repository/tests/upgrade/write_next_release.py" "$repository" "$build_directory/source"
-cmake -S "$build_directory/source" -B "$build_directory/build" -G Ninja --log-level=WARNING \
-  -DCMAKE_CXX_FLAGS=-w -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
-ninja -C "$build_directory/build" -j "$3" --quiet canopy
+if (($# == 2)); then
+  next=$(realpath "$2")
+else
+  build_directory=$(realpath -m "$2")
+  next=$build_directory/build/bin/canopy
+  python3 "$repository/tests/upgrade/write_next_release.py" "$repository" "$build_directory/source"
+  cmake -S "$build_directory/source" -B "$build_directory/build" -G Ninja --log-level=WARNING \
+    -DCMAKE_CXX_FLAGS=-w -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+  ninja -C "$build_directory/build" -j "$3" --quiet canopy
+fi
 
 work_directory=$(mktemp -d)
 cd "$work_directory"

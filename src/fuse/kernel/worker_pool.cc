@@ -145,7 +145,8 @@ class WorkerPool {
   bool read_request(fuse_buf& buffer) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result < 0 && result != -EAGAIN && result != -EINTR) {
-      error_ = -result;
+      // A read that races with the unmount fails with ECONNABORTED instead of ENODEV.
+      if (result != -ECONNABORTED) error_ = -result;
       fuse_session_exit(session_);
     }
     return result > 0;

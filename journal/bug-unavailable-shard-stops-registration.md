@@ -11,6 +11,7 @@ A timeout per file was rejected: each round would take that timeout times the nu
 
 **Cost.** One thread per blocked file and task. Beyond 4,096 such files, the others wait again.
 
-**Still open.** The scan for orphans visits all shards in order, and needs every mount's acknowledgement. So no object is deleted until the shard is back.
+**Still open.** The scan for orphans visits all shards in order, and needs every mount's acknowledgement. So no object is deleted until the shard is back
+(`MountShardOutageTest.ReclaimsOtherFiles`).
 
 **Test.** `PeriodicTaskTest.RepeatsSubtaskWhileOthersAreBlocked`, and `MountShardOutageTest`.

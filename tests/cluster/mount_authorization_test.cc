@@ -2,6 +2,7 @@
 // also if it cannot read the caller's credentials.
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -191,6 +192,8 @@ TEST_P(MountAuthorizationTest, AclDeniesAGroupAtTheDescriptorLimit) {
     files.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   }
   ASSERT_LE(files.size(), 200);
+  const rlimit limit{100, 100};  // Removes the descriptors that the mount reserves.
+  ASSERT_EQ(prlimit(get_mount_pid(limited), RLIMIT_NOFILE, &limit, nullptr), 0);
   const auto is_refusal = testing::AnyOf(EACCES, ENFILE);
   EXPECT_THAT(open_as_user(kOwner, limited / "denied", O_RDONLY, {kDeniedGroup}), is_refusal);
   EXPECT_THAT(unlink_as_user(kOwner, limited / "denied/file", {kDeniedGroup}), is_refusal);

@@ -34,6 +34,9 @@ class MountTest : public ClusterTest {
   // Mounts on a subdirectory of the scratch directory. `command_prefix` must exec its arguments.
   std::filesystem::path add_mount(const std::string& name, const Arguments& options = {},
                                   const Arguments& command_prefix = {});
+  pid_t get_mount_pid(const std::filesystem::path& mount_point) const {
+    return mounts_.at(mount_point).get_pid();
+  }
   void signal_mount(const std::filesystem::path& mount_point, int signal) const;
   CommandResult wait_for_mount_exit(const std::filesystem::path& mount_point);
   void remove_mount(const std::filesystem::path& mount_point);

@@ -6,6 +6,7 @@
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -83,6 +84,16 @@ TEST_F(MountShardOutageTest, ReleasesOtherLocks) {
   signal_servers(SIGCONT);
   files.push_back(open_file(second / "down/0", O_RDONLY));
   EXPECT_TRUE(wait_until([&] { return flock(files.back().get(), LOCK_EX | LOCK_NB) == 0; }));
+}
+
+TEST_F(MountShardOutageTest, ReclaimsOtherFiles) {
+  signal_servers(SIGSTOP);
+  ASSERT_EQ(count_objects(), 2);
+  ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
+  std::this_thread::sleep_for(std::chrono::seconds(8));  // Twice the usual delay.
+  EXPECT_KNOWN_BUG(EXPECT_EQ(count_objects(), 1));
+  signal_servers(SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 1; }));
 }
 
 TEST_F(MountShardOutageTest, KilledCreatorsLeaveNoWriter) {

@@ -84,6 +84,22 @@ TEST_F(ManyMountsTest, MountOfAnotherPartitionReclaimsOnceTheFirstIsEmpty) {
   EXPECT_FALSE(has_object(file));
 }
 
+TEST_F(ManyMountsTest, MountOfAnotherPartitionReclaimsIfAllOfTheFirstDecline) {
+  const auto distant = add_distant_mount();
+  const auto file = require_value(distant->create_file("/a/f"));
+  ASSERT_EQ(distant->files.close_file(*distant, file).error, 0);
+  require_success(make_unlink("/a/f"));
+  for (int round = 0; round < 16; ++round) {
+    for (SimulatedMount* mount : {&first, &second}) {
+      mount->session.set_declines_reclamation(true);
+      mount->session.acknowledge_sequence(mount->session.get_status().sequence);
+      ASSERT_EQ(mount->session.renew_session(*mount).error, 0);
+    }
+    run_mounts({distant.get()}, kSessionTimeout / 16);
+  }
+  EXPECT_FALSE(has_object(file));
+}
+
 TEST_F(ManyMountsTest, ChecksAloneEndSessionAfterItsTimeout) {
   const SessionId session = second.session.get_status().session;
   const Nanoseconds start_ns = get_now_ns();

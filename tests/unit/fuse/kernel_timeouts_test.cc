@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <spawn.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -12,6 +13,7 @@
 #include <thread>
 
 #include "io/files.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::fuse {
@@ -49,6 +51,9 @@ TEST(KernelTimeoutsTest, ThreadThatIsBlockedOutsideFuseHasProcessedItsReply) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     has_processed_reply = is_uninterruptible() && !read_active_thread_ticks(thread);
   }
+  setfsuid(65534);  // Makes the stack unreadable.
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_active_thread_ticks(thread), std::nullopt));
+  setfsuid(0);
   open_file(fifo, O_WRONLY);
   EXPECT_TRUE(has_processed_reply);
   EXPECT_NE(read_active_thread_ticks(gettid()), std::nullopt);

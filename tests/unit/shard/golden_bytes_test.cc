@@ -371,6 +371,8 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes(
       "0401010201",
       PartitionStatus{.sequence = 1, .min_acknowledged_sequence = 2, .has_other_partitions = true});
+  expect_bytes("050000000001", RenewSession{.declines_reclamation = true});
+  expect_bytes("0400000001", PartitionStatus{.declines_reclamation = true});
   expect_bytes("0101", CloseSession{.session = 1});
   expect_bytes("0101", CheckSession{.session = 1});
   expect_bytes("09020000010400000000", RegisterWriter{.registration = {}, .user = Credentials{}});

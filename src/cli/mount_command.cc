@@ -11,6 +11,7 @@
 #include "io/cpu_affinity.h"
 #include "io/files.h"
 #include "io/tls_context.h"
+#include "model/mount_messages.h"
 
 namespace canopy {
 namespace {
@@ -20,7 +21,7 @@ struct MountArguments {
   std::string mount_point;
   std::string data_directory;
   std::string subtree = "/";
-  uint32_t session_timeout_s = 30;
+  uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
   std::string passthrough = "on";
   std::string polling = "on";
   std::string acl = "full";

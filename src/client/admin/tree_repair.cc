@@ -205,7 +205,7 @@ class TreeRepairPlanner {
     node.inode.attributes.link_count = 1;
     node.is_added = true;
     if (node.inode.is_directory()) {
-      node.inode.retention.reset();
+      node.inode.retention->entry_count = 0;  // It still covers the trash entries inside.
       directories_[node.inode.placement] = &node;
       quotas_.add_record(key, node.inode);
     }

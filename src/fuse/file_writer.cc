@@ -42,13 +42,27 @@ Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
     lock.unlock();
     RegisterWriter call{registration};
     if (user != nullptr) call.user = *user;
-    RETURN_IF_ERROR(calls_.execute_call(call_lock, caller, call).get_status());
+    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
     lock.lock();
+    is_object_mtime_unknown_ = !response.value.empty();
     registration_ = registration;
     if (!is_renewal) registered_users_.clear();
     if (user != nullptr && std::ranges::count(registered_users_, *user) == 0)
       registered_users_.push_back(*user);
   }
+}
+
+Status FileWriter::prepare_change(Caller& caller, const Credentials* user) {
+  RETURN_IF_ERROR(register_writer(caller, user));
+  if (const std::lock_guard lock(mutex_); !is_object_mtime_unknown_) return {};
+  RETURN_IF_ERROR(settle_object(caller, WriterRelease::kNever).get_status());
+  return register_writer(caller, user);  // The settlement may have outlasted the lease.
+}
+
+Status FileWriter::settle_empty_object(Caller& caller) {
+  if (const std::lock_guard lock(mutex_); settled_object_ || get_attributes().size > 0) return {};
+  RETURN_IF_ERROR(settle_object(caller, WriterRelease::kNever).get_status());
+  return register_writer(caller, nullptr);
 }
 
 bool FileWriter::is_registration_sufficient(SessionId session, const Credentials* user) const {
@@ -70,7 +84,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user,
   has_released_ |= !part.is_last;  // Keeps the registration for the next part.
   const bool has_registration = !part.is_first && registration_;
   lock.unlock();
-  Status status = has_registration ? Status{} : register_writer(caller, user);
+  Status status = has_registration ? Status{} : prepare_change(caller, user);
   const uint64_t content_version = get_attributes().content_version;
   const bool is_registered = status.is_ok();
   if (is_registered) status = change();
@@ -112,7 +126,7 @@ Status FileWriter::register_mappable(Caller& caller) {
   std::unique_lock lock(mutex_);
   is_mappable_ = has_been_mappable_ = true;
   lock.unlock();
-  return register_writer(caller, nullptr);
+  return prepare_change(caller, nullptr);
 }
 
 void FileWriter::keep_registration(Caller& caller) {
@@ -229,6 +243,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   if (is_file_new_ && call.content_version == 0 && active_users_.empty()) {
     call.object = object_.predict_state();
     call.is_object_predicted = call.object || !object_.is_open();
+    is_object_mtime_unknown_ |= call.object.has_value();
   }
   for (const Registration& registration : possible_registrations_) {
     if (registration != registration_) call.ended_writers.push_back(registration);
@@ -239,8 +254,10 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
 
   RETURN_IF_ERROR(object_.flush_writes());
   std::optional<ObjectState> object;
+  bool is_predicted = false;
   const auto send = [&](SettleContents attempt) {
     object = attempt.object;
+    is_predicted = attempt.is_object_predicted;
     describe_writes(attempt);
     request.value =
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
@@ -252,6 +269,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
 
   lock.lock();
   settled_object_ = object;
+  is_object_mtime_unknown_ &= is_predicted;
   std::erase_if(possible_registrations_, [&](const Registration& registration) {
     return std::ranges::count(call.ended_writers, registration) > 0;
   });

@@ -56,6 +56,8 @@ class FileWriter {
   Status settle_writes(Caller& caller, WriterRelease release);
   // Settles also without such writes.
   Result<Settlement> settle_object(Caller& caller, WriterRelease release);
+  // Precedes a change that may leave the open object empty. A first settlement ignores its mtime.
+  Status settle_empty_object(Caller& caller);
   // The periodic step: settles writes, and registers a mappable file under a new session.
   Status renew_writer(Caller& caller);
   // After the last close.
@@ -68,6 +70,8 @@ class FileWriter {
   bool is_registration_sufficient(SessionId session, const Credentials* user) const;
   // The inode in the InodeTable; all zero if the kernel has forgotten it.
   Attributes get_attributes() const;
+  // register_writer, after which any mount's settlement detects a change by the object's mtime.
+  Status prepare_change(Caller& caller, const Credentials* user);
   Nanoseconds issue_time() const;
   void record_write(const Credentials* user, uint64_t content_version);
   // Adds each write that `call.object` can contain, also those that have not returned, because no
@@ -92,6 +96,7 @@ class FileWriter {
   bool has_released_ = false;
   bool is_refused_ = false;
   bool is_file_new_ = false;
+  bool is_object_mtime_unknown_ = false;          // To the inode.
   std::vector<const Credentials*> active_users_;  // The `user` of each running change_object.
   uint64_t change_count_ = 0;
   uint64_t unsettled_failure_count_ = 0;  // A failed change may have had a partial effect.

@@ -1,5 +1,7 @@
 #include "fuse/open_file.h"
 
+#include <fcntl.h>
+
 namespace canopy::fuse {
 
 OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint64_t open_id)
@@ -134,6 +136,8 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
 
 Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size) {
   const auto truncate_object = [&] {
+    if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
+    RETURN_IF_ERROR(registration.check_locks(caller));
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
@@ -142,8 +146,11 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
 
 Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
                                 uint64_t length) {
-  return change_contents(caller, &user,
-                         [&] { return object.allocate_range(mode, offset, length); });
+  return change_contents(caller, &user, [&] {
+    if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
+    RETURN_IF_ERROR(registration.check_locks(caller));
+    return object.allocate_range(mode, offset, length);
+  });
 }
 
 Status OpenFile::sync_object(Caller& caller) {

@@ -50,6 +50,7 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
                     size_t size, off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
+  request.begin_change();
   KernelWrite write{{bytes, size}, static_cast<uint64_t>(offset), WritePath::kWriteback};
   if (info->writepage) {
     RETURN_IF_ERROR(file->write_bytes(request, description.user, write).get_status());
@@ -87,6 +88,7 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
 
 Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
                     fuse_file_info* info) {
+  request.begin_change();
   return send_status(request, get_file_description(info).file->sync_contents(request));
 }
 
@@ -94,6 +96,7 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
                         off_t length, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
+  request.begin_change();
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, file));
   RETURN_IF_ERROR(
       file.allocate_range(request, get_writer(request, description), mode, offset, length));

@@ -65,7 +65,8 @@ Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool 
   if (mode != O_RDONLY) RETURN_IF_ERROR(file.prepare_writing(request));
   Status status;
   if (!is_new && (mode != O_WRONLY || wants_passthrough)) status = file.prepare_reading(request);
-  if (status.is_ok() && mode != O_RDONLY && wants_passthrough && !file.object.is_open())
+  // This excludes other mounts' leases, which would fail the kernel's open with O_NONBLOCK.
+  if (status.is_ok() && mode != O_RDONLY && wants_passthrough)
     status = file.open_writable_object(request);
   return status.error == EINTR || status.error == ENFILE ? status : Status{};
 }
@@ -120,6 +121,7 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
   const bool wants_passthrough =
       (connection.features & kPassthrough) != 0 && connection.backings.is_usable();
   FileDescription description{.is_writable = (flags & O_ACCMODE) != O_RDONLY};
+  if (description.is_writable || is_new) request.begin_change();
   if (description.is_writable) {
     description.user = request.get_user();
     description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
@@ -276,7 +278,8 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
 
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
                       fuse_file_info* info) {
-  if (info != nullptr) {
+  request.begin_change();
+  if (info != nullptr && get_file_description(info).is_writable) {  // Not O_RDONLY | O_TRUNC.
     const FileDescription& description = get_file_description(info);
     RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size));
     return description.file->writer.settle_writes(request, WriterRelease::kNever);

@@ -73,7 +73,7 @@ bool KernelRequest::has_signal() const {
 bool KernelRequest::is_interrupted(bool is_repeatable) {
   if (!has_signal()) return false;
   return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
-         (is_repeatable &&
+         (is_repeatable && !is_change_ &&
           read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs);
 }
 

@@ -42,6 +42,8 @@ class KernelRequest : public Caller, public PageCache {
   void retain_response(PendingResponse pending) override {
     interrupted_response = std::move(pending);
   }
+  // From now on, no wait counts as repeatable, because programs do not repeat a failed change.
+  void begin_change() { is_change_ = true; }
   // These two may also follow the reply.
   void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) override;
   void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
@@ -108,6 +110,7 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
+  bool is_change_ = false;
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<ThreadCredentials> credentials_;
 };

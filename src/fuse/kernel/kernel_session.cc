@@ -23,6 +23,8 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   // The parts of a large append would arrive in any order.
   connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // The kernel can still refuse a truncation after the open has succeeded.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   connection->max_background = kMaxBackgroundCount;
 }
 

@@ -91,8 +91,22 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
   return {request.execute_as_caller(stat).get_status().error == ESTALE ? ENOENT : ESTALE};
 }
 
+// The servers erase a file that was never written or registered with its last link.
+Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
+  const KernelNodeId node = request.nodes.find_named_node(name);
+  if (node == 0) return {};
+  const uint64_t inode_number = request.nodes.get_inode_number(node);
+  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  if (!file || attributes.content_version > 0 || attributes.writer_count > 0) return {};
+  request.begin_change();
+  const Status result = file->registration.register_if_older(request, UINT64_MAX);
+  return result.error == EINTR ? result : Status{};
+}
+
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
+  RETURN_IF_ERROR(register_unwritten_file(request, {request.node, name}));
   const KernelNodeId node = request.nodes.find_named_node({request.node, name});
   RETURN_IF_ERROR(request.execute_at(directory, {kOperation, {{}, name}}).get_status());
   // The kernel marks the node as dead, but the directory may return from the trash.
@@ -105,6 +119,7 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
   ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
   request.destination_parent = new_parent_node;
+  RETURN_IF_ERROR(register_unwritten_file(request, {new_parent_node, new_name}));
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;

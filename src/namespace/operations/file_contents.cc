@@ -27,13 +27,18 @@ Credentials get_writing_user(const OperationContext& context,
   return user;
 }
 
+// A stored 0 means that the mtime is unknown.
+Nanoseconds get_stored_mtime_ns(const ObjectState& object) {
+  return object.mtime_ns != 0 ? object.mtime_ns : 1;
+}
+
 // Whether the object has changed since the last settlement.
 bool has_object_changed(const Inode& inode, const ObjectState& object) {
   const FileState& state = *inode.file_state;
   if (object.size != inode.attributes.size) return true;
   if (state.writers.empty()) return false;  // The data directory may have been copied.
   if (!state.has_object) return object.size > 0 && object.mtime_ns != 0;
-  return state.object_mtime_ns != 0 ? object.mtime_ns != state.object_mtime_ns
+  return state.object_mtime_ns != 0 ? get_stored_mtime_ns(object) != state.object_mtime_ns
                                     : object.mtime_ns > inode.attributes.ctime_ns;
 }
 
@@ -94,7 +99,7 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
     state.has_object = true;
     // Some file systems count blocks only after a write-back, and 0 would declare a hole.
     state.block_count = std::max<uint64_t>(object->block_count, object->size > 0);
-    state.object_mtime_ns = object->mtime_ns;
+    state.object_mtime_ns = call.is_object_predicted ? 0 : get_stored_mtime_ns(*object);
   }
   std::erase_if(state.writers, has_ended);
   if (state.writers.empty()) state.mtime_set_ns = 0;
@@ -199,6 +204,10 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
     writer = writers.insert(writer, {call.registration});
   }
   node.inode.describe_contents();
+  // A value asks the writer to settle before its first change, which records the object's mtime.
+  if (const FileState& state = *node.inode.file_state;
+      state.has_object && state.object_mtime_ns == 0)
+    context.response.value = encode(true);
   if (!call.user) return write_file(context, node);
   const Credentials user = get_writing_user(context, call.user);
   add_writing_user(node.inode, user, *writer);

@@ -1,0 +1,94 @@
+// Opens and changes of files that meet a lease, a running program, a removal or a signal.
+#include <sys/file.h>
+
+#include <thread>
+
+#include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+using MountOpenFileTest = MountTest;
+
+// Another mount takes such a lease to detect mappings.
+TEST_F(MountOpenFileTest, NonblockingOpenWaitsForLeaseOnObject) {
+  write_text(second / "file", "text");
+  const auto entry =
+      std::find_if(fs::recursive_directory_iterator(get_data_directory()), {},
+                   [](const fs::directory_entry& found) { return found.is_regular_file(); });
+  const FileDescriptor object = open_file(entry->path(), O_RDONLY);
+  ASSERT_EQ(fcntl(object.get(), F_SETSIG, SIGURG), 0);
+  ASSERT_TRUE(wait_until([&] { return fcntl(object.get(), F_SETLEASE, F_RDLCK) == 0; }));
+  const std::jthread holder([&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && fcntl(object.get(), F_GETLEASE) == F_RDLCK)
+      std::this_thread::sleep_for(1ms);
+    fcntl(object.get(), F_SETLEASE, F_UNLCK);
+  });
+  EXPECT_NO_THROW(open_file(first / "file", O_WRONLY | O_NONBLOCK));
+}
+
+TEST_F(MountOpenFileTest, RefusedTruncatingOpenKeepsContents) {
+  fs::copy_file("/bin/sleep", first / "sleep");
+  const Subprocess program({first / "sleep", "600"});
+  ASSERT_TRUE(wait_until([&] {
+    return fs::read_symlink(fmt::format("/proc/{}/exe", program.get_pid())).filename() == "sleep";
+  }));
+  EXPECT_EQ(get_errno(open((first / "sleep").c_str(), O_RDONLY | O_TRUNC | O_CLOEXEC)), ETXTBSY);
+  EXPECT_EQ(fs::file_size(second / "sleep"), fs::file_size("/bin/sleep"));
+}
+
+TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnTheSameMount) {
+  for (const bool is_replaced : {false, true}) {
+    check_canopy({"fs", "create", "/lock"});
+    const FileDescriptor file = open_file(first / "lock", O_RDONLY);
+    if (is_replaced) {
+      write_text(first / "new", "text");
+      fs::rename(first / "new", first / "lock");
+    } else {
+      fs::remove(first / "lock");
+    }
+    EXPECT_EQ(flock(file.get(), LOCK_EX), 0);
+    EXPECT_EQ(read_text(file), "");
+  }
+}
+
+TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnAnotherMount) {
+  int error = 0;
+  // The periodic registration can precede a removal.
+  for (int round = 0; round < 20 && error == 0; ++round) {
+    check_canopy({"fs", "create", "/lock"});
+    const FileDescriptor file = open_file(first / "lock", O_RDONLY);
+    fs::remove(second / "lock");
+    error = get_errno(flock(file.get(), LOCK_EX));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountOpenFileTest, StopSignalDoesNotFailWriteThatWaitsForTheLease) {
+  const fs::path waiting = add_mount("waiting", {"--session-timeout", "2"});
+  const fs::path trigger = get_scratch().get_path() / "trigger";
+  ASSERT_EQ(mkfifo(trigger.c_str(), S_IRWXU), 0);
+  // Unlike cat, sed does not repeat an interrupted write.
+  Subprocess writer({"sh", "-c", R"(exec sed -u s/a/b/ > "$0" < "$1")", waiting / "log", trigger});
+  FileDescriptor input = open_file(trigger, O_WRONLY);
+  write_text(input, "a\n");
+  ASSERT_TRUE(wait_until([&] { return read_small_file(first / "log") == "b\n"; }));
+  stop_cluster();
+  std::this_thread::sleep_for(1s);  // The lease.
+  write_text(input, "a\n");
+  input = {};
+  for (int count = 0; count < 12; ++count) {  // Beyond kMinInterruptibleWaitNs.
+    std::this_thread::sleep_for(500ms);
+    kill(writer.get_pid(), count % 2 == 0 ? SIGSTOP : SIGCONT);
+  }
+  start_cluster(3);
+  EXPECT_EQ(writer.wait_for_exit().exit_code, 0);
+  EXPECT_EQ(read_small_file(first / "log"), "b\nb\n");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -9,4 +9,4 @@ Found by a model that tested the clients.
 **Fix.** It reads the submitted requests. A write is an append if one of them has the flag, and none without it covers that range. The FUSE request does not
 name its `iocb`, so a batch in which both hold, or one of over 1,024 requests, still writes at the offset.
 
-**Test.** `MountAppendTest.AsynchronousAppendFollowsRemoteAppend`.
+**Test.** `MountAppendTest.AsynchronousAppendFollowsRemoteAppend`; `AsynchronousAppendInsideRangeOfAnotherRequestIsAppended` is expected to fail.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -55,27 +56,38 @@ TEST_F(MountAppendTest, AppendFlagAfterPlainWriteKeepsConcurrentAppend) {
   }
 }
 
-TEST_F(MountAppendTest, AsynchronousAppendFollowsRemoteAppend) {
-  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
-  write_text(file, "header;");
-  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
-  const auto make_write = [&](std::string_view text, int flags) {
-    iocb request{};
-    request.aio_lio_opcode = IOCB_CMD_PWRITE;
-    request.aio_rw_flags = flags;
-    request.aio_fildes = file.get();
-    request.aio_buf = reinterpret_cast<uintptr_t>(text.data());
-    request.aio_nbytes = text.size();
-    return request;
-  };
-  iocb overwrite = make_write("H", 0);
-  iocb append = make_write("a;", RWF_APPEND);
-  std::array requests{&overwrite, &append};
+iocb make_write(const FileDescriptor& file, std::string_view text, int flags) {
+  iocb request{};
+  request.aio_lio_opcode = IOCB_CMD_PWRITE;
+  request.aio_rw_flags = flags;
+  request.aio_fildes = file.get();
+  request.aio_buf = reinterpret_cast<uintptr_t>(text.data());
+  request.aio_nbytes = text.size();
+  return request;
+}
+
+void submit_writes(iocb first_write, iocb second_write) {
+  std::array requests{&first_write, &second_write};
   aio_context_t context = 0;
   ASSERT_EQ(syscall(SYS_io_setup, requests.size(), &context), 0);
   EXPECT_EQ(syscall(SYS_io_submit, context, requests.size(), requests.data()), requests.size());
   ASSERT_EQ(syscall(SYS_io_destroy, context), 0);  // Waits for the writes.
+}
+
+TEST_F(MountAppendTest, AsynchronousAppendFollowsRemoteAppend) {
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  write_text(file, "header;");
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
+  submit_writes(make_write(file, "H", 0), make_write(file, "a;", RWF_APPEND));
   EXPECT_EQ(read_small_file(second / "log"), "Header;b;a;");
+}
+
+TEST_F(MountAppendTest, AsynchronousAppendInsideRangeOfAnotherRequestIsAppended) {
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  const FileDescriptor other_file = open_file(first / "other", O_WRONLY | O_CREAT);
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
+  submit_writes(make_write(other_file, "a;", 0), make_write(file, "a;", RWF_APPEND));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_small_file(second / "log"), "b;a;"));
 }
 
 TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {

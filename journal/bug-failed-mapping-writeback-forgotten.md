@@ -13,4 +13,5 @@ which promises that the stores are written, unlocks and then reports it. There i
 **What remains.** By its source, the kernel sends no `FLUSH` for the one `close` that reports the error itself. That process's fcntl locks then stay until its next
 close of the file, or the last close of the description.
 
-**Tests.** `MountTest.FailedWritebackFailsUnlockAndEachSyncAndClose`, `FileContentsTest.FailedWritebackFailsEverySync`.
+**Tests.** `MountWritebackTest.FailedWritebackFailsUnlockAndEachSyncAndClose`, `FileContentsTest.FailedWritebackFailsEverySync`.
+`MountWritebackTest.CloseThatReportsFailedWritebackRemovesFcntlLock` is expected to fail.

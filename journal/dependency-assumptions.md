@@ -64,8 +64,8 @@ device for that one call, and the mount adds the flags that the kernel has offer
   to a host name; established connections and IP addresses are unaffected. The one-second connect timeout covers all addresses of a name.
 - libfuse reads supplementary groups from `/proc`. If that fails, the caller has none.
 - etcd 3.4 logs one warning for each request through the gateway.
-- On a file system without `O_DIRECT`, a restart after a failed sync may read pages that never reached the disk. That is one corrupt disk,
-  which the fault model covers.
+- On a file system without `O_DIRECT`, a failed sync leaves cached pages that never reached the disk. A restart
+  [evicts them](bug-restart-after-failed-sync.md).
 
 ## ThreadSanitizer and the FUSE device
 

@@ -95,6 +95,11 @@ class OpenFile {
   void sync_data() const { check_result(fdatasync(descriptor_), "sync"); }
   void sync_data_and_metadata() const { check_result(fsync(descriptor_), "sync"); }
 
+  void evict_clean_pages() const {
+    errno = posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+    check_result(-errno, "evict the cached pages of");
+  }
+
  private:
   void check_result(ssize_t result, std::string_view action) const {
     if (result >= 0) return;
@@ -104,6 +109,7 @@ class OpenFile {
     // After a failed sync, the kernel reports no error for the pages that it has dropped.
     if (is_out_of_space(error) && (action == "open" || action == "write"))
       throw NoSpaceError(message);
+    if (error == EIO && action == "read") throw DamageError(message);
     throw DiskError(message);
   }
 
@@ -235,8 +241,13 @@ FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& p
   try {
     create_durable_directory(std::filesystem::absolute(directory));
     directory_ = std::make_unique<Directory>(directory);
-    // A killed process leaves writes that are readable but not yet durable.
-    for (const auto& [name, size] : list_files()) OpenFile(directory / name, O_RDONLY).sync_data();
+    for (const auto& [name, size] : list_files()) {
+      const OpenFile file(directory / name, O_RDONLY);
+      // A killed process leaves writes that are readable but not yet durable.
+      file.sync_data();
+      // A failed sync leaves pages that count as clean, although the device does not have them.
+      file.evict_clean_pages();
+    }
     directory_->sync_entries();
   } catch (const std::filesystem::filesystem_error& error) {
     throw DiskError(fmt::format("cannot use data directory {}: {}", directory.string(),

@@ -25,6 +25,12 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Data that was durable is missing, is unreadable or fails its checksum.
+class DamageError : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -37,7 +43,8 @@ class Disk {
 
   // Returns the size of each file by name.
   virtual std::map<std::string, uint64_t> list_files() const = 0;
-  // Returns fewer than `size` bytes only at the end of the file. Thread-safe.
+  // Returns fewer than `size` bytes only at the end of the file. Throws DamageError if the device
+  // cannot read a block. Thread-safe.
   virtual std::string read_file(const std::string& name, uint64_t offset, size_t size) const = 0;
   // Runs `tasks`, possibly in parallel, and waits for them. Rethrows the first task's exception.
   virtual void run_load_tasks(const std::vector<std::function<void()>>& tasks) const = 0;

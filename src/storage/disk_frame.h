@@ -2,19 +2,12 @@
 #pragma once
 
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 
 #include "runtime/disk.h"
 
 namespace canopy {
-
-// Data that was durable is missing or fails its checksum.
-class DamageError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 // Accumulates the payload of one frame.
 class DiskFrameBuilder {

@@ -11,13 +11,21 @@ namespace {
 constexpr const char* kFileName = "revoked_keys";
 constexpr const char* kTemporaryFileName = "revoked_keys.tmp";
 
+// A damaged file counts as empty. The first cluster map restores it.
+std::vector<uint64_t> read_key_ids(const Disk& disk, uint64_t checksum_seed) try {
+  if (!disk.list_files().contains(kFileName)) return {};
+  DiskFrameReader reader(disk, kFileName, checksum_seed);
+  const std::optional<DiskFrame> frame = reader.read_frame(0);
+  return frame ? decode<std::vector<uint64_t>>(frame->payload) : std::vector<uint64_t>();
+} catch (const DamageError&) {
+  return {};
+}
+
 }  // namespace
 
 RevocationFile::RevocationFile(Disk& disk, uint64_t cluster_id)
     : disk_(disk), checksum_seed_(cluster_id) {
-  if (!disk.list_files().contains(kFileName)) return;
-  DiskFrameReader reader(disk, kFileName, checksum_seed_);
-  if (const auto frame = reader.read_frame(0)) decode_into(frame->payload, key_ids_);
+  key_ids_ = read_key_ids(disk, checksum_seed_);
 }
 
 void RevocationFile::add_key_ids(const std::vector<uint64_t>& key_ids) {

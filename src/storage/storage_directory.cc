@@ -37,6 +37,13 @@ bool has_wrong_checksum(std::string_view text) {
          parse_number_after(text, kChecksumLabel) != compute_checksum(text.substr(0, offset), 0);
 }
 
+// Returns an empty string, which is no valid identity, if the file is unreadable.
+std::string read_identity_text(const Disk& disk) try {
+  return disk.read_file(kIdentityName, 0, kDiskBlockSize);
+} catch (const DamageError&) {
+  return {};
+}
+
 }  // namespace
 
 std::string make_file_name(DataFileKind kind, uint64_t number) {
@@ -46,7 +53,7 @@ std::string make_file_name(DataFileKind kind, uint64_t number) {
 StorageDirectory::StorageDirectory(Disk& disk, const DirectoryIdentity& identity)
     : disk_(disk), new_identity_(identity), file_sizes_(disk.list_files()) {
   if (!file_sizes_.contains(kIdentityName)) return;
-  const std::string text = disk.read_file(kIdentityName, 0, kDiskBlockSize);
+  const std::string text = read_identity_text(disk);
   if (has_wrong_checksum(text)) return;
   const uint64_t version = parse_number_after(text, "canopy_format_version=");
   if (version > kFormatVersion) {

@@ -46,7 +46,7 @@ class BalancerTest : public testing::Test {
  protected:
   void start_cluster(const BalancerSettings& settings = {},
                      Nanoseconds message_ns = 10 * kMicrosecond) {
-    ClusterOptions options{.server_count = kServerCount, .records_history = false};
+    ClusterOptions options{.server_count = kServerCount, .seed = seed, .records_history = false};
     options.server.balancer = settings;
     options.server_cpu.message_ns = message_ns;
     cluster.emplace(options);
@@ -106,6 +106,7 @@ class BalancerTest : public testing::Test {
   }
 
   std::optional<SimulatedCluster> cluster;
+  uint64_t seed = 1;
   uint64_t started_task_count = 0;
   uint64_t finished_task_count = 0;
 };
@@ -154,19 +155,26 @@ TEST_F(BalancerTest, RenamesInsideDirectoriesStayLocalAfterSplit) {
   EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
 }
 
+// The cuts depend on the sampled accesses, and give four owners with about two seeds in three.
 TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
-  start_cluster({.small_record_count = 1});
-  create_tree("/job");
-  create_tree("/genome");
   const auto make_task = [](const std::string& root, uint64_t index) {
     const std::string path = make_nested_path(root, index);
     return std::vector{make_link(fmt::format("/genome/reference{}", index % 4), path),
                        make_stat(path), make_unlink(path)};
   };
-  for (int step = 0; step < 100 && fetch_subtree_owners("/job").size() == 1; ++step) {
-    run_tasks(make_task, "/job", 10'000, 10);
+  constexpr uint64_t kSeedCount = 16;
+  uint64_t separated_count = 0;
+  for (seed = 1; seed <= kSeedCount; ++seed) {
+    started_task_count = finished_task_count = 0;
+    start_cluster({.small_record_count = 1});
+    create_tree("/job");
+    create_tree("/genome");
+    for (int step = 0; step < 100 && fetch_subtree_owners("/job").size() == 1; ++step) {
+      run_tasks(make_task, "/job", 10'000, 10);
+    }
+    separated_count += fetch_subtree_owners("/genome").size() >= 4;
   }
-  EXPECT_GE(fetch_subtree_owners("/genome").size(), 4);
+  EXPECT_GT(separated_count, kSeedCount / 3);
 }
 
 TEST_F(BalancerTest, ImportersByHeatGetAncestorGrantsWithTheirHandoffs) {

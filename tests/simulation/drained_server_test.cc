@@ -37,6 +37,8 @@ TEST_F(DrainedServerTest, SurvivorOfSalvageLeavesOnlyAsOneOfThreeMembers) {
   call_controller(*client, SetServerMode{0, ServerMode::kDrained});
   call_controller(*client, SalvageShards{{}, true});
   repair_cluster(*client);
+  // The outcome of a request that its client sends before it learns of the thaw is unknown.
+  cluster->run_for(10 * kMillisecond);
   start_writers(2);
   wait_until([&] { return !absl::c_linear_search(get_entry().members, 0); });
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(1, 2, 3));

@@ -138,6 +138,7 @@ TEST_F(SalvageTest, RepairsWhatLostWritesBreak) {
   cluster->move_subtree("/b/exported", 1);
   cluster->require_success(make_create("/b/exported/new"));
   cluster->move_subtree("/a/moved", 3);
+  cluster->run_for(kSecond);  // Shard 0 would repeat an unacknowledged handoff.
   lose_disks(old_disk);
 
   EXPECT_THAT(salvage_and_repair(),

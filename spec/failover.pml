@@ -54,7 +54,7 @@ byte map_epoch;
 byte map_members = 7;
 byte write_count, restart_count, disk_fault_count;
 
-hidden int first, second, entries, faults, each_epoch;
+hidden int first, second, entries, faults, each_epoch, has_served;
 hidden byte commit_is_preserved, read_is_current;
 
 inline end_epoch() {
@@ -97,20 +97,32 @@ inline forget_finished_epoch(previous) {
   END_WHEN
 }
 
+inline append_entry(entry) {
+  self.log = self.log | entry;
+  current.log = self.log
+}
+
+inline become_primary() {
+  self.role = PRIMARY;
+  clear_promises();
+  append_entry(MARKER(self.epoch))
+}
+
 /* Replica::apply_entry and Replica::handle_message. */
 inline begin_next_epoch() {
+  has_served = self.role == PRIMARY && IS_SERVING(self.epoch);
   end_epoch();
+#ifdef NO_CONSECUTIVE_EPOCH
+  WHEN(self.epoch + 1 < map_epoch) self.epoch++ END_WHEN;
+#endif
   self.epoch++;
   forget_finished_epoch(self.epoch - 1);
   WHEN(current.primary == server)
     self.role = CANDIDATE;
-    collect_promise(server)
+    collect_promise(server);
+    /* The serving primary of the previous epoch needs no other promise. */
+    WHEN(has_served) become_primary() END_WHEN
   END_WHEN
-}
-
-inline append_entry(entry) {
-  self.log = self.log | entry;
-  current.log = self.log
 }
 
 /* Backup::send_replies and Primary::advance_commit. */
@@ -240,8 +252,7 @@ end:
 #if SERVER_COUNT == 4
   :: STEP(CAN_PROMISE(3), collect_promise(3))
 #endif
-  :: STEP(self.role == CANDIDATE && IS_SEALED,
-          self.role = PRIMARY; clear_promises(); append_entry(MARKER(self.epoch)))
+  :: STEP(self.role == CANDIDATE && IS_SEALED, become_primary())
   :: STEP(self.role == PRIMARY && IS_SERVING(self.epoch) && write_count < WRITE_COUNT,
           write_count++; append_entry(NEXT_ENTRY))
   /* ReplicaStore::merge_excerpt, for one entry. */

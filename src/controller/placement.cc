@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string_view>
 
 #include "replication/membership.h"
@@ -51,6 +52,15 @@ size_t count_domain_conflicts(const std::vector<ServerEntry>& servers, ServerId 
   if (domain.empty()) return 0;
   return absl::c_count_if(others,
                           [&](ServerId other) { return servers[other].failure_domain == domain; });
+}
+
+size_t count_domains(const std::vector<ServerEntry>& servers,
+                     const std::vector<ServerId>& members) {
+  std::set<std::string_view> domains;
+  return absl::c_count_if(members, [&](ServerId member) {
+    const std::string& domain = servers[member].failure_domain;
+    return domain.empty() || domains.insert(domain).second;
+  });
 }
 
 std::vector<std::vector<ServerId>> place_initial_shards(const std::vector<ServerEntry>& servers) {

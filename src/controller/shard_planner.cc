@@ -20,6 +20,12 @@ std::vector<ServerId> filter_servers(std::vector<ServerId> servers, Predicate is
   return servers;
 }
 
+std::vector<ServerId> exclude_servers(std::vector<ServerId> servers,
+                                      const std::vector<ServerId>& excluded) {
+  return filter_servers(std::move(servers),
+                        [&](ServerId server) { return !contains_server(excluded, server); });
+}
+
 template <typename CostFunction>
 ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
   CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");
@@ -54,11 +60,11 @@ ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
   if (map.shards.size() < map.servers.size()) return;  // add_shard will change the counts.
   const uint32_t max_replica_count = *absl::c_max_element(replica_counts_);
   for (ServerId server = 0; server < map.servers.size(); ++server) {
-    if (replica_counts_[server] + 2 <= max_replica_count && is_active(server) &&
-        accepts_replicas(server)) {
-      underloaded_servers_.push_back(server);
-    }
+    if (!is_active(server) || !accepts_replicas(server)) continue;
+    accepting_servers_.push_back(server);
+    if (replica_counts_[server] + 2 <= max_replica_count) underloaded_servers_.push_back(server);
   }
+  accepting_domain_count_ = count_domains(map.servers, accepting_servers_);
 }
 
 void ShardPlanner::count_replicas(const ShardEntry& entry) {
@@ -167,8 +173,9 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   return fmt::format("server {} has restarted", old_primary);
 }
 
-std::optional<ServerId> ShardPlanner::choose_new_member(const ShardEntry& entry,
-                                                        std::optional<ServerId> leaving) const {
+std::optional<ServerId> ShardPlanner::choose_new_member(
+    const ShardEntry& entry, std::optional<ServerId> leaving,
+    const std::vector<ServerId>& stalled_servers) const {
   std::vector<ServerId> hosts = list_hosts(entry);
   std::vector<ServerId> candidates;
   for (ServerId server = 0; server < map_.servers.size(); ++server) {
@@ -180,7 +187,8 @@ std::optional<ServerId> ShardPlanner::choose_new_member(const ShardEntry& entry,
   if (candidates.empty()) return std::nullopt;
   std::erase(hosts, leaving);
   return choose_cheapest(candidates, [&](ServerId server) {
-    return std::tuple(!contains_server(entry.preferred_members, server), !accepts_replicas(server),
+    return std::tuple(contains_server(stalled_servers, server),
+                      !contains_server(entry.preferred_members, server), !accepts_replicas(server),
                       count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
   });
 }
@@ -189,11 +197,16 @@ void ShardPlanner::add_shard() {
   const auto primary = static_cast<ServerId>(map_.shards.size());
   ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, {primary}));
   while (entry.preferred_members.size() < kMaxMemberCount) {
-    const std::optional<ServerId> member = choose_new_member(entry, std::nullopt);
+    const std::optional<ServerId> member = choose_new_member(entry, std::nullopt, {});
     if (!member) break;
     entry.preferred_members.push_back(*member);
   }
   count_replicas(entry);
+}
+
+bool ShardPlanner::needs_replacement(ServerId member, const ReplicaReport& primary) const {
+  return is_drained(member) ||
+         (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
 }
 
 // A lost or drained member, or else a substitute whose preferred member has returned. A shard that
@@ -201,11 +214,10 @@ void ShardPlanner::add_shard() {
 std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& entry,
                                                             const ReplicaReport& primary) const {
   if (entry.members.size() < kMaxMemberCount) return std::nullopt;
-  std::vector<ServerId> replaceable = filter_servers(entry.members, [&](ServerId member) {
-    return is_drained(member) ||
-           (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
-  });
-  const std::vector<ServerId> returned = list_returned_servers(entry);
+  std::vector<ServerId> replaceable = filter_servers(
+      entry.members, [&](ServerId member) { return needs_replacement(member, primary); });
+  const std::vector<ServerId> returned =
+      exclude_servers(list_returned_servers(entry), primary.stalled_servers);
   if (replaceable.empty() && !returned.empty()) {
     replaceable = filter_servers(entry.members, [&](ServerId member) {
       return !contains_server(entry.preferred_members, member);
@@ -222,7 +234,8 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
   ShardEntry& entry = map_.shards[shard];
   const std::optional<ServerId> leaving = choose_leaving_member(entry, primary);
   if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
-  const std::optional<ServerId> joining = choose_new_member(entry, leaving);
+  const std::optional<ServerId> joining =
+      choose_new_member(entry, leaving, primary.stalled_servers);
   if (!joining) return std::nullopt;
   set_change(entry, leaving, *joining);
   return fmt::format("server {} catches up to become a member", *joining);
@@ -231,9 +244,11 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
 ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
                                                        const ReplicaReport& primary) {
   ShardEntry& entry = map_.shards[shard];
-  if (underloaded_servers_.empty() || is_excluded_from_rebalancing_[entry.primary]) {
-    return std::nullopt;
-  }
+  const bool lacks_domain = count_domains(map_.servers, entry.members) <
+                            std::min(entry.members.size(), accepting_domain_count_);
+  const std::vector<ServerId>& destinations =
+      lacks_domain ? accepting_servers_ : underloaded_servers_;
+  if (destinations.empty() || is_excluded_from_rebalancing_[entry.primary]) return std::nullopt;
   const std::vector<ServerId> backups = list_ready_members(entry, primary);
   if (backups.size() + 1 < entry.members.size()) return std::nullopt;
 
@@ -245,14 +260,17 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
     std::vector<ServerId> remaining = entry.members;
     std::erase(remaining, leaving);
     const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
-    for (const ServerId joining : underloaded_servers_) {
+    for (const ServerId joining : destinations) {
       const int difference = static_cast<int>(replica_counts_[leaving] - replica_counts_[joining]);
-      if (difference < 2 || is_excluded_from_rebalancing_[joining] ||
+      if (is_excluded_from_rebalancing_[joining] ||
+          contains_server(primary.stalled_servers, joining) ||
           contains_server(entry.members, joining)) {
         continue;
       }
       const int conflict_count = count_domain_conflicts(map_.servers, joining, remaining);
-      if (conflict_count > old_conflict_count) continue;
+      if (conflict_count > old_conflict_count ||
+          (conflict_count == old_conflict_count && difference < 2))
+        continue;
       candidates.emplace_back(old_conflict_count - conflict_count, difference, leaving, joining);
     }
   }
@@ -263,6 +281,14 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
   set_change(entry, leaving, joining);
   return fmt::format("server {} catches up to take over the replica of server {}", joining,
                      leaving);
+}
+
+bool ShardPlanner::can_cancel_stalled_change(const ShardEntry& entry,
+                                             const ReplicaReport& primary) const {
+  const std::optional<ServerId> leaving = entry.change->leaving;
+  if (leaving && !needs_replacement(*leaving, primary)) return true;
+  const auto alternative = choose_new_member(entry, leaving, primary.stalled_servers);
+  return alternative && !contains_server(primary.stalled_servers, *alternative);
 }
 
 ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {
@@ -282,6 +308,12 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
       is_drained(joining)) {
     entry.change.reset();
     return fmt::format("server {} no longer joins", joining);
+  }
+  if (contains_server(primary.stalled_servers, joining)) {
+    // Another primary may reach the joining server.
+    if (!can_cancel_stalled_change(entry, primary)) return plan_handover(shard, primary);
+    entry.change.reset();
+    return fmt::format("server {} no longer joins, because it makes no progress", joining);
   }
 
   // The new epoch must seal a majority of the old members.
@@ -320,6 +352,23 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   return fmt::format("planned handover from server {}", old_primary);
 }
 
+ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  std::vector<ServerId> members = list_voters(entry);
+  if (entry.members.empty()) {
+    // A member that has missed the shard's creation would count as a lost disk. It joins later.
+    members = exclude_servers(members, primary.silent_backups);
+    if (members.size() < get_majority(entry.preferred_members.size())) return std::nullopt;
+  }
+  entry.members = std::move(members);
+  if (entry.change && !entry.change->leaving &&
+      entry.preferred_members.size() < entry.members.size()) {
+    entry.preferred_members.push_back(entry.change->joining);
+  }
+  entry.change.reset();
+  return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
+}
+
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   if (Decision decision = plan_failover(shard)) return decision;
   ShardEntry& entry = map_.shards[shard];
@@ -330,15 +379,7 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
     raise_epoch(entry, *primary->successor);
     return "this primary has the most recent log";
   }
-  if (primary->is_marker_durable && !is_activated(entry)) {
-    entry.members = list_voters(entry);
-    if (entry.change && !entry.change->leaving &&
-        entry.preferred_members.size() < entry.members.size()) {
-      entry.preferred_members.push_back(entry.change->joining);
-    }
-    entry.change.reset();
-    return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
-  }
+  if (primary->is_marker_durable && !is_activated(entry)) return record_members(shard, *primary);
   // The epoch continues, because the members have had a vote in each of its commits.
   if (entry.change && entry.change->is_voting &&
       contains_server(primary->silent_backups, entry.change->joining)) {

@@ -29,10 +29,12 @@ class ShardPlanner {
   bool allows_early_failover(ServerId server) const;
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
+  Decision record_members(ShardId shard, const ReplicaReport& primary);
   Decision continue_change(ShardId shard, const ReplicaReport& primary);
   Decision start_change(ShardId shard, const ReplicaReport& primary);
   Decision plan_handover(ShardId shard, const ReplicaReport& primary);
-  // Moves a backup to a server with at least two replicas fewer, such as an added one.
+  // Moves a backup out of a failure domain that it shares with another member, or to a server with
+  // at least two replicas fewer, such as an added one.
   Decision start_rebalancing(ShardId shard, const ReplicaReport& primary);
 
   bool is_drained(ServerId server) const { return map_.servers[server].is_drained(); }
@@ -47,8 +49,14 @@ class ShardPlanner {
   // `candidates` is not empty.
   ServerId choose_primary(ShardId shard, const std::vector<ServerId>& candidates) const;
   // A server that accepts replicas and holds none of `entry`, if there is one.
+  // `stalled_servers` are the last choice.
   std::optional<ServerId> choose_new_member(const ShardEntry& entry,
-                                            std::optional<ServerId> leaving) const;
+                                            std::optional<ServerId> leaving,
+                                            const std::vector<ServerId>& stalled_servers) const;
+  // Whether `member` is drained or lost.
+  bool needs_replacement(ServerId member, const ReplicaReport& primary) const;
+  // Whether the change of `entry` is optional, or another server can join instead.
+  bool can_cancel_stalled_change(const ShardEntry& entry, const ReplicaReport& primary) const;
   std::optional<ServerId> choose_leaving_member(const ShardEntry& entry,
                                                 const ReplicaReport& primary) const;
   // The preferred members that are not members, but accept replicas again.
@@ -66,7 +74,9 @@ class ShardPlanner {
   std::vector<uint32_t> replica_counts_;
   // The server belongs to an unstable shard, so its replica count may be about to change.
   std::vector<bool> is_excluded_from_rebalancing_;
-  // Active servers that accept replicas, and have at least two fewer than some other server.
+  std::vector<ServerId> accepting_servers_;  // Active servers that accept replicas.
+  size_t accepting_domain_count_ = 0;        // Of `accepting_servers_`.
+  // Those of `accepting_servers_` that have at least two replicas fewer than some other server.
   std::vector<ServerId> underloaded_servers_;
   std::optional<ServerId> failed_server_;  // Of the last failover in this plan.
 };

@@ -39,6 +39,7 @@ enum class MessageType : uint8_t {
   kPushedHints = 65,     // Subscription id, PushedHints.
   kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
   kLockAvailable = 75,   // SetFileLock::wait_id.
+  kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
 };
 
 CANOPY_FIELDS(Location, base, path)

@@ -17,8 +17,9 @@ inline constexpr Nanoseconds kMinReportedRelayNs = kSecond;
 
 struct LinkPing {
   bool is_answer = false;
+  uint64_t map_version = 0;  // Of the sender. Set between servers.
 };
-CANOPY_EXTENSIBLE_FIELDS(LinkPing, is_answer)
+CANOPY_EXTENSIBLE_FIELDS(LinkPing, is_answer, map_version)
 
 // A server that is not `destination` passes this on, directly. If it has it from a client, it
 // overwrites `origin` and `traffic_class`, and sets the last two fields to those of that client's

@@ -67,7 +67,6 @@ void Backup::record_heartbeat(bool is_stalled) {
 void Backup::handle_seal_request(const SealRequest& request) {
   if (request.log.empty()) throw DecodeError("SealRequest::log is empty");
   record_heartbeat(request.is_stalled);
-  if (context_.is_congested(primary_)) return;
   const EntryLog& log = context_.store.get_log();
   const uint64_t max_bytes = context_.process.settings.window_bytes;
   SealReply reply{.is_eligible = context_.store.is_eligible(),
@@ -75,6 +74,8 @@ void Backup::handle_seal_request(const SealRequest& request) {
                   .last = log.get_last_position(),
                   .incarnation = context_.process.incarnation,
                   .read_lease_ns = context_.process.settings.read_lease_ns};
+  context_.relay_seal_message(primary_, reply);
+  if (context_.is_congested(primary_)) return;
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);
   // A copy of the excerpt per heartbeat could exceed the link's bandwidth. If the only one is lost,
   // the candidate reports this replica as its successor.

@@ -9,7 +9,8 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kMaxPacedBytes = 16 << 10;  // Waiting for more would save little.
+constexpr uint64_t kMaxPacedBytes = 16 << 10;             // Waiting for more would save little.
+constexpr uint64_t kMinSnapshotBytesPerSecond = 4 << 20;  // The slowest disk that is not stalled.
 
 }  // namespace
 
@@ -24,6 +25,13 @@ bool BackupLink::is_ready() const {
   return can_confirm() && current_since_ns_ &&
          now_ns - *current_since_ns_ >= settings.handover_delay_ns &&
          now_ns - last_message_ns_ < settings.failure_timeout_ns / 2;
+}
+
+bool BackupLink::is_stalled() const {
+  const auto write_seconds =
+      static_cast<int64_t>(is_silent() ? 0 : snapshot_bytes_ / kMinSnapshotBytesPerSecond);
+  return context_.process.detector_clock.read_ns() - progress_ns_ >=
+         context_.process.settings.get_stall_timeout_ns() + write_seconds * kSecond;
 }
 
 void BackupLink::record_reply() {
@@ -98,6 +106,9 @@ void BackupLink::run_heartbeat() {
     snapshot_bytes_ = 0;
   }
   expected_index_ = context_.store.get_committed_index();
+  if (current_since_ns_ || durable_index_ > max_durable_index_)
+    progress_ns_ = context_.process.detector_clock.read_ns();
+  max_durable_index_ = std::max(max_durable_index_, durable_index_);
 }
 
 uint64_t BackupLink::get_send_budget() const {
@@ -152,7 +163,10 @@ Nanoseconds BackupLink::finish_turn(const Append& header) {
     return is_paced() ? std::min(deadline_ns, pacer_.get_next_send_ns()) : kImmediateDeadline;
   if (!snapshot_ || !is_connected_) return deadline_ns;
   const bool has_more_chunks = snapshot_->send_chunks();
-  snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
+  if (snapshot_->get_scanned_bytes() > snapshot_bytes_) {
+    snapshot_bytes_ = snapshot_->get_scanned_bytes();
+    progress_ns_ = context_.process.detector_clock.read_ns();
+  }
   return has_more_chunks ? kImmediateDeadline : deadline_ns;
 }
 

@@ -27,6 +27,9 @@ class BackupLink {
   // of `failure_timeout_ns` without a reply: once its own shards have failed over, a silent server
   // has the fewest, and would be the first choice for a handover.
   bool is_ready() const;
+  // Whether the backup is behind, and has neither synced an entry nor accepted more of a snapshot
+  // for the stall timeout, plus the time that it may need to write that snapshot to its disk.
+  bool is_stalled() const;
   // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
   // a snapshot of this size.
   uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
@@ -86,6 +89,8 @@ class BackupLink {
 
   uint64_t expected_index_ = 0;                  // The committed index at the previous heartbeat.
   std::optional<Nanoseconds> current_since_ns_;  // On the DetectorClock.
+  uint64_t max_durable_index_ = 0;               // Over all sessions, at the previous heartbeat.
+  Nanoseconds progress_ns_ = last_message_ns_;   // On the DetectorClock.
 };
 
 }  // namespace canopy

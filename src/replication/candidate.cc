@@ -7,12 +7,15 @@
 
 namespace canopy {
 
-Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry)
+Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry,
+                     bool has_served_previous_epoch)
     : context_(context),
       members_(entry.members),
       recorded_commit_{entry.committed_epoch, entry.committed_index},
+      has_served_previous_epoch_(has_served_previous_epoch),
       started_ns_(context.process.detector_clock.read_ns()) {
   mark_trace_point("replication.begin_seal");
+  if (has_served_previous_epoch_) mark_trace_point("replication.seal_own_epoch");
   const ReplicaStore& store = context_.store;
   if (contains_server(members_, context_.process.server)) {
     promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
@@ -22,11 +25,11 @@ Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry)
 }
 
 void Candidate::send_seal_request(ServerId member) {
-  if (context_.is_congested(member)) return;
   const ReplicaStore& store = context_.store;
-  context_.send_message(member,
-                        SealRequest{store.get_log().make_summary(store.get_committed_index()),
-                                    context_.process.has_timed_out(started_ns_)});
+  const SealRequest request{store.get_log().make_summary(store.get_committed_index()),
+                            context_.process.has_timed_out(started_ns_)};
+  context_.relay_seal_message(member, request);
+  if (!context_.is_congested(member)) context_.send_message(member, request);
 }
 
 void Candidate::send_seal_requests() {
@@ -68,6 +71,8 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
 
 bool Candidate::is_sealed() const {
   if (context_.store.get_log().get_last_position() < recorded_commit_) return false;
+  // This process sealed all epochs before the previous one, and only it could commit in that one.
+  if (has_served_previous_epoch_) return true;
   size_t promise_count = 0;
   size_t eligible_count = 0;
   size_t intact_count = 0;

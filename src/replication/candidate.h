@@ -13,7 +13,8 @@ namespace canopy {
 class Candidate : public ReplicaRole {
  public:
   // The members of `entry` are empty for a new shard, and otherwise contain this server.
-  Candidate(ReplicaContext& context, const ShardEntry& entry);
+  // `has_served_previous_epoch`: this process was the serving primary of `entry.epoch - 1`.
+  Candidate(ReplicaContext& context, const ShardEntry& entry, bool has_served_previous_epoch);
 
   // Whether no earlier epoch can commit anything that the log lacks.
   bool is_sealed() const;
@@ -40,6 +41,7 @@ class Candidate : public ReplicaRole {
   ReplicaContext& context_;
   std::vector<ServerId> members_;
   LogPosition recorded_commit_;  // From the cluster map.
+  bool has_served_previous_epoch_;
   std::string logged_problem_;
   std::map<ServerId, Promise> promises_;
   Nanoseconds started_ns_;  // On the DetectorClock.

@@ -35,12 +35,14 @@ struct ReplicaReport {
   bool is_primary_overdue = false;
   // From a primary: the shard has an unfinished repair, although its entry is not frozen.
   bool needs_freeze = false;
+  // From a primary: joining servers, present or recent, whose catch-up has made no progress.
+  std::vector<ServerId> stalled_servers;
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
-                         silent_backups, is_primary_overdue, needs_freeze)
+                         silent_backups, is_primary_overdue, needs_freeze, stalled_servers)
 
 struct CommitReport {
   ShardId shard = 0;

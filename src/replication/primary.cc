@@ -14,6 +14,8 @@ namespace {
 
 // Per heartbeat interval. With fewer, an early failover would help hardly any request.
 constexpr uint64_t kMinBusyRoundCount = 4;
+// How long a server is avoided after its stalled member change was cancelled.
+constexpr Nanoseconds kStalledServerBackoffNs = 30 * kSecond;
 
 }  // namespace
 
@@ -40,7 +42,9 @@ void Primary::set_members(const ShardEntry& entry) {
   std::vector<ServerId> backups = list_hosts(entry);
   std::erase(backups, context_.process.server);
   std::erase_if(links_, [&](const auto& link) { return !contains_server(backups, link.first); });
-  for (const ServerId backup : backups) links_.try_emplace(backup, context_, backup);
+  for (const ServerId backup : backups) {
+    if (links_.try_emplace(backup, context_, backup).second) stall_expiry_ns_.erase(backup);
+  }
 }
 
 template <typename GetValue>
@@ -175,6 +179,7 @@ void Primary::advance_commit() {
     mark_trace_point("replication.sync_marker");
     is_marker_durable_ = context_.process.is_report_stale = true;
   }
+  context_.process.is_report_stale |= is_new_shard_;  // Its report depends on each voter's sync.
   const uint64_t quorum_index = find_quorum_value(own_index, &BackupLink::get_durable_index);
   if (quorum_index >= marker_index_ && !is_new_shard_) context_.store.commit_through(quorum_index);
 }
@@ -196,6 +201,25 @@ void Primary::check_health() {
     disk_progress_ns_ = now_ns;
   }
   is_disk_stalled_ = now_ns - disk_progress_ns_ >= context_.process.settings.disk_timeout_ns;
+
+  const uint64_t committed_index = context_.store.get_committed_index();
+  if (std::exchange(checked_committed_index_, committed_index) != committed_index ||
+      get_uncommitted_entry_count() == 0) {
+    commit_progress_ns_ = now_ns;
+  }
+  update_stalled_servers();
+}
+
+void Primary::update_stalled_servers() {
+  const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
+  for (const auto& [backup, link] : links_) {
+    if (link.is_stalled() && !contains_server(voters_, backup)) {
+      stall_expiry_ns_[backup] = now_ns + kStalledServerBackoffNs;
+    } else {
+      stall_expiry_ns_.erase(backup);
+    }
+  }
+  std::erase_if(stall_expiry_ns_, [&](const auto& entry) { return entry.second <= now_ns; });
 }
 
 void Primary::measure_disk_latency() {
@@ -301,19 +325,29 @@ void Primary::fill_report(ReplicaReport& report) const {
   report.is_marker_durable = is_marker_durable_;
   report.is_serving = is_serving_ && has_majority_;
   if (!report.is_serving) report.last = context_.store.get_log().get_last_position();
-  const bool is_marker_overdue =
-      !is_marker_durable_ && context_.process.detector_clock.read_ns() - marker_ns_ >=
-                                 context_.process.settings.disk_timeout_ns;
+  const bool is_marker_overdue = (!is_marker_durable_ || is_new_shard_) &&
+                                 context_.process.detector_clock.read_ns() - marker_ns_ >=
+                                     context_.process.settings.disk_timeout_ns;
+  // The voters that are not reported as silent become the members of a new shard. The marker
+  // proves that a replica's intact mark is durable, so the report waits for each of them.
+  const bool waits_for_all_voters = is_new_shard_ && !is_marker_overdue;
+  if (waits_for_all_voters && context_.store.get_durable_index() < marker_index_)
+    report.is_marker_durable = false;
   for (const auto& [backup, link] : links_) {
     if (link.is_ready()) report.ready_backups.push_back(backup);
-    if (link.is_silent() || (is_marker_overdue && link.get_durable_index() < marker_index_)) {
+    const bool lacks_marker = link.get_durable_index() < marker_index_;
+    if (waits_for_all_voters && lacks_marker) report.is_marker_durable = false;
+    if ((link.is_silent() && !is_new_shard_) || (is_marker_overdue && lacks_marker))
       report.silent_backups.push_back(backup);
-    }
   }
+  for (const auto& [server, expiry_ns] : stall_expiry_ns_) report.stalled_servers.push_back(server);
 }
 
 void Primary::fill_status(ReplicaStatus& status) const {
-  const bool is_available = is_serving_ && has_majority_ && context_.store.is_eligible();
+  const bool is_commit_stalled = context_.process.detector_clock.read_ns() - commit_progress_ns_ >=
+                                 context_.process.settings.get_stall_timeout_ns();
+  const bool is_available =
+      is_serving_ && has_majority_ && context_.store.is_eligible() && !is_commit_stalled;
   status.state = is_available ? ReplicaState::kServing : ReplicaState::kRecovering;
   status.capacity_level = get_capacity_level();
   if (!has_majority_) {
@@ -326,8 +360,10 @@ void Primary::fill_status(ReplicaStatus& status) const {
         "the members are not recorded in the cluster map yet; check that etcd and a controller "
         "are running";
   } else if (is_disk_stalled_) {
-    status.problem =
-        "the disk of this server completes no sync; check the device and its free space";
+    status.problem = kStalledDiskProblem;
+  } else if (is_commit_stalled) {
+    status.problem = fmt::format("no majority syncs its log; check the disks of servers {}",
+                                 fmt::join(voters_, ", "));
   }
 }
 

@@ -70,6 +70,7 @@ class Primary : public ReplicaRole {
   void advance_commit();
   void begin_serving();
   void check_health();
+  void update_stalled_servers();
   void measure_disk_latency();
   void request_all_replies();
   void confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns);
@@ -117,7 +118,11 @@ class Primary : public ReplicaRole {
   bool is_disk_stalled_ = false;
   LatencyMeter disk_latency_;
   uint64_t checked_durable_index_ = 0;
-  Nanoseconds disk_progress_ns_;  // On the DetectorClock.
+  uint64_t checked_committed_index_ = 0;
+  // On the DetectorClock.
+  Nanoseconds disk_progress_ns_;
+  Nanoseconds commit_progress_ns_ = marker_ns_;
+  std::map<ServerId, Nanoseconds> stall_expiry_ns_;  // For ReplicaReport::stalled_servers.
 };
 
 }  // namespace canopy

@@ -44,9 +44,12 @@ void Replica::become_backup(Epoch epoch, ServerId primary) {
 }
 
 void Replica::become_candidate(Epoch epoch) {
+  // A map update can skip epochs, in which other servers may have committed.
+  const bool has_served_previous_epoch =
+      primary_ != nullptr && primary_->is_serving() && context_.epoch + 1 == epoch;
   begin_epoch(epoch);
   context_.log_event(fmt::format("primary; sealing servers [{}]", fmt::join(entry_.members, ", ")));
-  candidate_ = assume_role<Candidate>(entry_);
+  candidate_ = assume_role<Candidate>(entry_, has_served_previous_epoch);
 }
 
 void Replica::apply_entry(const ShardEntry& entry) {
@@ -64,6 +67,11 @@ void Replica::apply_entry(const ShardEntry& entry) {
   } else {
     become_backup(entry.epoch, entry.primary);
   }
+}
+
+bool Replica::must_rejoin_empty(const ShardEntry& entry) const {
+  return entry.epoch != entry_.epoch && entry.change && !entry.change->is_voting &&
+         entry.change->joining == context_.process.server;
 }
 
 void Replica::remove_data() {
@@ -143,6 +151,9 @@ ReplicaStatus Replica::get_status() const {
     status.problem =
         "the server is not registered yet; check that etcd and a controller are running";
   }
+  const Nanoseconds sync_age_ns = context_.process.log_store.get_pending_sync_age_ns();
+  if (status.problem.empty() && sync_age_ns >= context_.process.settings.get_stall_timeout_ns())
+    status.problem = kStalledDiskProblem;
   return status;
 }
 

@@ -16,6 +16,11 @@ void ReplicaContext::send_message(ServerId destination, const ReplicationMessage
   process.links.send_message(destination, TrafficClass::kReplication, encode_message(message));
 }
 
+void ReplicaContext::relay_seal_message(ServerId destination,
+                                        const ReplicationMessage& message) const {
+  process.send_through_relay(destination, encode(MessageType::kRelayedSeal, shard, epoch, message));
+}
+
 bool ReplicaContext::is_congested(ServerId destination) const {
   return process.links.get_queued_bytes(destination, TrafficClass::kReplication) >
          process.settings.window_bytes;

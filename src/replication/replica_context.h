@@ -23,6 +23,8 @@ struct ProcessContext {
   LogStore& log_store;
   EventLogger log_event;
   std::function<void(const ClientRoute&, std::string_view)> send_to_client;
+  // Sends nothing unless the direct link to the server is broken.
+  std::function<void(ServerId, std::string_view)> send_through_relay;
 
   DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
   ReplicationSessionId last_session = std::mt19937_64(incarnation)() >> 1;
@@ -57,6 +59,8 @@ struct ReplicaContext {
   // The view is valid until the next call on any replica of the process.
   std::string_view encode_message(const ReplicationMessage& message);
   void send_message(ServerId destination, const ReplicationMessage& message);
+  // Sends a copy of a SealRequest, or of a SealReply without an excerpt, around a broken link.
+  void relay_seal_message(ServerId destination, const ReplicationMessage& message) const;
   // Whether the transport holds so much for `destination` that a heartbeat would only use memory.
   bool is_congested(ServerId destination) const;
   // The limit of the committed entries in memory. Does not grow with the state near the memory

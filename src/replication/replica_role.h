@@ -7,6 +7,9 @@
 
 namespace canopy {
 
+inline constexpr const char* kStalledDiskProblem =
+    "the disk of this server completes no sync; check the device and its free space";
+
 // A Backup, or a Candidate and then a Primary.
 class ReplicaRole {
  public:

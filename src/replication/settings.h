@@ -54,6 +54,10 @@ struct ReplicationSettings {
   TaskStarter start_apply_task;
   uint64_t min_apply_task_bytes = 8 << 10;
 
+  // A sync, a commit or the catch-up of a joining server is stalled after this long without
+  // progress.
+  Nanoseconds get_stall_timeout_ns() const { return 4 * disk_timeout_ns; }
+
   // See SilenceDetector.
   Nanoseconds get_min_busy_timeout_ns() const { return failure_timeout_ns / 5; }
   Nanoseconds get_busy_heartbeat_interval_ns() const { return failure_timeout_ns / 40; }

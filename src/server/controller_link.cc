@@ -96,7 +96,15 @@ std::optional<MapChange> ControllerLink::handle_message(const ControllerMessage&
 }
 
 void ControllerLink::request_map_if_behind(NodeId peer, ShardId shard, Epoch epoch) {
-  if (!is_registered_ || shard >= map_.shards.size() || epoch <= map_.shards[shard].epoch) return;
+  if (shard < map_.shards.size() && epoch > map_.shards[shard].epoch) request_map(peer);
+}
+
+void ControllerLink::request_map_if_older(NodeId peer, uint64_t version) {
+  if (version > map_.version) request_map(peer);
+}
+
+void ControllerLink::request_map(NodeId peer) {
+  if (!is_registered_) return;
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   Nanoseconds& deadline_ns = map_request_deadlines_ns_[peer];
   if (now_ns < deadline_ns) return;

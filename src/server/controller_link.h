@@ -38,7 +38,9 @@ class ControllerLink {
   // `peer` has sent a message of `epoch`. A controller can fail after it has sent a map to only
   // some servers, and those then wait for a primary that does not know its role.
   void request_map_if_behind(NodeId peer, ShardId shard, Epoch epoch);
-  // Answers that request.
+  // `peer` has the map of `version`, which this server lacks if it reaches no controller.
+  void request_map_if_older(NodeId peer, uint64_t version);
+  // Answers those requests.
   void send_map_update(NodeId peer, uint64_t base_version);
   // Sends a report if it differs from the last one, or if one is due. Call at least once per
   // heartbeat.
@@ -47,6 +49,7 @@ class ControllerLink {
 
  private:
   bool has_own_incarnation() const;
+  void request_map(NodeId peer);
   MapChange apply_update(const MapUpdate& update);
 
   const ServerSettings& settings_;

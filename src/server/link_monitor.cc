@@ -38,6 +38,17 @@ void LinkMonitor::send_through(std::optional<ServerId> relay, ServerId peer,
   process_.links.send_message(*relay, traffic_class, encode(MessageType::kRelayed, relayed));
 }
 
+void LinkMonitor::send_through_relay(ServerId peer, std::string_view message) {
+  check_link(peer);
+  if (const auto relay = get_link(peer).relay)
+    send_through(relay, peer, TrafficClass::kShard, message);
+}
+
+void LinkMonitor::send_ping(std::optional<ServerId> relay, ServerId peer, bool is_answer) {
+  send_through(relay, peer, TrafficClass::kShard,
+               encode(MessageType::kLinkPing, LinkPing{is_answer, map_.version}));
+}
+
 void LinkMonitor::check_link(ServerId peer) {
   if (timeout_ns_ == kNoDeadline || peer >= map_.servers.size() ||
       process_.clock.get_monotonic_ns() < get_link(peer).next_ping_ns) {
@@ -50,8 +61,7 @@ void LinkMonitor::send_direct_ping(ServerId peer) {
   const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
   get_link(peer).next_ping_ns = now_ns + kPingIntervalNs;
   pending_pings_.try_emplace(peer, PendingPing{now_ns, now_ns + timeout_ns_});
-  send_through(std::nullopt, peer, TrafficClass::kShard,
-               encode(MessageType::kLinkPing, LinkPing{}));
+  send_ping(std::nullopt, peer, /*is_answer=*/false);
 }
 
 void LinkMonitor::record_input(ServerId peer) {
@@ -67,8 +77,7 @@ void LinkMonitor::record_input(ServerId peer) {
 void LinkMonitor::handle_ping(ServerId peer, std::optional<ServerId> relay, const LinkPing& ping) {
   if (peer >= map_.servers.size()) return;
   if (!ping.is_answer) {
-    send_through(relay, peer, TrafficClass::kShard,
-                 encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
+    send_ping(relay, peer, /*is_answer=*/true);
     // The peer suspects the link, which this server is about to need for its replies.
     if (relay) check_link(peer);
   } else if (!relay) {
@@ -111,9 +120,7 @@ void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {
   pending.deadline_ns =
       process_.clock.get_monotonic_ns() + (is_fast ? timeout_ns_ : kPingIntervalNs);
   if (!is_fast) set_relay(peer, std::nullopt);
-  if (relay) {
-    send_through(relay, peer, TrafficClass::kShard, encode(MessageType::kLinkPing, LinkPing{}));
-  }
+  if (relay) send_ping(relay, peer, /*is_answer=*/false);
 }
 
 Nanoseconds LinkMonitor::finish_turn() {

@@ -26,6 +26,8 @@ class LinkMonitor {
 
   // Sends `message` directly, or through the relay of `peer`.
   void send_message(ServerId peer, TrafficClass traffic_class, std::string_view message);
+  // Sends `message` only if `peer` has a relay.
+  void send_through_relay(ServerId peer, std::string_view message);
   // Pings `peer` unless that was done recently.
   void check_link(ServerId peer);
 
@@ -52,6 +54,7 @@ class LinkMonitor {
   };
 
   Link& get_link(ServerId peer);
+  void send_ping(std::optional<ServerId> relay, ServerId peer, bool is_answer);
   void send_direct_ping(ServerId peer);
   void send_relayed_ping(ServerId peer, PendingPing& pending);
   void send_through(std::optional<ServerId> relay, ServerId peer, TrafficClass traffic_class,

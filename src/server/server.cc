@@ -45,6 +45,10 @@ class Server::Components {
                  .send_to_client =
                      [this](const ClientRoute& route, std::string_view message) {
                        router_.send_to_client(route, message);
+                     },
+                 .send_through_relay =
+                     [this](ServerId peer, std::string_view message) {
+                       router_.get_link_monitor().send_through_relay(peer, message);
                      }},
         cluster_clock_(clock, network),
         controller_link_(settings_, clock, network, revocations_, log_store_),
@@ -210,7 +214,12 @@ class Server::Components {
       const auto client = decoder.read<NodeId>();
       network_.send(client, TrafficClass::kClient, decoder.get_remainder());
     } else if (type == MessageType::kLinkPing) {
-      monitor.handle_ping(sender, relay, decoder.read<LinkPing>());
+      const auto ping = decoder.read<LinkPing>();
+      monitor.handle_ping(sender, relay, ping);
+      if (!relay) controller_link_.request_map_if_older(make_server_node(sender), ping.map_version);
+    } else if (type == MessageType::kRelayedSeal) {
+      mark_trace_point("server.handle_relayed_seal");
+      handle_replication_message(sender, decoder);
     } else {
       handle_unexpected_type(type, "a server");
     }
@@ -250,18 +259,22 @@ class Server::Components {
            get_map().servers[sender].incarnation;
   }
 
+  void handle_replication_message(ServerId sender, Decoder& decoder) {
+    const auto shard = decoder.read<ShardId>();
+    const auto epoch = decoder.read<Epoch>();
+    controller_link_.request_map_if_behind(make_server_node(sender), shard, epoch);
+    ShardHost* host = find_host(shard);
+    if (host == nullptr) return;
+    const auto message = decode<ReplicationMessage>(decoder.get_remainder());
+    if (is_from_other_incarnation(sender, message)) {
+      return mark_trace_point("server.ignore_other_incarnation");
+    }
+    host->get_replica().handle_message(sender, epoch, message);
+  }
+
   void handle_server_message(const Peer& sender, MessageType type, Decoder& decoder) {
     if (type == MessageType::kReplication) {
-      const auto shard = decoder.read<ShardId>();
-      const auto epoch = decoder.read<Epoch>();
-      controller_link_.request_map_if_behind(sender.node, shard, epoch);
-      ShardHost* host = find_host(shard);
-      if (host == nullptr) return;
-      const auto message = decode<ReplicationMessage>(decoder.get_remainder());
-      if (is_from_other_incarnation(sender.node.index, message)) {
-        return mark_trace_point("server.ignore_other_incarnation");
-      }
-      host->get_replica().handle_message(sender.node.index, epoch, message);
+      handle_replication_message(sender.node.index, decoder);
     } else if (type == MessageType::kClockSample) {
       cluster_clock_.handle_message(sender.node.index,
                                     decode<ClockSample>(decoder.get_remainder()));
@@ -320,14 +333,16 @@ class Server::Components {
   void apply_shard_entry(ShardId shard) {
     const ShardEntry& entry = get_map().shards[shard];
     ShardHost* host = find_host(shard);
-    if (contains_server(list_hosts(entry), settings_.server)) {
-      if (host == nullptr) host = add_host({.shard = shard});
-      host->get_replica().apply_entry(entry);
-    } else if (host != nullptr && entry.epoch >= host->get_replica().get_epoch()) {
-      // With a later epoch than `entry`, the replica may be a member again.
-      host->get_replica().remove_data();
+    const bool is_host = contains_server(list_hosts(entry), settings_.server);
+    // With a later epoch than `entry`, the replica may be a member again.
+    if (host != nullptr && entry.epoch >= host->get_replica().get_epoch() &&
+        (!is_host || host->get_replica().must_rejoin_empty(entry))) {
+      std::exchange(host, nullptr)->get_replica().remove_data();
       hosts_.erase(shard);
     }
+    if (!is_host) return;
+    if (host == nullptr) host = add_host({.shard = shard});
+    host->get_replica().apply_entry(entry);
   }
 
   // The other servers that hold a replica of one of this server's shards.

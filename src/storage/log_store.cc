@@ -263,5 +263,8 @@ Nanoseconds LogStore::finish_turn() {
 uint64_t LogStore::get_unsynced_bytes() const { return state_->writer.get_unsynced_bytes(); }
 uint64_t LogStore::get_log_bytes() const { return state_->segments.get_file_bytes(); }
 uint64_t LogStore::get_sync_count() const { return state_->writer.get_sync_count(); }
+Nanoseconds LogStore::get_pending_sync_age_ns() const {
+  return state_->writer.get_pending_sync_age_ns();
+}
 
 }  // namespace canopy

@@ -133,6 +133,7 @@ class LogStore {
   uint64_t get_unsynced_bytes() const;  // Of the records that are not durable yet.
   uint64_t get_log_bytes() const;       // On disk.
   uint64_t get_sync_count() const;
+  Nanoseconds get_pending_sync_age_ns() const;  // 0 if no sync is in progress.
 
  private:
   struct State;

@@ -18,6 +18,9 @@ class LogWriter {
   LogSequence get_durable_sequence() const { return durable_sequence_; }
   uint64_t get_unsynced_bytes() const { return syncing_bytes_ + frame_.get_payload_size(); }
   uint64_t get_sync_count() const { return sync_count_; }
+  Nanoseconds get_pending_sync_age_ns() const {
+    return is_syncing_ ? clock_.get_monotonic_ns() - last_sync_start_ns_ : 0;
+  }
 
   LogSequence add_record(const LogRecord& record);
   // Keeps syncs `sync_interval_ns` apart for the next 50 ms. Otherwise each starts at once.

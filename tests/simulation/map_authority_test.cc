@@ -57,5 +57,22 @@ TEST_F(MapAuthorityTest, CandidateCountsOnlyPromisesOfMembers) {
   EXPECT_EQ(cluster->list_directory("/").size(), 3);
 }
 
+TEST_F(MapAuthorityTest, PrimaryThatSkipsAnEpochNeedsPromises) {
+  start_cluster();
+  cluster->run_for(kSecond);
+  const FilterId seal_filter = hold_messages([](const MessageView& message) {
+    return decode_replication_message<SealReply>(message).has_value();
+  });
+  const uint64_t marker_count = count_trace_points("replication.append_marker");
+  edit_map([](ClusterMap& map) {
+    map.shards[0].epoch += 2;
+    map.shards[0].changed_version = map.version;
+  });
+  ASSERT_TRUE(cluster->run_until_trace_point("replication.begin_seal"));
+  cluster->run_for(20 * kMillisecond);
+  EXPECT_EQ(count_trace_points("replication.append_marker"), marker_count);
+  release_messages(seal_filter);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

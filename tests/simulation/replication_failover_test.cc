@@ -27,9 +27,10 @@ class FailoverTest : public ReplicationFixture {
           get_message_type(message) == MessageType::kRelayed) {
         return true;
       }
+      if (message.destination != make_server_node(0)) return false;
+      if (get_message_type(message) == MessageType::kClusterMapUpdate) return true;
       Decoder decoder(message.bytes);
-      return message.destination == make_server_node(0) &&
-             decoder.read<MessageType>() == MessageType::kReplication &&
+      return decoder.read<MessageType>() == MessageType::kReplication &&
              decoder.read<ShardId>() == 0 && decoder.read<Epoch>() > 1;
     });
     // A quick failover leaves server 0 no timer whose log entry would block its reads anyway.

@@ -112,9 +112,16 @@ TEST_F(ServerLifecycleTest, PrimaryCountsOnlyTheIncarnationInItsMap) {
     return message.sender.kind == NodeKind::kController &&
            message.destination == make_server_node(0);
   });
+  // A held message would delay the replication messages behind it too.
+  const FilterId peer_filter =
+      cluster->get_network().add_filter(FilterAction::kDrop, [](const MessageView& message) {
+        return message.sender == make_server_node(0) &&
+               get_message_type(message) == MessageType::kSubscribeClusterMap;
+      });
   restart_process(1);
   cluster->run_for(kSecond);
   EXPECT_EQ(get_status(1).state, ReplicaState::kCatchingUp);
+  release_messages(peer_filter);
   release_messages(filter);
   wait_until_restored();
 }

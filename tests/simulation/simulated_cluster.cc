@@ -184,6 +184,7 @@ void SimulatedCluster::restart_server(ServerId server) {
   settings.server = server;
   settings.measure_capacity = [this, server] { return servers_[server]->capacity; };
   settings.address = fmt::format("server{}:7000", server);
+  settings.failure_domain = options_.failure_domains[server];
   settings.random_seed = random_.draw_seed();
   machine.host.start_process([&] {
     SimulatedNetwork& network = machine.host.get_network();

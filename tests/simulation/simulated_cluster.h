@@ -30,6 +30,7 @@ struct ClusterOptions {
   ServerSettings server = {.log = {.segment_bytes = 256 << 10}};
   ControllerSettings controller;
   ClientSettings client;
+  std::map<ServerId, std::string> failure_domains;  // Any other server has none.
   CpuSettings server_cpu;
   NetworkSettings network;
   EtcdSettings etcd;

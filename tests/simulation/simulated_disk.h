@@ -81,6 +81,17 @@ class SimulatedDisk final : public Disk {
     return name;
   }
 
+  // Makes each read of the files whose names start with `prefix` fail. Returns their number.
+  size_t make_files_unreadable(std::string_view prefix) {
+    size_t file_count = 0;
+    for (const auto& [name, file] : durable_files_) {
+      if (!name.starts_with(prefix)) continue;
+      file->is_unreadable = true;
+      ++file_count;
+    }
+    return file_count;
+  }
+
   // While the disk is full, a write that extends a file waits.
   void set_full(bool is_full) {
     is_full_ = is_full;
@@ -106,7 +117,9 @@ class SimulatedDisk final : public Disk {
   }
 
   std::string read_file(const std::string& name, uint64_t offset, size_t size) const override {
-    const std::string& bytes = get_file(durable_files_, name)->durable_bytes;
+    const File& file = *get_file(durable_files_, name);
+    if (file.is_unreadable) throw DamageError("cannot read " + name);
+    const std::string& bytes = file.durable_bytes;
     return bytes.substr(std::min(offset, bytes.size()), size);
   }
 
@@ -167,6 +180,7 @@ class SimulatedDisk final : public Disk {
   struct File {
     std::string durable_bytes;
     std::vector<std::pair<uint64_t, std::string>> unsynced_writes;  // Offsets and bytes.
+    bool is_unreadable = false;
   };
   using FileMap = std::map<std::string, std::shared_ptr<File>>;
 

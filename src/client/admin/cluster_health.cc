@@ -9,6 +9,7 @@
 
 #include "client/admin/replica_checker.h"
 #include "model/snapshot_messages.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -242,6 +243,12 @@ bool has_unfinished_restore(const Statuses& statuses) {
   });
 }
 
+std::string describe_missing_members(const ShardEntry& entry, size_t server_count) {
+  const size_t expected_count = std::min(kMaxMemberCount, server_count);
+  if (entry.members.empty() || entry.members.size() >= expected_count) return {};
+  return fmt::format("has only {} of {} replicas", entry.members.size(), expected_count);
+}
+
 std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& statuses,
                                          const Statuses& controllers) {
   std::vector<HealthFinding> findings;
@@ -254,7 +261,14 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     findings.push_back({Health::kUnavailable, kUnfinishedRestoreCause, kUnfinishedRestoreAdvice});
   }
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-    assess_shard(shard, map.shards[shard], statuses, findings);
+    const ShardEntry& entry = map.shards[shard];
+    assess_shard(shard, entry, statuses, findings);
+    const std::string cause = describe_missing_members(entry, map.servers.size());
+    if (cause.empty()) continue;
+    findings.push_back({Health::kDegraded, fmt::format("shard {} {}", shard, cause),
+                        entry.change
+                            ? "wait, and stop no other member of that shard meanwhile"
+                            : "start, undrain or add a server, and stop no other one meanwhile"});
   }
   assess_controllers(controllers, findings);
   for (ServerId server = 0; server < std::min(statuses.size(), map.servers.size()); ++server) {

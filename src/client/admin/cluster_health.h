@@ -25,6 +25,9 @@ struct HealthFinding {
 // Whether any primary reports one.
 bool has_unfinished_restore(const std::vector<std::optional<ServerStatus>>& statuses);
 
+// Returns an empty string unless the shard has fewer members than `server_count` servers allow.
+std::string describe_missing_members(const ShardEntry& entry, size_t server_count);
+
 // `statuses` is indexed by server, and `controllers` by controller. `map` is empty if no process
 // has one. The result is sorted by descending severity.
 std::vector<HealthFinding> assess_health(

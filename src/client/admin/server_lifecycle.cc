@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include "client/admin/cluster_health.h"
 #include "client/admin/replica_checker.h"
 
 namespace canopy {
@@ -60,9 +61,12 @@ void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard) {
 std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
   if (entry.change) return fmt::format("server {} is joining", entry.change->joining);
   if (entry.members.empty()) return "it has not served yet";
+  if (const std::string cause = describe_missing_members(entry, statuses.size()); !cause.empty())
+    return "it " + cause;
   for (const ServerId member : entry.members) {
     const ReplicaStatus* replica = find_replica_status(statuses, member, shard);
     if (replica == nullptr) return fmt::format("server {} does not answer", member);
+    if (!replica->problem.empty()) return fmt::format("server {}: {}", member, replica->problem);
     const auto expected = member == entry.primary ? ReplicaState::kServing : ReplicaState::kBackup;
     if (replica->state != expected || replica->epoch != entry.epoch) {
       return fmt::format("server {} is catching up", member);

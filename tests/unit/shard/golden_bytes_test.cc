@@ -340,6 +340,8 @@ TEST(GoldenBytesTest, ModelLayer) {
                          .mtime_set_ns = 8});
   expect_bytes("01610162", KeyRange{.begin = "a", .end = "b"});
   expect_bytes("0101", LinkPing{.is_answer = true});
+  expect_bytes("020002", LinkPing{.map_version = 2});
+  expect_bytes("4c", MessageType::kRelayedSeal);
   expect_bytes("09000002010164010166", RelayedMessage{.origin = {},
                                                       .destination = 2,
                                                       .traffic_class = TrafficClass::kReplication,
@@ -518,6 +520,7 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                             .commits = {CommitReport{}},
                             .revoked_key_ids = {10}});
   expect_bytes("0e0000000000000000000000000001", ReplicaReport{.is_primary_overdue = true});
+  expect_bytes("110000000000000000000000000000000103", ReplicaReport{.stalled_servers = {3}});
   expect_bytes("03010203",
                ReplicaLatency{.server = 1, .latency_ns = 2, .min_backup_latency_ns = 3});
   expect_bytes(

@@ -39,7 +39,9 @@ struct SimulatedCluster::ServerMachine {
 
   SimulatedHost host;
   SimulatedDisk disk;
-  Capacity capacity;
+  // These two override the result of ClusterOptions::server.measure_capacity.
+  std::optional<ResourceUsage> memory_usage;
+  bool is_disk_full = false;
   bool is_disk_stalled = false;
   std::vector<std::function<void()>> stalled_operations;
 };
@@ -182,7 +184,12 @@ void SimulatedCluster::restart_server(ServerId server) {
   ServerMachine& machine = *servers_[server];
   ServerSettings settings = options_.server;
   settings.server = server;
-  settings.measure_capacity = [this, server] { return servers_[server]->capacity; };
+  settings.measure_capacity = [this, &machine] {
+    Capacity capacity = options_.server.measure_capacity();
+    if (machine.memory_usage) capacity.memory = *machine.memory_usage;
+    if (machine.is_disk_full) capacity.free_disk_bytes = 0;
+    return capacity;
+  };
   settings.address = fmt::format("server{}:7000", server);
   settings.failure_domain = options_.failure_domains[server];
   settings.random_seed = random_.draw_seed();
@@ -231,12 +238,12 @@ void SimulatedCluster::set_disk_stalled(ServerId server, bool is_stalled) {
 }
 
 void SimulatedCluster::set_memory_percent(ServerId server, uint64_t percent) {
-  servers_.at(server)->capacity.memory = {percent, 100};
+  servers_.at(server)->memory_usage = ResourceUsage{percent, 100};
 }
 
 void SimulatedCluster::set_disk_full(ServerId server, bool is_full) {
   get_disk(server).set_full(is_full);
-  servers_.at(server)->capacity.free_disk_bytes = is_full ? 0 : UINT64_MAX;
+  servers_.at(server)->is_disk_full = is_full;
 }
 
 void SimulatedCluster::isolate_node(NodeId node) {

@@ -1,0 +1,97 @@
+// What `canopy status`, `blocked` and `fsck` report about a fault.
+#include "client/admin/fsck.h"
+#include "client/admin/server_lifecycle.h"
+#include "simulation/link_checks.h"
+#include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+// An etcd at its space quota: reads succeed, and writes fail.
+class FullStore final : public ConsensusStore {
+ public:
+  explicit FullStore(std::unique_ptr<ConsensusStore> store) : store_(std::move(store)) {}
+
+  void read_value(const std::string& key,
+                  std::function<void(std::optional<VersionedValue>)> callback) override {
+    store_->read_value(key, std::move(callback));
+  }
+  void compare_and_swap(const std::string& key, int64_t /*expected_revision*/,
+                        std::string /*value*/,
+                        std::function<void(std::optional<SwapResult>)> callback) override {
+    has_failed_write_ = true;
+    store_->read_value(key, [callback](const auto& /*value*/) { callback(std::nullopt); });
+  }
+  bool has_failed_write() const { return has_failed_write_; }
+
+ private:
+  std::unique_ptr<ConsensusStore> store_;
+  bool has_failed_write_ = false;
+};
+
+class FaultReportTest : public ScriptedTest {
+ protected:
+  std::string fetch_health() {
+    const auto [servers, controllers] = client.fetch_process_statuses(kSecond);
+    return get_health_name(assess_health(client.wait_for_cluster_map(), servers, controllers));
+  }
+
+  BlockingClient client = add_client().make_blocking_client();
+};
+
+TEST_F(FaultReportTest, StatusIsNotHealthyWhileEtcdRefusesWrites) {
+  crash_controller(0);
+  SimulatedHost& host = get_host(make_controller_node(0));
+  FullStore store(get_etcd().connect_host(host));
+  host.start_process([&] {
+    return std::make_unique<Controller>(get_options().controller, host, host.get_network(), store);
+  });
+  require_success(make_create("/file"));  // The controller records its position within a minute.
+  EXPECT_TRUE(run_until([&] { return store.has_failed_write(); }, 120 * kSecond));
+  run_for(10 * kSecond);
+  const std::string health = fetch_health();
+  host.crash_process(CrashKind::kKill);
+  EXPECT_KNOWN_BUG(EXPECT_NE(health, "healthy"));
+}
+
+TEST_F(FaultReportTest, StatusIsNotHealthyAfterInterruptedRestart) {
+  // The first step of `canopy server restart`.
+  call_controller(client, SetServerMode{kShardA, ServerMode::kRestarting});
+  const auto is_primary = [&] { return get_cluster_map().shards[kShardA].primary == kShardA; };
+  ASSERT_TRUE(run_until([&] { return !is_primary(); }));
+  run_for(BlockingClient::kProgressTimeoutNs + 10 * kSecond);
+  const std::string health = fetch_health();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_primary() || health != "healthy"));
+}
+
+TEST_F(FaultReportTest, BlockedRequestNamesOnlyUnreachableShard) {
+  filter_shard_messages(FilterAction::kDrop, kRootShard, kShardA);
+  start_request(make_chmod("/a", 0700));
+  wait_for_trace_point("grant.revocation_timeout");
+  // Gives kShardB a grant of "/a", which it would release at once.
+  ASSERT_EQ(get_error(make_rename("/b/absent", "/a/../b/other")), ENOENT);
+  const auto requests = std::get<std::vector<BlockedRequest>>(
+      get_client().execute_admin_request(kRootShard, GetBlockedRequests{}));
+  ASSERT_EQ(requests.size(), 1);
+  ASSERT_EQ(requests[0].cause, WaitCause::kGrantRelease);
+  ASSERT_THAT(requests[0].awaited_shards, testing::Contains(kShardA));
+  EXPECT_KNOWN_BUG(EXPECT_THAT(requests[0].awaited_shards, ElementsAre(kShardA)));
+}
+
+TEST_F(FaultReportTest, FsckReportsTransactionThatWaitsForOverAMinute) {
+  require_success(make_mkdir("/b/source"));
+  move_subtree("/b/source", kShardC);
+  require_success(make_create("/b/source/file"));  // Gives kShardC a grant of "/b/source".
+  cache_all_paths();
+  filter_shard_messages(FilterAction::kDrop, kShardB, kShardC);
+  const Future<Response> rename = start_request(make_rename("/b/source", "/a/destination"));
+  run_for(100 * kSecond);
+  const FsckReport report = run_fsck(client);
+  ASSERT_TRUE(is_blocked(rename));
+  ASSERT_GT(count_records(kShardB, Table::kParked), 0);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(report.problems.empty() && report.warnings.empty()));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -1,0 +1,115 @@
+// The latency of writes in bursts and after short faults. All times are simulated.
+#include "simulation/machine_profile.h"
+#include "simulation/replication_fixture.h"
+#include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr Nanoseconds kMaxWriteLatencyNs = 300 * kMillisecond;
+constexpr int kBurstWriteCount = 12'000;  // In one second.
+constexpr int kCpuCostFactor = 40;        // One server then handles 2,500 requests/s.
+
+class BurstLatencyTest : public testing::Test, public ScriptedCluster {
+ protected:
+  BurstLatencyTest()
+      : ScriptedCluster({.server_count = 8,
+                         .records_history = false,
+                         .server_cpu = list_machine_profiles().at("data-center").server_cpu}) {
+    require_success(make_mkdir("/empty"));
+    require_success(make_mkdir("/job"));
+  }
+
+  // Also requires that a burst of creates in an empty directory meets the bound.
+  void slow_down_servers() {
+    for (ServerId server = 0; server < get_server_count(); ++server)
+      get_host(make_server_node(server)).set_cpu_cost_factor(kCpuCostFactor);
+    ASSERT_LT(measure_max_latency_ns("/empty", make_create), kMaxWriteLatencyNs);
+  }
+
+  // Runs a burst of the requests that `make_write` returns for new paths in `directory`.
+  Nanoseconds measure_max_latency_ns(const std::string& directory,
+                                     const std::function<Request(const std::string&)>& make_write) {
+    run_for(2 * kSecond);
+    Nanoseconds max_latency_ns = 0;
+    int response_count = 0;
+    for (int index = 0; index < kBurstWriteCount; ++index) {
+      const auto record_response = [&, start_ns = get_now_ns()](const Response& response) {
+        EXPECT_EQ(response.error, 0);
+        max_latency_ns = std::max(max_latency_ns, get_now_ns() - start_ns);
+        ++response_count;
+      };
+      get_client().submit_request(make_write(fmt::format("{}/new-{}", directory, index)),
+                                  record_response, index % 200);
+      run_for(kSecond / kBurstWriteCount);
+    }
+    EXPECT_TRUE(run_until([&] { return response_count == kBurstWriteCount; }));
+    return max_latency_ns;
+  }
+};
+
+TEST_F(BurstLatencyTest, HardLinksToFourInodesMeetBound) {
+  create_files("/job/source-", 4);
+  ASSERT_NO_FATAL_FAILURE(slow_down_servers());
+  int index = 0;
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
+    return make_link(fmt::format("/job/source-{}", index++ % 4), path);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
+TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
+  get_client().execute_admin_request(kRootShard, SetBalancerPaused{true});
+  // Fewer than BalancerSettings::max_range_record_count, so the directory stays on one shard.
+  create_files("/job/" + std::string(100, 'x'), 20'000);
+  run_for(2 * kSecond);
+  get_client().execute_admin_request(kRootShard, SetBalancerPaused{false});
+  ASSERT_NO_FATAL_FAILURE(slow_down_servers());
+  ASSERT_EQ(fetch_owners(fetch_subtree_range("/job")).size(), 1);
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", make_create);
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
+using RetransmissionLatencyTest = ScriptedTest;
+
+TEST_F(RetransmissionLatencyTest, ConnectionResetRestartsBackoffOfGrantRequest) {
+  Nanoseconds max_delay_ns = 0;
+  // A retransmission can follow the end of one outage by coincidence, but not of both.
+  for (const int outage_seconds : {20, 21}) {
+    require_success(make_chmod("/a", 0700 + outage_seconds));  // Revokes the grant of kShardA.
+    filter_shard_messages(FilterAction::kDrop, kShardA, kRootShard);
+    const Future<Response> create =
+        start_request(make_create(fmt::format("/a/{}", outage_seconds)));
+    run_for(outage_seconds * kSecond);
+    ASSERT_TRUE(is_blocked(create));
+    release_messages();
+    get_host(make_server_node(kShardA)).get_network().reset_connections([](NodeId peer) {
+      return peer == make_server_node(kRootShard);
+    });
+    const Nanoseconds start_ns = get_now_ns();
+    ASSERT_EQ(wait_for_error(create), 0);
+    max_delay_ns = std::max(max_delay_ns, get_now_ns() - start_ns);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LT(max_delay_ns, kMaxWriteLatencyNs));
+}
+
+using FalseFailoverTest = ReplicationFixture;
+
+TEST_F(FalseFailoverTest, RepeatedShortPausesCauseAtMostOneFailover) {
+  start_cluster();
+  for (int count = 0; count < 3; ++count) {
+    wait_until_restored();
+    start_writers(4);
+    cluster->run_for(2 * kSecond);
+    set_paused(0, true);
+    cluster->run_for(options.server.replication.failure_timeout_ns / 2);
+    set_paused(0, false);
+    stop_writers();
+    cluster->run_for(50 * kSecond);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LE(get_entry().failover_count, 1));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

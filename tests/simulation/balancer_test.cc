@@ -2,6 +2,8 @@
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "simulation/cluster_checks.h"
 
 namespace canopy::simulation {
@@ -11,6 +13,7 @@ constexpr uint32_t kServerCount = 8;
 constexpr uint32_t kDirectoryCount = 64;
 constexpr uint32_t kLogicalClientCount = 200;
 constexpr BalancerSettings kWithoutBurstPolicy{.burst_write_count = UINT32_MAX};
+constexpr BalancerSettings kWithoutHeatPolicy{.min_hot_rate = 1e6};
 
 // The requests of one task, which run one after another.
 using MakeTask = std::function<std::vector<Request>(const std::string& root, uint64_t index)>;
@@ -155,27 +158,69 @@ TEST_F(BalancerTest, RenamesInsideDirectoriesStayLocalAfterSplit) {
   EXPECT_GE(fetch_subtree_owners("/job").size(), 4);
 }
 
-// The cuts depend on the sampled accesses, and give four owners with about two seeds in three.
-TEST_F(BalancerTest, FirstSplitSeparatesLinkedInodes) {
-  const auto make_task = [](const std::string& root, uint64_t index) {
-    const std::string path = make_nested_path(root, index);
-    return std::vector{make_link(fmt::format("/genome/reference{}", index % 4), path),
-                       make_stat(path), make_unlink(path)};
-  };
-  constexpr uint64_t kSeedCount = 16;
-  uint64_t separated_count = 0;
-  for (seed = 1; seed <= kSeedCount; ++seed) {
-    started_task_count = finished_task_count = 0;
-    start_cluster({.small_record_count = 1});
+class LinkedInodeTest : public BalancerTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr size_t kInodeCount = 4;
+
+  LinkedInodeTest() { seed = GetParam(); }
+
+  static std::string make_target_path(uint64_t index) {
+    return fmt::format("/genome/reference{}", index % kInodeCount);
+  }
+
+  uint64_t count_splits() const {
+    return cluster->get_trace_point_count("balancer.split_by_burst") +
+           cluster->get_trace_point_count("balancer.split_by_heat");
+  }
+
+  // Creates `rate` links per second in /job to the inodes in /genome.
+  void run_until_first_split(BalancerSettings settings, int rate) {
+    settings.small_record_count = 1;
+    start_cluster(settings);
     create_tree("/job");
     create_tree("/genome");
-    for (int step = 0; step < 100 && fetch_subtree_owners("/job").size() == 1; ++step) {
-      run_tasks(make_task, "/job", 10'000, 10);
+    const auto make_task = [](const std::string& root, uint64_t index) {
+      const std::string path = make_nested_path(root, index);
+      return std::vector{make_link(make_target_path(index), path), make_stat(path),
+                         make_unlink(path)};
+    };
+    for (int step = 0; step < 100 && count_splits() == 0; ++step) {
+      run_tasks(make_task, "/job", rate, 10);
     }
-    separated_count += fetch_subtree_owners("/genome").size() >= 4;
+    cluster->run_for(100 * kMillisecond);  // Finishes the exports.
+    EXPECT_EQ(count_splits(), 1);
   }
-  EXPECT_GT(separated_count, kSeedCount / 3);
+
+  size_t count_inode_owners() {
+    std::set<ShardId> owners;
+    for (size_t index = 0; index < kInodeCount; ++index) {
+      const KeyRange slot = cluster->fetch_entry_range(make_target_path(index));
+      owners.insert(cluster->fetch_owners(slot).front());
+    }
+    return owners.size();
+  }
+};
+
+TEST_P(LinkedInodeTest, FirstSplitByBurstSeparatesAllInodes) {
+  run_until_first_split(kWithoutHeatPolicy, 10'000);
+  EXPECT_EQ(count_inode_owners(), kInodeCount);
 }
+
+// With this rate and window, the plan selects only the inodes, so each fills one importer's quota.
+TEST_P(LinkedInodeTest, FirstSplitByHeatSeparatesAllInodes) {
+  BalancerSettings settings = kWithoutBurstPolicy;
+  settings.short_window_access_count = 2048;
+  run_until_first_split(settings, 3000);
+  EXPECT_EQ(count_inode_owners(), kInodeCount);
+}
+
+// If the plan also selects ranges of /job, an importer's quota can fit two inodes.
+TEST_P(LinkedInodeTest, FirstSplitByEitherPolicyDividesInodes) {
+  run_until_first_split({}, 10'000);
+  EXPECT_GE(count_inode_owners(), kInodeCount / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LinkedInodeTest, testing::Range<uint64_t>(1, 9));
 
 TEST_F(BalancerTest, ImportersByHeatGetAncestorGrantsWithTheirHandoffs) {
   start_cluster(kWithoutBurstPolicy);

@@ -13,3 +13,4 @@ if it is a member. A choice among no servers violates an invariant. The model in
 **Cost.** The survivor leaves after three copies of the shard instead of the first one.
 
 **Tests.** `DrainedServerTest.SurvivorOfSalvageLeavesOnlyAsOneOfThreeMembers`, `MapAuthorityTest.CandidateCountsOnlyPromisesOfMembers`.
+The first keeps the other servers full until its writers run. Otherwise the shard grows during the repair's freeze, and the test passes without the fix.

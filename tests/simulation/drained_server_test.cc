@@ -5,7 +5,10 @@
 namespace canopy::simulation {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
 using testing::ElementsAre;
+using testing::SizeIs;
 using testing::UnorderedElementsAre;
 
 class DrainedServerTest : public OperatorFixture {
@@ -34,13 +37,26 @@ TEST_F(DrainedServerTest, SurvivorOfSalvageLeavesOnlyAsOneOfThreeMembers) {
   start_with_client(4);
   create_files(5);
   lose_backup_disks();
+  // A server above 90% of a limit joins no shard. Otherwise shard 0 would grow while it is frozen.
+  for (const ServerId server : {1, 2, 3}) cluster->set_memory_percent(server, 95);
+  cluster->run_for(2 * kSecond);
   call_controller(*client, SetServerMode{0, ServerMode::kDrained});
   call_controller(*client, SalvageShards{{}, true});
   repair_cluster(*client);
-  // The outcome of a request that its client sends before it learns of the thaw is unknown.
-  cluster->run_for(10 * kMillisecond);
-  start_writers(2);
-  wait_until([&] { return !absl::c_linear_search(get_entry().members, 0); });
+  // Until its client has had a reply since the repair, a retransmitted mutation gets ETIMEDOUT.
+  cluster->require_success(make_stat("/file-0"));
+  start_writers(2, /*pause_ns=*/0);
+  ASSERT_THAT(get_entry().members, ElementsAre(0));
+
+  for (const ServerId server : {1, 2, 3}) cluster->set_memory_percent(server, 0);
+  for (const size_t member_count : {1, 2, 3}) {
+    wait_until([&] { return get_entry().change.has_value(); });
+    const std::vector<ServerId> members = get_entry().members;
+    ASSERT_THAT(members, AllOf(SizeIs(member_count), Contains(0)));
+    const size_t call_count = cluster->get_history().size();
+    wait_until([&] { return get_entry().members != members; });
+    EXPECT_GT(cluster->get_history().size(), call_count) << "member_count " << member_count;
+  }
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(1, 2, 3));
 }
 

@@ -1,5 +1,7 @@
 #include "import/incomplete_files.h"
 
+#include <map>
+
 #include "import/entry_writer.h"
 
 namespace canopy::importer {
@@ -7,8 +9,12 @@ namespace {
 
 constexpr size_t kPagesPerRound = 64;
 
+struct VisitedDirectory : ImportDirectory {
+  std::shared_ptr<const VisitedDirectory> parent;  // Null for the destination.
+};
+
 struct PageTask {
-  std::shared_ptr<const ImportDirectory> directory;
+  std::shared_ptr<const VisitedDirectory> directory;
   uint64_t cookie = 0;
 };
 
@@ -33,15 +39,49 @@ std::vector<const ImportItem*> find_missing_objects(const ImportContext& context
   return missing;
 }
 
+const VisitedDirectory* get_parent(const ImportItem& file) {
+  return std::static_pointer_cast<const VisitedDirectory>(file.parent).get();
+}
+
+// Returns those of `files` that are in no unfinished import into a subdirectory.
+std::vector<ImportItem> exclude_nested_imports(const ImportContext& context,
+                                               const std::vector<const ImportItem*>& files) {
+  RequestPipeline pipeline(context.options);
+  std::map<const VisitedDirectory*, bool> has_mark;
+  for (const ImportItem* file : files) {
+    for (const VisitedDirectory* directory = get_parent(*file);
+         directory->parent && has_mark.emplace(directory, false).second;
+         directory = directory->parent.get()) {
+      const auto handle_mark = [&, directory](const Response& mark) {
+        if (mark.error == ENODATA) return;
+        throw_on_error(mark.error, context.options.destination);
+        has_mark[directory] = true;
+      };
+      pipeline.add_request({.operation = Operation::kGetXattr,
+                            .location = {directory->handle, {}},
+                            .name = kImportXattrName},
+                           handle_mark);
+    }
+  }
+  pipeline.run_requests();
+  std::vector<ImportItem> own_files;
+  for (const ImportItem* file : files) {
+    const VisitedDirectory* directory = get_parent(*file);
+    while (directory->parent && !has_mark.at(directory)) directory = directory->parent.get();
+    if (!directory->parent) own_files.push_back(*file);
+  }
+  return own_files;
+}
+
 }  // namespace
 
 void remove_incomplete_files(ImportContext& context,
                              const std::shared_ptr<const ImportDirectory>& root) {
   RequestPipeline pipeline(context.options);
   EntryWriter writer(context);
-  std::vector<PageTask> tasks{{root}};
+  std::vector<PageTask> tasks{{std::make_shared<VisitedDirectory>(VisitedDirectory{*root})}};
   std::vector<ImportItem> files;
-  const auto handle_page = [&](const std::shared_ptr<const ImportDirectory>& directory,
+  const auto handle_page = [&](const std::shared_ptr<const VisitedDirectory>& directory,
                                Response& page) {
     throw_on_error(page.error, context.options.destination);
     if (page.next_cookie != 0) tasks.push_back({directory, page.next_cookie});
@@ -49,8 +89,9 @@ void remove_incomplete_files(ImportContext& context,
       const Attributes attributes = entry.attributes.value_or(Attributes{});
       ImportItem item{directory, {{std::move(entry.name)}}, {entry.inode_number}};
       if (S_ISDIR(attributes.mode)) {
-        tasks.push_back({std::make_shared<ImportDirectory>(ImportDirectory{
-            item.get_source_path(), {}, attributes.mtime_ns, std::move(entry.handle)})});
+        tasks.push_back({std::make_shared<VisitedDirectory>(VisitedDirectory{
+            {item.get_source_path(), {}, attributes.mtime_ns, std::move(entry.handle)},
+            directory})});
       } else if (S_ISREG(attributes.mode) && attributes.block_count > 0) {
         files.push_back(std::move(item));
       }
@@ -65,6 +106,10 @@ void remove_incomplete_files(ImportContext& context,
                            std::bind_front(handle_page, tasks.back().directory));
     }
     pipeline.run_requests();
+    // A nested import sets its mark before its first entry, and removes it after its last object.
+    // So the marks are read after the entries, and the missing objects again after the marks.
+    files = exclude_nested_imports(context, find_missing_objects(context, files));
+    if (files.empty()) continue;
     for (const ImportItem* file : find_missing_objects(context, files))
       writer.remove_entry(*file, S_IFREG);
     writer.flush_requests();

@@ -6,8 +6,9 @@
 
 namespace canopy::importer {
 
-// Removes each file below the destination of `root` whose object is missing. Throws
-// std::system_error if it cannot read a directory or an object's state.
+// Removes each file below the destination of `root` whose object is missing, unless it belongs to
+// an unfinished import into a subdirectory. Throws std::system_error if it cannot read a directory
+// or an object's state.
 void remove_incomplete_files(ImportContext& context,
                              const std::shared_ptr<const ImportDirectory>& root);
 

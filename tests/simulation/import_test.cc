@@ -339,6 +339,22 @@ TEST_F(ImportTest, ResumptionRemovesLeftoverFilesWithoutContents) {
   EXPECT_EQ(cluster.require_success(stat).attributes.mtime_ns, mtime_ns);
 }
 
+TEST_F(ImportTest, ResumptionKeepsFilesOfNestedImport) {
+  fs::create_directory(source / "volume");
+  run_after_creation("/imported/volume", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+
+  fs::create_directories(source / "../nested/directory");
+  write_file("../nested/directory/file", "contents");
+  importer::ImportOptions nested = options;
+  nested.source = source / "../nested";
+  nested.destination = "/imported/volume";
+  importer::ImportCounters nested_counters;
+  run_after_creation("/imported/volume/directory/file", [&] { EXPECT_TRUE(run_import()); });
+  EXPECT_TRUE(importer::import_tree(nested, data, nested_counters));
+  EXPECT_THAT(cluster.list_directory("/imported/volume/directory"), testing::ElementsAre("file"));
+}
+
 TEST_F(ImportTest, ResumptionReplacesSplitLinksAndChangedSymlinks) {
   const auto write_symlink = [&](const char* target) {
     const fs::path path = source / "symlink";

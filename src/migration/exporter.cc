@@ -109,10 +109,14 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
 }
 
 std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {
+  const auto is_unaffected = [&](const Export& migration) {
+    return migration.cursor < migration.range.end &&
+           (range.end <= migration.cursor || migration.range.end <= range.begin);
+  };
+  if (std::ranges::all_of(exports_, is_unaffected)) return {};
   std::vector<Export> stopped_exports;
   for (Export& migration : std::exchange(exports_, {})) {
-    if (migration.cursor < migration.range.end &&
-        !range.overlaps_range({migration.cursor, migration.range.end})) {
+    if (is_unaffected(migration)) {
       exports_.push_back(std::move(migration));
       continue;
     }

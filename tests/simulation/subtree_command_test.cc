@@ -1,4 +1,5 @@
 // The commands on subtrees cover all that they report.
+#include "client/admin/range_move.h"
 #include "client/admin/subtree.h"
 #include "simulation/scripted_fixture.h"
 #include "support/known_bug.h"
@@ -82,6 +83,27 @@ TEST(RunningExportTest, PinStopsTheBalancersExport) {
   cluster.run_for(5 * kSecond);
   EXPECT_GT(cluster.fetch_shard_status(0).record_counts[static_cast<size_t>(Table::kEntry)], 250);
   verify_cluster(cluster);
+}
+
+// Each MoveRange costs a shard time in proportion to its running exports.
+TEST_F(SubtreeCommandTest, MoveOfManyRangesSendsThemInBatches) {
+  std::vector<KeyRange> ranges(3000);
+  const std::string placement = fetch_placement("/a");
+  for (uint32_t index = 0; index < ranges.size(); ++index)
+    ranges[index] = make_slice_range(placement, index, index + 1);
+  int outstanding_count = 0;
+  int max_outstanding_count = 0;
+  filter_messages(FilterAction::kHold, [&](const MessageView& message) {
+    if (message.traffic_class != TrafficClass::kClient) return false;
+    const MessageType type = get_message_type(message);
+    outstanding_count += (type == MessageType::kAdminRequest) - (type == MessageType::kAdminReply);
+    max_outstanding_count = std::max(max_outstanding_count, outstanding_count);
+    return false;
+  });
+  move_ranges(client, ranges, kShardC, /*move_id=*/1);
+  release_messages();
+  EXPECT_EQ(max_outstanding_count, 64 * get_server_count());
+  EXPECT_THAT(fetch_owners({ranges.front().begin, ranges.back().end}), ElementsAre(kShardC));
 }
 
 }  // namespace

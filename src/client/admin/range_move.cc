@@ -9,7 +9,8 @@
 namespace canopy {
 namespace {
 
-// Polling thousands of ranges at once would take the time that the servers need to move them.
+// Each MoveRange costs a shard time in proportion to its running exports, so thousands at once
+// would outlast the failure timeout.
 constexpr size_t kMaxPolledRangeCount = 64;
 
 struct MoveState {
@@ -20,8 +21,8 @@ struct MoveState {
 
 // MoveRange starts a move and also polls it. It must be repeated, because a handoff in flight can
 // bring keys to a shard whose export has finished.
-MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
-                        uint64_t move_id) {
+void request_batch(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
+                   uint64_t move_id, MoveState& state) {
   const size_t shard_count = client.wait_for_cluster_map().shards.size();
   std::vector<ShardCall> calls;
   for (const KeyRange& range : ranges) {
@@ -30,7 +31,6 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
   }
   const std::vector<AdminReply> replies = client.call_shards(calls);
   auto reply = replies.begin();
-  MoveState state;
   for (const KeyRange& range : ranges) {
     std::vector<KeyRange> parts =
         KeyRangeSet(std::get<ShardStatus>(reply[importer]).owned_rows).list_gaps(range);
@@ -52,6 +52,16 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
     }
     if (!parts.empty()) state.unfinished_ranges.push_back(range);
     state.unfinished_parts.insert(state.unfinished_parts.end(), parts.begin(), parts.end());
+  }
+}
+
+MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
+                        uint64_t move_id) {
+  MoveState state;
+  while (!ranges.empty()) {
+    const size_t count = std::min(ranges.size(), kMaxPolledRangeCount);
+    request_batch(client, ranges.first(count), importer, move_id, state);
+    ranges = ranges.subspan(count);
   }
   return state;
 }

@@ -61,10 +61,14 @@ class _Connection:
             raise ConnectionError(os.fsdecode(error.value))
         weakref.finalize(self, library.canopy_close_client, self._client).atexit = False
 
-    def execute_calls(self, pending_calls: list[Pending[Any]]) -> None:
+    def execute_calls(self, pending_calls: list[Pending[Any]],
+                      refused_calls: list[Pending[Any]]) -> None:
+        """Add the calls to `refused_calls` if the error is one that executes nothing."""
         requests = b"".join([bytes(pending._request) for pending in pending_calls])
         results = library.canopy_execute_batch(self._client, requests, len(pending_calls))
         if not results:
+            if ctypes.get_errno() != errno.ENOMEM:
+                refused_calls += pending_calls
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         try:
             responses = library.canopy_get_responses(results)
@@ -122,12 +126,7 @@ class Client:
         """Execute all calls and empty `batch`. With `check`, then raise the first OSError."""
         connection = self._get_connection()
         pending_calls, batch._pending_calls = batch._pending_calls, []
-        try:
-            connection.execute_calls(pending_calls)
-        except OSError as error:
-            if error.errno != errno.ENOMEM:  # The other errors execute nothing.
-                batch._pending_calls[:0] = pending_calls
-            raise
+        connection.execute_calls(pending_calls, batch._pending_calls)
         if check:
             for pending in pending_calls:
                 pending.get_result()
@@ -178,7 +177,7 @@ class Client:
 
     def _execute_call(self, call: Call[T]) -> T:
         pending = Pending(call)
-        self._get_connection().execute_calls([pending])
+        self._get_connection().execute_calls([pending], [])
         return pending.get_result()
 
     stat = _bind_blocking(calls.make_stat)

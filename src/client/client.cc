@@ -37,6 +37,7 @@ Response Client::issue_request(Request request) {
 }
 
 Response Client::list_directory(const PathArgument& path, uint32_t flags) {
+  const auto call = thread_->begin_blocking_call();
   std::vector<DirectoryEntry> entries;
   // By handle, so that all pages come from one directory even if it is renamed.
   const int error = retry_stale_listing([&](Handle& handle) {

@@ -10,6 +10,8 @@ ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds
 }
 
 ClientThread::~ClientThread() {
+  // Not held during the join, because a callback may begin a call.
+  std::unique_lock(blocking_calls_).unlock();
   runtime_.get_loop().post([this] { is_closing_ = true; });
   thread_.join();
 }
@@ -42,17 +44,15 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
                                                      std::vector<Request> requests) {
   std::vector<Response> responses(requests.size(), {.error = EDEADLK});
   if (requests.empty() || is_current_thread()) return responses;
+  const auto call = begin_blocking_call();
   size_t remaining_count = requests.size();
   // Shared, because `set_value` may still access the promise after the waiter has returned.
   const auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
   const auto store_response = [&](size_t index, Response&& response) {
     responses[index] = std::move(response);
-    if (--remaining_count > 0) return;
-    --outstanding_count_;
-    std::shared_ptr(completion)->set_value();
+    if (--remaining_count == 0) std::shared_ptr(completion)->set_value();
   };
-  ++outstanding_count_;
   runtime_.get_loop().post([&] {
     for (size_t index = 0; index < requests.size(); ++index) {
       runtime_.get_core().submit_request(cache, std::move(requests[index]),
@@ -92,6 +92,7 @@ std::future<std::vector<Response>> ClientThread::start_requests(
 
 std::string ClientThread::get_last_network_error() {
   if (is_current_thread()) return runtime_.get_last_network_error();
+  const auto call = begin_blocking_call();
   const auto result = std::make_shared<std::promise<std::string>>();
   std::future<std::string> future = result->get_future();
   runtime_.get_loop().post(

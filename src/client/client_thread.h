@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <future>
+#include <shared_mutex>
 #include <thread>
 
 #include "canopy/client.h"
@@ -19,6 +20,8 @@ class ClientThread {
   // Waits for outstanding requests.
   ~ClientThread();
 
+  // The destructor waits for the result's release. Calls may be nested.
+  auto begin_blocking_call() { return std::shared_lock(blocking_calls_); }
   void submit_request(std::shared_ptr<LocationCache> cache, Request request,
                       ResponseCallback callback);
   // Blocks until all have completed.
@@ -37,7 +40,8 @@ class ClientThread {
 
   const pid_t pid_ = getpid();
   ClientRuntime runtime_;
-  std::atomic<size_t> outstanding_count_ = 0;  // Except those of `start_requests`.
+  std::shared_mutex blocking_calls_;
+  std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
   bool is_closing_ = false;                    // Accessed only by `thread_`.
   std::thread thread_;
 };

@@ -14,6 +14,9 @@ constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
 // Lanes are scanned instead of kept in a timer queue, which would cost every request.
 constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
+// Below the output queue of a connection, whose reset would repeat all requests.
+constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
+constexpr size_t kMaxSmallRequestBytes = kMaxLargeBytesPerShard / RequestTracker::kMaxLaneCount;
 
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
@@ -37,10 +40,51 @@ void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache,
   ++counters_.request_count;
   if (const int error = check_request_limits(request)) {
     refusals_.push_back({error, std::move(callback)});
-  } else if (!has_capacity() || !queued_requests_.empty()) {
-    queued_requests_.push_back({cache, std::move(request), std::move(callback), now_ns});
+  } else if (count_request_bytes(request) > kMaxSmallRequestBytes) {
+    queue_large_request({cache, std::move(request), std::move(callback), now_ns});
   } else {
-    transmit_request(acquire_lane(cache, std::move(request), std::move(callback), now_ns), now_ns);
+    start_request(cache, std::move(request), std::move(callback), now_ns, now_ns);
+  }
+}
+
+void RequestTracker::start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                                   Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns) {
+  if (get_busy_lane_count() >= kMaxLaneCount || !queued_requests_.empty()) {
+    queued_requests_.push_back({cache, std::move(request), std::move(callback), start_ns});
+  } else {
+    transmit_request(acquire_lane(cache, std::move(request), std::move(callback), start_ns),
+                     now_ns);
+  }
+}
+
+void RequestTracker::queue_large_request(QueuedRequest queued) {
+  std::string anchor;
+  queued.cache->predict_anchor(queued.request, anchor);
+  LargeRequests& large = large_requests_[queued.cache->find_owner(anchor).shard];
+  large.waiting.push_back(std::move(queued));
+  admit_large_requests(large);
+}
+
+void RequestTracker::admit_large_requests(LargeRequests& large) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (; !large.waiting.empty() && large.admitted_bytes < kMaxLargeBytesPerShard;
+       large.waiting.pop_front()) {
+    QueuedRequest& queued = large.waiting.front();
+    const Nanoseconds start_ns = std::max(queued.start_ns, large.last_result_ns);
+    if (now_ns - start_ns >= timeout_ns_) {
+      refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
+      continue;
+    }
+    const size_t byte_count = count_request_bytes(queued.request);
+    large.admitted_bytes += byte_count;
+    Callback callback = [this, &large, byte_count,
+                         complete = std::move(queued.callback)](Response response) {
+      large.admitted_bytes -= byte_count;
+      if (response.error != kOutcomeUnknown) large.last_result_ns = last_result_ns_;
+      admit_large_requests(large);
+      complete(std::move(response));
+    };
+    start_request(queued.cache, std::move(queued.request), std::move(callback), start_ns, now_ns);
   }
 }
 
@@ -63,7 +107,6 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   ++lane.message.id.request.sequence;
   lane.message.id.attempt = lane.unanswered_count = 0;
   lane.send_number = 0;
-  busy_bytes_ += count_request_bytes(request);
   lane.message.request = std::move(request);
   cache->predict_anchor(lane.message.request, lane.message.anchor);
   next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanIntervalNs);
@@ -280,7 +323,6 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
   }
   const Callback callback = std::exchange(lane.callback, nullptr);
   lane.state = LaneState::kIdle;
-  busy_bytes_ -= count_request_bytes(lane.message.request);
   lane.cache.reset();
   idle_lanes_.push_back(&lane);
   callback(std::move(response));
@@ -311,6 +353,8 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
 }
 
 void RequestTracker::abandon_requests() {
+  for (auto& [shard, large] : large_requests_)
+    std::ranges::move(std::exchange(large.waiting, {}), std::back_inserter(queued_requests_));
   for (QueuedRequest& queued : std::exchange(queued_requests_, {})) {
     refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
   }
@@ -345,7 +389,7 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
     refusal.callback({.error = refusal.error});
   }
   if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
-  while (!queued_requests_.empty() && has_capacity()) {
+  while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
     QueuedRequest& queued = queued_requests_.front();
     // A large batch may take longer than the timeout, but an outage must not multiply that.
     const Nanoseconds start_ns = std::max(queued.start_ns, last_result_ns_);

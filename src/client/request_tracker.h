@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <random>
@@ -24,8 +25,6 @@ class RequestTracker {
 
   // Further requests wait in the client. Bounds the retry records that one process causes.
   static constexpr size_t kMaxLaneCount = 32768;
-  // Below the output queue of a connection, whose reset would repeat all requests.
-  static constexpr size_t kMaxBusyBytes = 32 << 20;
 
   RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
                  ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy);
@@ -83,15 +82,23 @@ class RequestTracker {
     Nanoseconds start_ns = 0;
   };
 
+  // Those for one shard, so that its outage blocks no others.
+  struct LargeRequests {
+    std::deque<QueuedRequest> waiting;
+    size_t admitted_bytes = 0;
+    Nanoseconds last_result_ns = 0;
+  };
+
   struct Refusal {
     int error = 0;
     Callback callback;
   };
 
   size_t get_busy_lane_count() const { return lanes_.size() - idle_lanes_.size(); }
-  bool has_capacity() const {
-    return get_busy_lane_count() < kMaxLaneCount && busy_bytes_ < kMaxBusyBytes;
-  }
+  void start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                     Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns);
+  void queue_large_request(QueuedRequest queued);
+  void admit_large_requests(LargeRequests& large);
   Lane& acquire_lane(const std::shared_ptr<LocationCache>& cache, Request&& request,
                      Callback&& callback, Nanoseconds start_ns);
   void transmit_request(Lane& lane, Nanoseconds now_ns);
@@ -127,7 +134,7 @@ class RequestTracker {
   std::vector<Refusal> refusals_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
   std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
-  size_t busy_bytes_ = 0;                        // Of the requests in the lanes.
+  std::map<ShardId, LargeRequests> large_requests_;
   Nanoseconds last_result_ns_ = 0;
   uint64_t send_count_ = 0;
   Nanoseconds next_scan_ns_ = kNoDeadline;

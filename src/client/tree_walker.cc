@@ -142,10 +142,18 @@ class TreeWalker {
       handle_response(started_tasks[index], responses[index]);
   }
 
+  // It was empty then, so the traversal is complete. After a rename, it would not be.
+  bool is_listed_top_removed(const TreeNode& top) {
+    return !is_removing_ && top.inode_number != 0 &&
+           client_.execute_request(make_request(top, Operation::kReaddir)).error == ESTALE;
+  }
+
   void handle_error(TreeNode& node, int error) {
     has_timed_out_ = error == kOutcomeUnknown;
     const bool is_removed = error == ENOENT || error == ESTALE;
-    if ((is_removed && node.parent) || std::exchange(node.has_reported_error, true)) return;
+    if ((is_removed && (node.parent || is_listed_top_removed(node))) ||
+        std::exchange(node.has_reported_error, true))
+      return;
     node.has_failed = true;
     observer_.on_error(node.path.build_string(), is_removed ? ENOENT : error);
   }

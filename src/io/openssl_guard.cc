@@ -30,9 +30,17 @@ constinit bool is_cleaned_up = false;
       "cannot register the handlers of fork and OPENSSL_cleanup: error={}", error);
 }
 
+// Frees a thread's OpenSSL state before OpenSSL's own destructor would, which takes a global lock.
+struct ThreadCleanup {
+  ~ThreadCleanup() {
+    const std::shared_lock lock(openssl_mutex);
+    if (!is_cleaned_up) OPENSSL_thread_stop();
+  }
+};
+
 }  // namespace
 
-OpenSslGuard::OpenSslGuard() : lock_(openssl_mutex) {}
+OpenSslGuard::OpenSslGuard() : lock_(openssl_mutex) { thread_local const ThreadCleanup cleanup; }
 
 bool OpenSslGuard::is_usable() const { return !is_cleaned_up; }
 

@@ -272,7 +272,9 @@ Status Execution::check_no_earlier_probe() {
   const Query query = task_.optimistic_read.gather->query;
   if (query.kind == QueryKind::kRecord) {
     task_.optimistic_read = {};
-    return wait_for_grant(query.key);
+    const Status status = wait_for_grant(query.key);
+    if (has_started_fetch()) sources_.grant_cache.schedule_release(query.key);
+    return status;
   }
   transaction_.failed_read_count = settings_.optimistic_read_count;
   return block_execution({Blocker::Kind::kRunAgain});

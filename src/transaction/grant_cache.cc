@@ -9,6 +9,7 @@ namespace {
 // Extra capacity while a fetch is outstanding. Without it, a path that needs more grants than the
 // cache holds would evict its own prefix and never resolve.
 constexpr size_t kFetchReserveCount = 2 * kMaxPathSize;
+constexpr Nanoseconds kReleaseDelayNs = 250 * kMillisecond;
 
 }  // namespace
 
@@ -30,6 +31,11 @@ std::optional<Ticket> GrantCache::add_local_grant(std::string_view key, std::str
   if (grants_by_key_.contains(key) || fetches_.contains(key)) return std::nullopt;
   store_grant(key, value);
   return issue_ticket();
+}
+
+void GrantCache::schedule_release(std::string key) {
+  scheduled_releases_.emplace_back(transport_.context.clock.get_monotonic_ns() + kReleaseDelayNs,
+                                   std::move(key));
 }
 
 void GrantCache::erase_waiters(WaiterPredicate is_stale) {
@@ -119,6 +125,15 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks)
     mark_trace_point("grant.evicted");
     release_grant({grants_.front().key});
   }
+  while (!scheduled_releases_.empty() && scheduled_releases_.front().first <= now_ns) {
+    std::string key = std::move(scheduled_releases_.front().second);
+    scheduled_releases_.pop_front();
+    if (grants_by_key_.contains(key)) {
+      release_grant({key});
+    } else if (fetches_.contains(key)) {
+      schedule_release(std::move(key));
+    }
+  }
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;
     std::erase_if(fetches_, [](const auto& entry) {
@@ -129,7 +144,8 @@ Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks)
       next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
     }
   }
-  return next_deadline_ns_;
+  return std::min(next_deadline_ns_,
+                  scheduled_releases_.empty() ? kNoDeadline : scheduled_releases_.front().first);
 }
 
 void GrantCache::store_grant(std::string_view key, std::string_view value) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -36,6 +37,9 @@ class GrantCache {
   // Caches a record that this shard is about to export, unless it is cached or being fetched. The
   // caller must add the returned ticket to the record's sharer set in this turn.
   std::optional<Ticket> add_local_grant(std::string_view key, std::string_view value);
+  // Releases the grant of `key`, which is being fetched, shortly after its arrival. Its writers
+  // would otherwise depend on this shard for good.
+  void schedule_release(std::string key);
   void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(const GrantReply& reply);
@@ -72,6 +76,7 @@ class GrantCache {
   std::list<Grant> grants_;  // Oldest first.
   absl::flat_hash_map<std::string_view, std::list<Grant>::iterator> grants_by_key_;
   std::map<std::string, Fetch, std::less<>> fetches_;
+  std::deque<std::pair<Nanoseconds, std::string>> scheduled_releases_;  // Earliest first.
   uint64_t ticket_count_ = 0;
   uint64_t released_ticket_number_ = 0;  // The highest in any release of this epoch.
   Nanoseconds next_deadline_ns_ = kNoDeadline;

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -194,3 +195,44 @@ def test_create_of_an_existing_socket_fails(client: Client, root: PurePosixPath)
     client.mknod(root / "socket", stat.S_IFSOCK | 0o600)
     with pytest.raises(OSError, match="No such device"):
         client.create(root / "socket", exist_ok=True)
+
+
+def test_interrupted_batch_is_not_executed_again(
+        client: Client, root: PurePosixPath, monkeypatch: pytest.MonkeyPatch) -> None:
+    def raise_timeout(*arguments: object) -> None:  # As a signal handler does.
+        raise TimeoutError
+
+    batch = Batch()
+    batch.create(root / "file")
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr("canopy._library.library.canopy_get_responses", raise_timeout)
+        client.execute_batch(batch)
+    client.unlink(root / "file")
+    client.execute_batch(batch)
+    assert client.listdir(root) == []
+
+
+def test_child_opens_a_client_while_threads_close_theirs(configuration_file: Path) -> None:
+    is_finished = False
+
+    def reopen_clients() -> None:
+        while not is_finished:
+            Client(configuration_file).stat("/")
+
+    with ThreadPoolExecutor(4) as executor:
+        threads = [executor.submit(reopen_clients) for _ in range(4)]
+        try:
+            for _ in range(200):
+                pid = os.fork()
+                if pid == 0:
+                    try:
+                        signal.alarm(60)
+                        Client(configuration_file).stat("/")
+                        os._exit(0)
+                    finally:
+                        os._exit(1)
+                assert os.waitpid(pid, 0)[1] == 0
+        finally:
+            is_finished = True
+        for thread in threads:
+            thread.result()

@@ -3,7 +3,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "canopy/client.h"
@@ -232,6 +234,31 @@ TEST_F(ClientLibraryTest, ListsADirectoryThatIsBeingReplaced) {
     is_finished = true;
   });
   while (!is_finished) ASSERT_EQ(client.list_directory("/left/current").error, 0);
+}
+
+TEST_F(ClientLibraryTest, DestructorWaitsForAllRequestsOfAListing) {
+  Client client = connection->make_client();
+  std::latch has_stalled(1);
+  std::latch may_continue(1);
+  const auto stall_connection = [&](const Response&) {
+    has_stalled.count_down();
+    may_continue.wait();
+  };
+  client.bind_callback(stall_connection).get_attributes("/");
+  has_stalled.wait();
+  std::atomic<pid_t> thread_id = 0;
+  auto listing = std::async(std::launch::async, [&] {
+    thread_id = gettid();
+    return client.list_directory("/left");
+  });
+  EXPECT_TRUE(wait_until([&] {
+    std::string status;
+    std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/stat"), status);
+    return status.find(") S ") != std::string::npos;
+  }));
+  may_continue.count_down();
+  connection.reset();
+  EXPECT_EQ(listing.get().error, 0);
 }
 
 }  // namespace

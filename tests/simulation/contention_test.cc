@@ -1,5 +1,6 @@
 // Many callers of one record cost work in proportion to their number.
 #include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -101,6 +102,23 @@ TEST_P(ContentionTest, WaitsAreLinearInTheCallers) {
 
 INSTANTIATE_TEST_SUITE_P(Operations, ContentionTest,
                          testing::Combine(testing::ValuesIn(kContentions), testing::Bool()));
+
+TEST(ContendedSymlinkTargetTest, ReadersTakeFewLocksWhileOneClientWrites) {
+  ClusterOptions options = make_scripted_options();
+  options.records_history = false;
+  ScriptedCluster cluster(options);
+  cluster.require_all_successes({make_mkdir("/b/run"), make_symlink("/b/run", "/a/latest")});
+  const uint64_t initial_count = cluster.get_trace_point_count("transaction.locked");
+  std::vector<Future<Response>> calls(kCallerCount);
+  for (Future<Response>& call : calls)
+    call = cluster.start_request(make_request(Operation::kStat, "/a/latest", kFollowSymlink));
+  constexpr size_t kWriteCount = 200;
+  for (size_t index = 0; index < kWriteCount; ++index)
+    cluster.require_success(make_chmod("/b/run", 0755));
+  for (const Future<Response>& call : calls) ASSERT_EQ(cluster.wait_for_error(call), 0);
+  const uint64_t lock_count = cluster.get_trace_point_count("transaction.locked") - initial_count;
+  EXPECT_KNOWN_BUG(EXPECT_LT(lock_count, kWriteCount + kCallerCount / 2));
+}
 
 }  // namespace
 }  // namespace canopy::simulation

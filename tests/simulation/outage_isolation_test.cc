@@ -87,5 +87,23 @@ TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(success_count, kCreateCount));
 }
 
+TEST_F(OutageIsolationTest, ReadThroughASymlinkLeavesNoDependencyOnItsShard) {
+  require_success(make_create("/a/file"));
+  require_success(make_link("/a/file", "/a/link"));
+  require_success(make_symlink("/a/file", "/c/input"));
+  require_success(make_request(Operation::kStat, "/c/input", kFollowSymlink));
+  run_for(kSecond);
+  start_outage(*this, {kShardC});
+  EXPECT_TRUE(is_answered(*this, start_request(make_unlink("/a/file"))));
+}
+
+TEST_F(OutageIsolationTest, LargeRequestsToTheShardDoNotBlockOthersOfTheirProcess) {
+  require_success(make_create("/a/file"));
+  for (const char* path : {"/a/file", "/c/absent"}) refresh_hints(path);
+  start_outage(*this, {kShardC});
+  for (int index = 0; index < 600; ++index) start_request(make_set_xattr("/c/absent", 60'000));
+  EXPECT_TRUE(is_answered(*this, start_request(make_set_xattr("/a/file", 60'000))));
+}
+
 }  // namespace
 }  // namespace canopy::simulation

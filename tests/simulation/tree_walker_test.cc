@@ -103,5 +103,14 @@ TEST_F(TreeWalkerTest, RemovalDetectsMoveOfDistantAncestor) {
   EXPECT_THAT(errors, IsEmpty());
 }
 
+TEST_F(TreeWalkerTest, TraversalOfTopDirectoryThatIsReplacedSucceeds) {
+  require_success(make_mkdir("/a/current"));
+  walk_tree(
+      client, {}, "/a/current",
+      make_observer("/a/current", {make_mkdir("/a/new"), make_rename("/a/new", "/a/current")}));
+  EXPECT_THAT(reported_paths, ElementsAre("/a/current"));
+  EXPECT_THAT(errors, IsEmpty());
+}
+
 }  // namespace
 }  // namespace canopy::simulation

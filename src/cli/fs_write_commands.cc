@@ -1,4 +1,5 @@
 // canopy fs mkdir | create | mv | ln | rm | rmdir | chmod | chown | truncate.
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -6,6 +7,7 @@
 
 #include "bench/tsv_file.h"
 #include "cli/fs_commands.h"
+#include "client/path.h"
 #include "client/tree_walker.h"
 #include "model/key.h"
 
@@ -14,6 +16,7 @@ namespace {
 
 constexpr uint32_t kDefaultDirectoryMode = 0755;
 constexpr uint32_t kDefaultFileMode = 0644;
+constexpr int kMaxSymlinkCount = 40;
 
 uint64_t parse_number(std::string_view text, int base, uint64_t maximum,
                       std::string_view expected) {
@@ -87,6 +90,39 @@ bool is_removable_path(const std::string& path) {
   return !name.empty() && name != "." && name != "..";
 }
 
+// The path of the directory `path` without ".." and symlinks, which may lead through its own
+// entries. Returns `path` if it has none, or if a lookup fails.
+std::string resolve_directory_path(ClientSession& session, const std::string& path) {
+  std::vector<std::string> pending_names;  // The next one is the last.
+  const auto push_names = [&](const std::string& text) {
+    const std::vector<std::string> names =
+        absl::StrSplit(normalize_path(text), '/', absl::SkipEmpty());
+    pending_names.insert(pending_names.end(), names.rbegin(), names.rend());
+  };
+  push_names(path);
+  std::string resolved;  // Empty for the root.
+  for (int symlink_count = 0; !pending_names.empty();) {
+    const std::string name = std::move(pending_names.back());
+    pending_names.pop_back();
+    if (name == "..") {
+      if (!resolved.empty()) resolved.resize(resolved.rfind('/'));
+      continue;
+    }
+    const std::string child = join_path(resolved, name);
+    if (pending_names.empty()) return child == normalize_path(path) ? path : child;
+    const Response target = session.execute_request({Operation::kReadlink, {{}, child}});
+    if (target.error == EINVAL) {
+      resolved = child;
+      continue;
+    }
+    if (target.error == kOutcomeUnknown) session.report_error(path, target.error);
+    if (target.error != 0 || ++symlink_count > kMaxSymlinkCount) break;
+    if (target.value.starts_with('/')) resolved.clear();
+    push_names(target.value);
+  }
+  return path;
+}
+
 void run_rm(ClientSession& session, const FsArguments& arguments) {
   size_t entry_count = 0;
   const TreeObserver observer{
@@ -99,7 +135,8 @@ void run_rm(ClientSession& session, const FsArguments& arguments) {
     if (response.error != EISDIR || !arguments.is_recursive) {
       observer.on_error(path, response.error);
     } else if (is_removable_path(path)) {
-      remove_tree(session.get_client(), session.get_credentials(), path, observer);
+      remove_tree(session.get_client(), session.get_credentials(),
+                  resolve_directory_path(session, path), observer);
     } else {
       session.report_failure(escape_text(path) + R"(: refusing to remove "/", "." or "..")");
     }

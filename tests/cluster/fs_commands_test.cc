@@ -114,6 +114,16 @@ TEST_F(FsCommandsTest, RemovalContinuesAfterRefusedPath) {
   check_canopy({"fs", "stat", "/a"});
 }
 
+TEST_F(FsCommandsTest, RemovesTreeThatItsPathPassesThrough) {
+  check_canopy({"fs", "ln", "-s", "/a/run/bin", "/a/absolute"});
+  check_canopy({"fs", "ln", "-s", "run/bin/../..", "/a/relative"});
+  for (const char* path : {"/a/run/bin/../../run", "/a/absolute/../../run/", "/a/relative/run"}) {
+    check_canopy({"fs", "mkdir", "-p", "/a/run/bin", "/a/run/data/a/b/c/d"});
+    check_canopy({"fs", "rm", "-rf", path});
+    EXPECT_THAT(run_canopy({"fs", "stat", "/a/run"}), fails_with(1, "(ENOENT)")) << path;
+  }
+}
+
 TEST_F(FsCommandsTest, ReportsEachFailureAndContinues) {
   const CommandResult result = run_canopy({"fs", "create", "/absent/file", "/a/file", "/a/file"});
   EXPECT_EQ(result.exit_code, 1);

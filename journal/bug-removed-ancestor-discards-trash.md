@@ -14,6 +14,6 @@ That bound alone kept empty directories too long, which `ExpiresOnIdleShardsAfte
 A local check alone would either lose remote entries or never evict renamed and divided directories.
 
 **Cost.** Such an `rmdir` writes the parent's inode, which revokes its grants. Each evicted directory needs a probe per segment. One with over 64 KiB of other inode records in a segment only expires.
-A server of release 0.2 answers the probe with "no entry", and recorded no expiry. The bound is a wall time, so an `rmdir` under a wrong clock can still shorten it.
+A server of release 0.2 recorded no expiry. The bound is a wall time, so an `rmdir` under a wrong clock can still shorten it.
 
 **Tests.** `trash_reachability_test.cc`; `TrashEvictionTest.KeepsDirectoriesThatHoldRemovalsOfAnotherUser`, and `EvictsDeepAndRenamedDirectories` for the memory bound.

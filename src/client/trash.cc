@@ -7,6 +7,7 @@
 
 #include "client/path.h"
 #include "client/trash_requests.h"
+#include "model/acl.h"
 #include "model/trash_id.h"
 
 namespace canopy {
@@ -35,6 +36,8 @@ struct ScannedItem {
   int depth = 0;                   // Relative to the requested path.
   bool has_omitted_child = false;  // It is not selected, or the listing has failed.
   bool has_visible_child = false;
+  // Of a directory, unless a server of release 0.2 has listed it.
+  std::optional<InodePermissions> permissions;
 
   // A directory that was removed outside a trash is kept only as the path to its entries.
   bool is_visible() const {
@@ -102,6 +105,8 @@ class TrashScanner {
         if (!is_absent(response.error)) record_omitted_child(directory);
         return queue_.report_lookup_error(directory.path, response.error);
       }
+      if (directory.item_index && S_ISDIR(response.attributes.mode))
+        items_[*directory.item_index].permissions = get_inode_permissions(response.attributes);
       auto page = decode<TrashPage>(response.value);
       if (!page.next_cursor.empty()) list_entries(directory, std::move(page.next_cursor));
       for (ListedTrashEntry& listed : page.entries) add_item(directory, std::move(listed));
@@ -140,9 +145,14 @@ class TrashScanner {
 };
 
 // Whether the existing inode with `attributes` may receive the entries of the directory `removed`.
-bool may_merge_into(const TrashEntry& removed, const Attributes& attributes) {
-  return S_ISDIR(attributes.mode) && attributes.uid == removed.uid &&
-         (attributes.mode & ~removed.mode & (S_IRWXG | S_IRWXO)) == 0;
+bool may_merge_into(const ScannedItem& removed, const Attributes& attributes) {
+  if (!S_ISDIR(attributes.mode) || attributes.uid != removed.entry.uid) return false;
+  const uint32_t granted_bits = attributes.mode & (S_IRWXG | S_IRWXO);
+  if (granted_bits == 0) return true;
+  return (granted_bits & ~removed.entry.mode) == 0 &&
+         (removed.entry.mode & ~attributes.mode & S_ISVTX) == 0 && removed.permissions &&
+         removed.permissions->gid == attributes.gid &&
+         removed.permissions->acl_digest == get_acl_digest(attributes);
 }
 
 // Works level by level, because several removed directories can supply names to one destination.
@@ -180,7 +190,7 @@ class TrashRestorer {
       context_.on_error(path, ENOENT);
       return {};
     }
-    if (destination.empty()) restore_ancestors(*top_item_);
+    if (destination.empty() && !restore_ancestors(*top_item_)) return counts_;
     const SharedPath new_path = destination.empty() ? top_item_->path : SharedPath(destination);
     const Request request = make_restore(*top_item_, {{}, new_path.build_string()});
     handle_response(*top_item_, new_path, execute_request(context_, request));
@@ -199,14 +209,20 @@ class TrashRestorer {
                      RestoreTrashEntry{get_handle_address(item.directory), item.key});
   }
 
-  void restore_ancestors(const ScannedItem& item) {
-    if (!item.parent_index) return;
+  // Returns whether the parent's path leads to a directory that may receive `item`.
+  bool restore_ancestors(const ScannedItem& item) {
+    if (!item.parent_index) return true;
     const ScannedItem& parent = items_[*item.parent_index];
-    restore_ancestors(parent);
+    if (!restore_ancestors(parent)) return false;
     const Request request = make_restore(parent, {{}, parent.path.build_string()});
     const int error = execute_request(context_, request).error;
     if (error == 0) ++counts_.restored_count;
-    if (error != 0 && error != EEXIST) report_error(parent.path, error);
+    if (error == EEXIST) {
+      const Request stat{.location = request.location, .flags = kSkipDirectoryTimes};
+      if (may_merge_into(parent, execute_request(context_, stat).attributes)) return true;
+    }
+    if (error != 0) report_error(parent.path, error);
+    return error == 0;
   }
 
   void restore_levels() {
@@ -258,7 +274,7 @@ class TrashRestorer {
     if (versions.empty()) return;
     const auto handle_attributes = [this, versions](const Response& response) {
       for (const ScannedItem* item : versions) {
-        if (response.error == 0 && may_merge_into(item->entry, response.attributes)) {
+        if (response.error == 0 && may_merge_into(*item, response.attributes)) {
           destinations_[item->entry.address.inode_number] = response.handle;
         } else {
           report_error(item->path, response.error != 0 ? response.error : EEXIST);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "model/trash_id.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -94,7 +95,8 @@ bool TrashCollector::is_own_period_over(const Record& record) const {
   } else {
     const Inode& inode = std::get<RemovedInode>(record).inode;
     removal = inode.retention.value_or(Retention{}).removal;
-    removal.policy = inode.trash_policy;
+    if (inode.is_trash_top() || inode.trash_policy.tree == kRemovedDirectoryTree)
+      removal.policy = inode.trash_policy;
   }
   return clock_.is_expired(removal);
 }

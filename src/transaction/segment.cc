@@ -34,17 +34,18 @@ void read_entries(const StateStore& state, const Query& query, Segment& segment)
       });
 }
 
-void find_trash_entry(const StateStore& state, const Query& query, Segment& segment) {
+bool may_hold_trash_entry(const StateStore& state, const Query& query, const Segment& segment) {
+  bool is_possible = false;
   size_t byte_count = 0;
   state.scan_directory(Table::kInode, query.key, segment.first_hash,
                        [&](uint64_t hash, std::string_view, std::string_view value) {
                          if (hash > segment.last_hash) return false;
                          byte_count += value.size();
-                         if (byte_count > kMaxTrashScanBytes ||
-                             std::holds_alternative<TrashEntry>(decode_record(value)))
-                           segment.entries.push_back({hash});
-                         return segment.entries.empty();
+                         is_possible = byte_count > kMaxTrashScanBytes ||
+                                       std::holds_alternative<TrashEntry>(decode_record(value));
+                         return !is_possible;
                        });
+  return is_possible;
 }
 
 bool is_certain(const Segment& segment, const ScannedEntry& entry) {
@@ -73,7 +74,8 @@ Segment read_segment(const StateStore& state, const Query& query, uint64_t first
                      std::vector<EntryLock>& locks) {
   const std::string& placement = query.key;
   Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
-  if (query.kind == QueryKind::kTrashEntry) find_trash_entry(state, query, segment);
+  if (query.kind == QueryKind::kTrashEntry && !may_hold_trash_entry(state, query, segment))
+    segment.entries.push_back({first_hash});
   if (query.limit > 0) read_entries(state, query, segment);
 
   locks.clear();

@@ -158,5 +158,19 @@ TEST_F(TrashClockTest, RemovalUnderLateClockLastsItsPeriod) {
   EXPECT_THAT(list_paths("/"), IsEmpty());
 }
 
+TEST_F(TrashClockTest, RemovalUnderLateClockSurvivesMoveToAddedServer) {
+  shift_wall_clocks(-kClockStepNs);
+  run_for(10 * kSecond);
+  execute_as_owner({make_create("/a/top/file"), make_unlink("/a/top/file")});
+  shift_wall_clocks(kClockStepNs);
+  run_for(10 * kSecond);
+  const ShardId added_shard = add_server();
+  run_for(2 * kSweepIntervalNs);
+  ASSERT_THAT(list_paths("/"), ElementsAre("/a/top/file"));
+  move_subtree("/a/top", added_shard);
+  run_for(3 * kSweepIntervalNs);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/"), ElementsAre("/a/top/file")));
+}
+
 }  // namespace
 }  // namespace canopy::simulation

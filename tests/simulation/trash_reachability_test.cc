@@ -1,4 +1,5 @@
 // A removal stays reachable through its removed ancestors until it expires.
+#include "model/acl.h"
 #include "simulation/trash_fixture.h"
 
 namespace canopy::simulation {
@@ -101,6 +102,48 @@ TEST_F(TrashTest, RestoreReportsTreeThatWouldGetWiderAccess) {
   EXPECT_THAT(take_errors(), testing::UnorderedElementsAre(Pair("/a/top/file", EEXIST),
                                                            Pair("/a/top/mode", EEXIST),
                                                            Pair("/a/top/owner", EEXIST)));
+}
+
+TEST_F(TrashTest, MergeNeedsSameGroupAclAndStickyBit) {
+  using enum AclTag;
+  const Acl acl{
+      {kOwner, 7}, {kNamedUser, 0, kOtherUser.uid}, {kOwningGroup, 7}, {kMask, 7}, {kOther, 1}};
+  const std::map<std::string, Request> restrictions{
+      {"/a/top/group", {.operation = Operation::kSetattr, .flags = kSetGid, .gid = 3000}},
+      {"/a/top/sticky", {.operation = Operation::kSetattr, .flags = kSetMode, .mode = 01771}},
+      {"/a/top/acl",
+       {.operation = Operation::kSetXattr,
+        .name = std::string(kAccessAclXattr),
+        .value = encode_acl(acl)}}};
+  for (auto [path, restriction] : restrictions) {
+    restriction.location.path = path;
+    for (const Request& request :
+         {make_mkdir(path, 0771), restriction, make_create(path + "/secret"),
+          make_unlink(path + "/secret"), make_rmdir(path), make_mkdir(path, 0771)}) {
+      require_success(request);
+    }
+    EXPECT_EQ(restore_from_trash(root, "/a/top").restored_count, 0);
+    EXPECT_THAT(take_errors(), ElementsAre(Pair(path, EEXIST)));
+    require_success(restriction);
+    EXPECT_EQ(restore_from_trash(root, "/a/top").restored_count, 1);
+  }
+}
+
+TEST_F(TrashTest, RestoreOfFileRefusesAncestorWithWiderAccess) {
+  const std::vector<std::string> paths{"/a/top/owner", "/a/top/symlink"};
+  for (const std::string& path : paths) {
+    execute_as_owner({make_mkdir(path, 0700), make_create(path + "/secret")});
+    remove_as_owner(path);
+  }
+  require_success(make_mkdir("/a/top/owner", 0700));
+  execute_as_owner({make_symlink("sub", "/a/top/symlink")});
+  for (const std::string& path : paths) {
+    EXPECT_EQ(restore_from_trash(root, path + "/secret").restored_count, 0);
+    EXPECT_THAT(take_errors(), ElementsAre(Pair(path, EEXIST)));
+    require_success(make_rename(path, path + ".moved"));
+    execute_as_owner({make_mkdir(path, 0700)});
+    EXPECT_EQ(restore_from_trash(root, path + "/secret").restored_count, 1);
+  }
 }
 
 }  // namespace

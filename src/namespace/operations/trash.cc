@@ -15,8 +15,17 @@ constexpr size_t kMaxVisitedCount = 512;
 // Every run of one transaction must choose the same key, so the id derives from the entry's value.
 Result<std::string> find_vacant_key(Execution& execution, const Entry& entry,
                                     uint64_t inode_number) {
+  // A server of release 0.2 needs `old_key` and locks no other. A transaction that needed another
+  // key than it carries would move between two releases forever.
+  std::string old_key;
+  for (uint64_t id = hash_name(entry.value);; ++id) {
+    old_key = make_inode_key(entry.key, id);
+    ASSIGN_OR_RETURN(value, execution.read_record(old_key));
+    if (value.empty()) break;
+  }
   for (uint32_t low_half = get_hash32(hash_name(entry.value));; ++low_half) {
     std::string key = make_inode_key(entry.key, make_trash_id(inode_number, low_half));
+    if (!execution.is_local_key(key) && !execution.holds_lock(key)) return old_key;
     ASSIGN_OR_RETURN(value, execution.read_record(key));
     if (value.empty()) return key;
   }
@@ -153,7 +162,8 @@ Status apply_trash_policy(OperationContext& context, const Node& directory, cons
   RETURN_IF_ERROR(execution.read_record(node.key).get_status());
   add_retention(inode, removal);
   // The two differ during an `enable` or `disable`, and the collector reads the period here.
-  if (inode.is_directory()) inode.trash_policy = policy;
+  if (inode.is_directory() && !inode.is_trash_top())
+    inode.trash_policy = {kRemovedDirectoryTree, policy.retention_seconds};
   if (may_hold_entries) {
     if (Inode parent = directory.inode; extend_retention(parent, removal)) {
       RETURN_IF_ERROR(execution.read_record(directory.key).get_status());
@@ -228,6 +238,7 @@ Status execute_call(OperationContext& context, const ListTrash& call) {
     if (!next_key.empty()) page.next_cursor = encode_handle({0, std::move(next_key)});
   }
   context.response.value = encode(page);
+  context.response.attributes = directory.inode.attributes;  // A kStat fails once it is removed.
   return {};
 }
 

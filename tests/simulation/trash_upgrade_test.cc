@@ -1,0 +1,71 @@
+// The trash works with the records, transactions and probe replies of release 0.2.
+#include "simulation/trash_fixture.h"
+#include "transaction/segment.h"
+
+namespace canopy::simulation {
+namespace {
+
+class TrashUpgradeTest : public TrashTest {
+ protected:
+  const StateStore& get_primary_state(ShardId shard) {
+    return *find_server(shard)->find_replica_state(shard);
+  }
+
+  // Release 0.2 leaves a removed directory its own `policy`, even if that is not its parent's.
+  void overwrite_policy(const InodeAddress& address, const TrashPolicy& policy) {
+    const std::string key = make_inode_key(address.key, address.inode_number);
+    wait_until_quiescent(*this);
+    for (ServerId server = 0; server < get_server_count(); ++server) {
+      auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
+      if (state == nullptr) continue;
+      Inode inode =
+          std::get<RemovedInode>(decode_record(state->find_value(Table::kInode, key).value()))
+              .inode;
+      inode.trash_policy = policy;
+      state->put_record(Table::kInode, key, encode_record(inode));
+    }
+  }
+};
+
+TEST_F(TrashUpgradeTest, DirectoryWithOutdatedPolicyLastsAsLongAsItsEntry) {
+  const std::map<std::string, TrashPolicy> policies{
+      {"/a/top/disabled", {}}, {"/a/top/shorter", {fetch_inode_number("/a/top"), 1}}};
+  for (const auto& [path, policy] : policies) {
+    execute_as_owner({make_mkdir(path), make_rmdir(path)});
+    overwrite_policy(list_trash(root, path).at(0).entry.address, policy);
+  }
+  run_for(3 * kSweepIntervalNs);
+  EXPECT_EQ(restore_from_trash(root, "/a/top").restored_count, policies.size());
+}
+
+TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {
+  execute_as_owner({make_mkdir("/a/project")});
+  set_trash_policy(owner, "/a/project", kRetentionSeconds);
+  const std::string entry_key = make_entry_key(fetch_placement("/a"), "project");
+  const StateStore& state = get_primary_state(kShardA);
+  const std::string old_key =
+      make_inode_key(entry_key, hash_name(state.find_value(Table::kEntry, entry_key).value()));
+  refresh_hints("/a/project");
+  hold_shard_messages(kShardA, kRootShard);
+  const Future<Response> removal = start_request(make_rmdir("/a/project"));
+  ASSERT_TRUE(is_blocked(removal));
+  ASSERT_TRUE(state.find_value(Table::kLock, entry_key));
+  EXPECT_TRUE(state.find_value(Table::kLock, old_key));
+  release_messages();
+  EXPECT_EQ(wait_for_error(removal), 0);
+}
+
+TEST_F(TrashUpgradeTest, ProbeReplyOfOldReleaseKeepsDirectory) {
+  const std::string placement = fetch_placement("/a/top");
+  const auto read_reply = [&](QueryKind kind) {
+    std::vector<EntryLock> locks;
+    return read_segment(get_primary_state(kShardA), {kind, placement}, 0, UINT64_MAX, {}, locks);
+  };
+  // Release 0.2 answers an unknown kind like kTime.
+  EXPECT_NE(read_reply(QueryKind::kTrashEntry), read_reply(QueryKind::kTime));
+  execute_as_owner({make_create("/a/top/file"), make_unlink("/a/top/file")});
+  EXPECT_EQ(read_reply(QueryKind::kTrashEntry), read_reply(QueryKind::kTime));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -27,9 +27,9 @@ constexpr int kUnpacedVersionCount = 3;
 constexpr size_t kPrimaryChangeCount = 32;
 
 // Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
-bool is_report_ahead(ServerId server, const ServerReport& report, const ClusterMap& map) {
-  return report.map_version > map.version ||
-         (report.has_used_directory && server >= map.servers.size()) ||
+// Damage sets `has_used_directory` on a new server too, so that contradicts no existing map.
+bool is_report_ahead(const ServerReport& report, const ClusterMap& map) {
+  return report.map_version > map.version || (report.has_used_directory && map.version == 0) ||
          absl::c_any_of(report.replicas, [&](const ReplicaReport& replica) {
            return replica.shard >= map.shards.size() ||
                   std::max(replica.epoch, replica.last.epoch) > map.shards[replica.shard].epoch;
@@ -300,7 +300,7 @@ class Controller::Components {
 
   std::optional<ServerId> find_server_ahead() const {
     for (const auto& [server, report] : monitor_.get_reports()) {
-      if (is_report_ahead(server, report, map_)) return server;
+      if (is_report_ahead(report, map_)) return server;
     }
     return std::nullopt;
   }

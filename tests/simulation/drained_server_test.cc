@@ -87,5 +87,22 @@ TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
   expect_no_map_before_rebuild();
 }
 
+TEST_F(DrainedServerTest, NewServerWithDamagedDirectoryJoins) {
+  start_with_client(3);
+  set_etcd_down(true);
+  cluster->add_server();
+  cluster->run_for(kSecond);
+  SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();
+  ASSERT_EQ(files.erase("identity"), 1);
+  restart_with_disk(3, files);
+  cluster->run_for(kSecond);
+  ASSERT_EQ(cluster->get_cluster_map().servers.size(), 3);
+  set_etcd_down(false);
+  wait_until([&] { return cluster->get_cluster_map().servers.size() == 4; });
+  cluster->crash_server(0);
+  create_files(1);
+  cluster->restart_server(0);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "client/admin/record_scanner.h"
+#include "fuse/import_lock.h"
 #include "fuse/settlement.h"
 #include "io/configuration.h"
 #include "model/inode_number.h"
@@ -105,9 +106,26 @@ bool ObjectChecker::is_in_trash(const InodeAddress& address) {
   return has_retention;
 }
 
+bool ObjectChecker::is_import_running(const std::filesystem::path& directory) {
+  if (!directory.is_absolute()) return false;
+  const auto [cached, is_new] = is_import_running_.try_emplace(directory, false);
+  if (!is_new) return cached->second;
+  if (directory.has_relative_path() && is_import_running(directory.parent_path()))
+    return cached->second = true;
+  const FileDescriptor lock_file(
+      open((data_.get_path() / kImportLockName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock_file.is_open()) return false;
+  const Response response = client_.execute_request({.location = {{}, directory.native()}});
+  struct flock lock = make_import_lock(response.attributes.inode_number);
+  return cached->second = response.error == 0 && fcntl(lock_file.get(), F_OFD_GETLK, &lock) == 0 &&
+                          lock.l_type != F_UNLCK;
+}
+
 // The listing and the snapshot are from different times, so this reads both sides again.
 void ObjectChecker::check_file(const SuspectedFile& file, const std::string& path,
                                FsckReport& report) {
+  // Precedes the lookup of the object, because an import may finish between the two.
+  const bool is_importing = is_import_running(std::filesystem::path(path).parent_path());
   const Request stat{.location = {encode_handle(file.address), {}}};
   Result<Response> before = execute_request(*this, stat);
   const std::optional<ObjectState> object =
@@ -121,6 +139,8 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
     return;
   }
   if (!object && attributes.block_count > 0) {
+    if (is_importing)
+      return report.warnings.push_back(path + ": a running import has not stored its object yet");
     return report.problems.push_back(
         {ProblemKind::kMissingObject, fmt::format("{}: inode {} has {} bytes but no object", path,
                                                   attributes.inode_number, attributes.size)});

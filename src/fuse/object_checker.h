@@ -1,6 +1,8 @@
 // Compares the inodes with the objects in a data directory, for `canopy fsck`.
 #pragma once
 
+#include <map>
+
 #include "client/admin/fsck.h"
 #include "fuse/data_directory.h"
 #include "fuse/metadata_service.h"
@@ -34,6 +36,8 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
   bool is_in_trash(const InodeAddress& address);
+  // Whether `directory` or an ancestor is the destination of a running import.
+  bool is_import_running(const std::filesystem::path& directory);
   void check_file(const SuspectedFile& file, const std::string& path, FsckReport& report);
 
   BlockingClient& client_;
@@ -42,6 +46,7 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   std::vector<ListedObject> objects_;  // Sorted by inode number. Listed before the snapshot.
   std::vector<std::filesystem::path> unknown_paths_;
   std::vector<SuspectedFile> suspected_files_;
+  std::map<std::filesystem::path, bool> is_import_running_;  // By directory.
   std::optional<uint64_t> expected_directory_id_;
   std::vector<ShardStatus> shard_statuses_;  // Fetched once, as a hint for scan_records.
 };

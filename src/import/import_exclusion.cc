@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include "fuse/import_lock.h"
 #include "import/request_pipeline.h"
 #include "io/files.h"
 #include "io/random.h"
@@ -17,10 +18,7 @@ FileDescriptor lock_destination(const fuse::DataDirectory& data, uint64_t inode_
                                 const std::string& path) {
   const std::filesystem::path lock_path = data.get_path() / fuse::kImportLockName;
   FileDescriptor file = open_file(lock_path, O_RDWR | O_CREAT);
-  const struct flock range = {.l_type = F_WRLCK,
-                              .l_whence = SEEK_SET,
-                              .l_start = static_cast<off_t>(inode_number % INT64_MAX),
-                              .l_len = 1};
+  const struct flock range = fuse::make_import_lock(inode_number);
   const int result = fcntl(file.get(), F_OFD_SETLK, &range);
   if (result < 0 && errno == EAGAIN) {
     throw std::runtime_error(fmt::format(

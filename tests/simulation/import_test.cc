@@ -292,6 +292,24 @@ TEST_F(ImportTest, RefusesSecondRunOnOneDestination) {
   verify_import();
 }
 
+TEST_F(ImportTest, FsckReportsMissingObjectOnlyAfterTheImportHasStopped) {
+  fs::create_directory(source / "a");
+  write_file("a/file", "contents");
+  const auto check_objects = [&] {
+    fuse::ObjectChecker checker(client, data, /*settles_sizes=*/false);
+    return run_fsck(client, &checker);
+  };
+  run_after_creation("/imported/a/file", [&] {
+    const FsckReport report = check_objects();
+    EXPECT_THAT(report.problems, IsEmpty());
+    EXPECT_THAT(report.warnings, Contains(HasSubstr("running import")));
+    throw CommandCrash{};
+  });
+  EXPECT_FALSE(run_import());
+  EXPECT_THAT(check_objects().problems, testing::ElementsAre(testing::Field(
+                                            &FsckProblem::kind, ProblemKind::kMissingObject)));
+}
+
 TEST_F(ImportTest, RunThatLostItsLockChangesNothing) {
   write_file("file", "contents");
   run_after_creation("/imported/file", [&] {

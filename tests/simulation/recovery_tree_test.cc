@@ -120,6 +120,20 @@ TEST_F(RecoveryTreeTest, TrashEntryOfLostInodeHidesNoEarlierRemoval) {
   EXPECT_EQ(fetch_attributes("/results").inode_number, inode_number);
 }
 
+TEST_F(RecoveryTreeTest, RemovalsOutlastTheLossOfTheirDirectory) {
+  set_trash_policy(trash, "/", 3600);
+  for (const std::string path : {"/b/empty", "/b/used"}) {
+    cluster->require_success(make_mkdir(path));
+    cluster->move_subtree(path, 0);
+    create_file(path + "/removed");
+    cluster->require_success(make_unlink(path + "/removed"));
+  }
+  create_file("/b/used/live");
+  salvage_empty_shard(3);
+  EXPECT_EQ(list_trash(trash, "/").size(), 2);
+  EXPECT_EQ(restore_from_trash(trash, "/").restored_count, 2);
+}
+
 TEST_F(RecoveryTreeTest, QuotaStaysRegisteredAfterLossOfARename) {
   cluster->require_success(make_mkdir("/b/old"));
   set_inode_limit("/b/old");

@@ -6,6 +6,7 @@
 #include "channel/redo_channels.h"
 #include "client/admin/cluster_health.h"
 #include "client/admin/repair_freeze.h"
+#include "client/admin/restore_attempt.h"
 #include "client/admin/tree_repair.h"
 #include "model/mount_messages.h"
 
@@ -49,12 +50,12 @@ class ClusterRepair {
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     const uint64_t inode_count = reset_protocols(counters);
-    if (is_namespace_partial()) {
+    if (std::ranges::any_of(repair_restore_states(), &RestoreState::has_partial_namespace)) {
       finish_repair();
       throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
     }
-    TreeRepair tree =
-        plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this), inode_count);
+    TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this),
+                                       inode_count, is_any_shard_salvaged());
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
     absl::c_move(tree.problems, std::back_inserter(problems));
@@ -199,14 +200,49 @@ class ClusterRepair {
     return inode_count;
   }
 
-  // A restore finishes on no shard before it has loaded all records.
-  bool is_namespace_partial() {
-    std::vector<RestoreState> states;
-    scan_table(Table::kCounters, [&](ShardId, const KeyValue& record) {
-      if (record.key == kRestoreStateKey) states.push_back(decode<RestoreState>(record.value));
+  // A salvage can take a shard back to any earlier RestoreState. Returns the new states by shard.
+  std::vector<RestoreState> repair_restore_states() {
+    std::vector<RestoreState> states(shards_.size());
+    scan_table(Table::kCounters, [&](ShardId shard, const KeyValue& record) {
+      if (record.key == kRestoreStateKey) states[shard] = decode<RestoreState>(record.value);
     });
-    return std::ranges::any_of(states, &RestoreState::has_partial_namespace) &&
-           std::ranges::count(states, RestorePhase::kFinished, &RestoreState::phase) == 0;
+    // A restore finishes on no shard before it has loaded all records.
+    const auto finished = std::ranges::find(states, RestorePhase::kFinished, &RestoreState::phase);
+    if (finished == states.end()) fence_emptied_shards(states);
+    const uint64_t attempt_bits =
+        compute_checksum(encode(freeze_.get_repair_id()), 0) & kRestoreAttemptMask;
+    for (ShardId shard = 0; shard < states.size(); ++shard) {
+      RestoreState& state = states[shard];
+      if (!state.is_unfinished()) continue;
+      if (finished != states.end()) {
+        state = *finished;
+      } else if (state.backup_id != 0) {
+        // A running command would not send the lost records again.
+        state.backup_id = (state.backup_id & ~kRestoreAttemptMask) | attempt_bits;
+      }
+      get_batch(shard).add_put(Table::kCounters, kRestoreStateKey, encode(state));
+    }
+    send_batches();
+    return states;
+  }
+
+  // Changes nothing if an unfenced shard has entries. The restore was then aborted, and a second
+  // abort must not erase what clients have written since.
+  void fence_emptied_shards(std::vector<RestoreState>& states) {
+    const auto unfinished = std::ranges::find_if(states, &RestoreState::is_unfinished);
+    if (unfinished == states.end()) return;
+    std::vector<ShardCall> calls;
+    for (ShardId shard = 0; shard < states.size(); ++shard) {
+      if (states[shard].phase == RestorePhase::kNone)
+        calls.push_back({shard, DumpRecords{Table::kEntry, get_prefix_range("")}});
+    }
+    for (const RecordPage& page : client_.call_shards_for<RecordPage>(calls)) {
+      if (!page.records.empty()) return;
+    }
+    for (const ShardCall& call : calls) {
+      if (client_.wait_for_cluster_map().shards[call.shard].salvaged_epoch != 0)
+        states[call.shard] = {RestorePhase::kFenced, unfinished->backup_id};
+    }
   }
 
   void finish_repair() {

@@ -3,6 +3,7 @@
 #include "client/admin/backup.h"
 #include "client/admin/range_move.h"
 #include "client/admin/record_loader.h"
+#include "client/admin/restore_attempt.h"
 #include "client/admin/snapshot_reader.h"
 #include "model/mount_messages.h"
 
@@ -79,28 +80,39 @@ RestoreState swap_first_state(BlockingClient& client, const SwapRestoreState& re
 [[noreturn]] void refuse_other_restore() {
   throw std::runtime_error(
       fmt::format("the cluster has an unfinished restore of another backup or by another command, "
-                  "or an unfinished abort; {}",
+                  "or an unfinished abort, or an abort or a salvage has ended this attempt; if a "
+                  "repetition fails too, {}",
                   kAbortAdvice));
 }
 
-// Takes every shard to `request.desired`.
+// Takes every shard to `request.desired`. A shard in kNone is new to the restore, or an abort has
+// released it. So it is only fenced until shard 0 confirms that the attempt still exists.
 void advance_phase(BlockingClient& client, SwapRestoreState request) {
   if (swap_first_state(client, request) != request.desired) refuse_other_restore();
-  swap_states(client, request);
-  request.expected = {};  // For shards that were added during the restore.
-  for (const RestoreState& state : swap_states(client, request)) {
-    if (state != request.desired) refuse_other_restore();
+  if (request.expected.phase == RestorePhase::kLoading) swap_states(client, request);
+  const RestoreState fenced{RestorePhase::kFenced, request.desired.backup_id};
+  request.expected = fenced;
+  while (true) {
+    const std::vector<RestoreState> states = swap_states(client, request);
+    std::vector<ShardCall> fence_calls;
+    for (ShardId shard = 0; shard < states.size(); ++shard) {
+      if (states[shard] == request.desired) continue;
+      if (shard == 0 || states[shard] != RestoreState{}) refuse_other_restore();
+      fence_calls.push_back({shard, SwapRestoreState{{}, fenced}});
+    }
+    if (fence_calls.empty()) return;
+    client.call_shards(fence_calls);
+    if (swap_first_state(client, {}).backup_id != fenced.backup_id) {
+      swap_states(client, {fenced, {}});
+      refuse_other_restore();
+    }
   }
 }
-
-// RestoreState::backup_id names one attempt, so that a command that has stalled across an abort
-// cannot finish the next one. Its high bits are those of the backup's id.
-constexpr uint64_t kAttemptMask = UINT32_MAX;
 
 uint64_t generate_attempt_id(BlockingClient& client, uint64_t backup_id) {
   const uint64_t random_value = compute_checksum(encode(client.get_monotonic_ns()),
                                                  client.get_core().get_settings().random_seed);
-  return backup_id ^ (random_value & kAttemptMask);
+  return backup_id ^ (random_value & kRestoreAttemptMask);
 }
 
 // The latest state that an unfinished attempt to restore the backup has reached on any shard.
@@ -109,7 +121,7 @@ RestoreState fetch_reached_state(BlockingClient& client, uint64_t backup_id) {
   std::erase(states, RestoreState{});
   if (states.empty()) return {RestorePhase::kNone, generate_attempt_id(client, backup_id)};
   const auto [earliest, latest] = std::ranges::minmax(states, {}, &RestoreState::phase);
-  const bool is_same_backup = (latest.backup_id ^ backup_id) <= kAttemptMask;
+  const bool is_same_backup = (latest.backup_id ^ backup_id) <= kRestoreAttemptMask;
   if (latest.phase == RestorePhase::kErasing) refuse_other_restore();
   if (earliest.phase == RestorePhase::kFinished) {
     refuse_cluster(is_same_backup ? "is not empty: this backup has been restored into it"

@@ -25,8 +25,9 @@ std::optional<Record> try_decode_record(Table table, std::string_view key,
 
 class TreeRepairPlanner {
  public:
-  explicit TreeRepairPlanner(uint64_t allocated_inode_count)
-      : last_number_(allocated_inode_count << kInodeShardBits) {}
+  TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records)
+      : has_lost_records_(has_lost_records),
+        last_number_(allocated_inode_count << kInodeShardBits) {}
 
   TreeRepair plan_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
     find_duplicate_numbers(scan);
@@ -36,6 +37,7 @@ class TreeRepairPlanner {
       if (node.inode.is_directory()) directories_[node.inode.placement] = &node;
     }
     resolve_references();
+    if (has_lost_records_) collect_trash_placements();
     skip_numbers_of_placements();
     create_missing_directories();
     erase_removed_directories_in_use();
@@ -44,7 +46,7 @@ class TreeRepairPlanner {
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
     repair_trash_policies();
-    erase_dangling_trash_entries();
+    repair_trash_entries();
     if (has_seals_) repair_seals(scan);
     erase_unused_holders();
     return std::move(repair_);
@@ -98,7 +100,7 @@ class TreeRepairPlanner {
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       add_removed_inode(std::string(key), removed->inode);
     } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
-      trash_entries_.emplace_back(key, entry->address);
+      trash_entries_.emplace_back(key, *entry);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
       has_seals_ |= inode->has_seal_fields();
       const auto copies = duplicates_.find(inode->attributes.inode_number);
@@ -212,19 +214,36 @@ class TreeRepairPlanner {
     write_node(node);
   }
 
-  // A restore of such an entry would fail, and hide the earlier removals of its name.
-  void erase_dangling_trash_entries() {
-    for (const auto& [key, address] : trash_entries_) {
-      const std::string inode_key = make_inode_key(address.key, address.inode_number);
-      const auto node = nodes_.find(inode_key);
-      const bool has_inode = node != nodes_.end() ? !node->second.inode.is_directory()
-                                                  : removed_inodes_.contains(inode_key) &&
-                                                        !repair_.writes.contains(inode_key);
-      if (has_inode) continue;
-      report_problem(ProblemKind::kDanglingReference,
-                     fmt::format("inode {} is not in the trash: removed its trash entry",
-                                 address.inode_number));
-      erase_record(key);
+  bool has_retained_inode(const TrashEntry& entry) const {
+    const std::string key = make_inode_key(entry.address.key, entry.address.inode_number);
+    const auto node = nodes_.find(key);
+    return node != nodes_.end() ? !node->second.inode.is_directory()
+                                : removed_inodes_.contains(key) && !repair_.writes.contains(key);
+  }
+
+  void collect_trash_placements() {
+    for (const auto& [key, entry] : trash_entries_) {
+      if (has_retained_inode(entry)) trash_placements_.emplace(get_placement(key));
+    }
+    for (const auto& [key, inode] : removed_inodes_) {
+      if (inode.is_directory()) trash_placements_.erase(inode.placement);
+    }
+    for (const std::string& placement : trash_placements_) entry_counts_.try_emplace(placement);
+  }
+
+  void repair_trash_entries() {
+    for (auto& [key, entry] : trash_entries_) {
+      const auto directory = created_numbers_.find(std::string(get_placement(key)));
+      if (!has_retained_inode(entry)) {
+        // Its restore would fail, and hide the earlier removals of its name.
+        report_problem(ProblemKind::kDanglingReference,
+                       fmt::format("inode {} is not in the trash: removed its trash entry",
+                                   entry.address.inode_number));
+        erase_record(key);
+      } else if (directory != created_numbers_.end() && entry.directory != directory->second) {
+        entry.directory = directory->second;
+        repair_.writes[key] = encode_record(entry);
+      }
     }
   }
 
@@ -319,7 +338,8 @@ class TreeRepairPlanner {
       create_directory(get_root_inode_key(), kRootInodeNumber, "", 0755);
     }
     for (const auto& [placement, entry_count] : entry_counts_) {
-      if (entry_count == 0 || directories_.contains(placement)) continue;
+      if (entry_count == 0 && !trash_placements_.contains(placement)) continue;
+      if (directories_.contains(placement)) continue;
       const auto placements = list_enclosing_placements(placement);
       const std::string_view parent = placements[placements.size() - 2];
       const char* step = placement.data() + parent.size();
@@ -328,6 +348,7 @@ class TreeRepairPlanner {
       const std::string entry_key =
           make_record_key({parent, uint64_t{load_big_endian32(step)} << 32});
       create_directory(make_inode_key(entry_key, number), number, placement, 0700);
+      created_numbers_[placement] = number;
     }
   }
 
@@ -456,16 +477,19 @@ class TreeRepairPlanner {
     }
   }
 
+  const bool has_lost_records_;
   QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.
   std::map<std::string, Node> nodes_;  // By key: directories, separate inodes and duplicates.
-  std::map<std::string, Node*> directories_;                         // By placement.
-  std::map<std::string, uint64_t> entry_counts_;                     // By placement.
-  std::map<std::string, Reference> references_;                      // By entry key.
-  std::map<std::string, Inode> removed_inodes_;                      // By key.
-  std::vector<std::pair<std::string, InodeAddress>> trash_entries_;  // Keys and their inodes.
+  std::map<std::string, Node*> directories_;                       // By placement.
+  std::map<std::string, uint64_t> entry_counts_;                   // By placement.
+  std::map<std::string, Reference> references_;                    // By entry key.
+  std::map<std::string, Inode> removed_inodes_;                    // By key.
+  std::vector<std::pair<std::string, TrashEntry>> trash_entries_;  // With their keys.
+  std::set<std::string> trash_placements_;           // Their trash entries need a live directory.
+  std::map<std::string, uint64_t> created_numbers_;  // Of the recreated directories, by placement.
   std::vector<std::string> holder_keys_;
   std::set<std::string> used_root_names_;
   const Node* lost_and_found_ = nullptr;
@@ -476,8 +500,8 @@ class TreeRepairPlanner {
 }  // namespace
 
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
-                            uint64_t allocated_inode_count) {
-  return TreeRepairPlanner(allocated_inode_count).plan_repair(scan);
+                            uint64_t allocated_inode_count, bool has_lost_records) {
+  return TreeRepairPlanner(allocated_inode_count, has_lost_records).plan_repair(scan);
 }
 
 }  // namespace canopy

@@ -16,7 +16,9 @@ struct TreeRepair {
 // that lead nowhere and older copies of an inode; what has no path is linked into a new lost+found
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid
 // records. New directories get inode numbers above the counter `allocated_inode_count`.
+// Trash entries get a lost directory back only with `has_lost_records`, because they also outlast
+// its purge or expiry.
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
-                            uint64_t allocated_inode_count = 0);
+                            uint64_t allocated_inode_count = 0, bool has_lost_records = false);
 
 }  // namespace canopy

@@ -13,15 +13,16 @@ T require_value(Result<T> result) {
   throw SimulationFailure(fmt::format("error={}", result.get_status().error));
 }
 
-inline ClusterOptions make_mount_test_options() {
-  ClusterOptions options = make_scripted_options();
+inline ClusterOptions make_mount_test_options(const ShardSettings& shard = {}) {
+  ClusterOptions options = make_scripted_options(shard);
   options.records_history = false;  // The checker does not model mount calls.
   return options;
 }
 
 class SimulatedMountTest : public ScriptedTest {
  protected:
-  SimulatedMountTest() : ScriptedTest(make_mount_test_options()) {}
+  explicit SimulatedMountTest(const ClusterOptions& options = make_mount_test_options())
+      : ScriptedTest(options) {}
 
   void run_mounts(std::initializer_list<SimulatedMount*> mounts,
                   Nanoseconds duration_ns = 2 * kSessionTimeout) {

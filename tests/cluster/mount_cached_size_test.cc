@@ -1,0 +1,112 @@
+// Calls that the kernel serves from its cached size and pages, after another mount's write.
+#include <sys/sendfile.h>
+#include <sys/uio.h>
+
+#include <thread>
+
+#include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AnyOf;
+
+class MountCachedSizeTest : public MountObjectTest {
+ protected:
+  void SetUp() override {
+    MountObjectTest::SetUp();
+    if (!IsSkipped()) write_text(second / "file", "aaaa");
+  }
+
+  fs::path add_proxied_mount() { return add_mount("proxied", {"--passthrough", "off"}); }
+  fs::path add_mount_without_ptrace() {
+    return add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  }
+  void append_remotely() const {
+    write_text(open_file(second / "file", O_WRONLY | O_APPEND), "bbbb");
+  }
+};
+
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsRemoteAppend) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY);
+  append_remotely();
+  std::string text = "cc";
+  const iovec buffer{text.data(), text.size()};
+  ASSERT_EQ(pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND), text.size());
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("aaaabbbbcc", "aaaaccbb"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbbbcc"));
+}
+
+// The set-up is a race, so it is repeated.
+TEST_F(MountCachedSizeTest, UntraceableAppendOfManyBuffersIsAtomic) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY | O_APPEND);
+  char byte = 'c';
+  const std::vector buffers(IOV_MAX, iovec{&byte, 1});
+  const std::jthread appender([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) write_text(remote, "b");
+  });
+  const auto is_append_split = [&] {
+    check_system_call(ftruncate(file.get(), 0), "ftruncate");
+    if (writev(file.get(), buffers.data(), IOV_MAX) != IOV_MAX)
+      throw std::runtime_error("writev did not write IOV_MAX bytes");
+    const std::string contents = read_small_file(first / "file", SIZE_MAX);
+    return contents.rfind(byte) - contents.find(byte) >= buffers.size();
+  };
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_append_split)));
+}
+
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  mapping.store_byte('A');
+  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "B", 1, 1), 1);
+  mapping.store_byte('A');  // A background write-back may have cleaned the page.
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("ABaa", "Aaaa"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "ABaa"));
+}
+
+TEST_F(MountCachedSizeTest, ProxiedStoreBeyondCachedSizeIsWrittenBack) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  append_remotely();
+  mapping.store_byte('X', 6);
+  ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("aaaabbXb", "aaaabbbb"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbXb"));
+}
+
+TEST_F(MountCachedSizeTest, CopyFileRangeIncludesRemoteAppend) {
+  const FileDescriptor source = open_file(first / "file", O_RDONLY);
+  const FileDescriptor copy = open_file(first / "copy", O_WRONLY | O_CREAT);
+  append_remotely();
+  const ssize_t size = copy_file_range(source.get(), nullptr, copy.get(), nullptr, 4096, 0);
+  ASSERT_GE(size, 4);
+  ASSERT_EQ(copy_file_range(source.get(), nullptr, copy.get(), nullptr, 4096, 0), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, 8));
+}
+
+TEST_F(MountCachedSizeTest, SendfileIncludesRemoteAppend) {
+  if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
+    GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
+  for (const fs::path& mount : {first, add_proxied_mount()}) {
+    write_text(second / "file", "aaaa");
+    const FileDescriptor source = open_file(mount / "file", O_RDWR);
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    append_remotely();
+    const ssize_t size = sendfile(copy.get(), source.get(), nullptr, 4096);
+    ASSERT_GE(size, 4);
+    ASSERT_EQ(sendfile(copy.get(), source.get(), nullptr, 4096), 0);
+    EXPECT_KNOWN_BUG(EXPECT_EQ(size, 8));
+  }
+}
+
+}  // namespace
+}  // namespace canopy

@@ -1,0 +1,115 @@
+// Whom a lock excludes, and for how long.
+#include <sys/file.h>
+
+#include <future>
+#include <thread>
+
+#include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+using MountLockScopeTest = MountObjectTest;
+
+// Whether flock(1) gets an exclusive lock at once. Throws for any error but a conflict.
+bool is_flock_granted(const fs::path& path) {
+  const CommandResult result =
+      Subprocess({"flock", "-n", "-E", "75", path, "true"}).wait_for_exit();
+  if (result.exit_code != 0 && result.exit_code != 75)
+    throw std::runtime_error(testing::PrintToString(result));
+  return result.exit_code == 0;
+}
+
+TEST_F(MountLockScopeTest, DirectoryAndFifoLocksExcludeAnotherMount) {
+  run_script(first, "mkdir directory; mkfifo fifo");
+  for (const char* name : {"directory", "fifo"}) {
+    const FileDescriptor holder = open_file(first / name, O_RDONLY | O_NONBLOCK);
+    const FileDescriptor contender = open_file(second / name, O_RDONLY | O_NONBLOCK);
+    ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+    const int error = get_errno(flock(contender.get(), LOCK_EX | LOCK_NB));
+    ASSERT_THAT(error, testing::AnyOf(0, EAGAIN));
+    EXPECT_KNOWN_BUG(EXPECT_EQ(error, EAGAIN));
+  }
+}
+
+TEST_F(MountLockScopeTest, DirectoryLockExcludesLocalProcessAfterRemoteMove) {
+  run_script(first, "mkdir -p queued/job done");
+  const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  ASSERT_FALSE(is_flock_granted(first / "queued/job"));
+  fs::rename(second / "queued/job", second / "done/job");
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
+}
+
+TEST_F(MountLockScopeTest, MappingKeepsFlockAfterClose) {
+  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+  write_text(first / "file", "aaaa");
+  SharedMapping mapping(first / "file");
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
+  const auto is_released = [&] { return is_flock_granted(second / "file"); };
+  ASSERT_FALSE(is_released());
+  mapping.close_file();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_released)));
+}
+
+// munmap sends the same asynchronous RELEASE as a last close, but no FLUSH before it. So stopping
+// the mount delays only the RELEASE.
+TEST_F(MountLockScopeTest, FlockEndsWithTheLastReferenceToItsFile) {
+  const fs::path proxied = add_mount("proxied", {"--passthrough", "off"});
+  const FileDescriptor contender = open_file(first / "file", O_RDWR | O_CREAT);
+  std::optional<SharedMapping> mapping(proxied / "file");
+  ASSERT_EQ(flock(mapping->get_descriptor(), LOCK_EX), 0);
+  mapping->close_file();
+  signal_mount(proxied, SIGSTOP);
+  const auto unmapping = std::async(std::launch::async, [&] { mapping.reset(); });
+  unmapping.wait_for(std::chrono::minutes(1));  // Longer than the session timeout.
+  const int error = get_errno(flock(contender.get(), LOCK_EX | LOCK_NB));
+  signal_mount(proxied, SIGCONT);
+  EXPECT_KNOWN_BUG(EXPECT_NE(error, EAGAIN));
+  EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+}
+
+TEST_F(MountLockScopeTest, PausedWriteDoesNotOverwriteTheNextHolder) {
+  const fs::path pause_path = get_scratch().get_path() / "pause";
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4"},
+                                    {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                                     "CANOPY_PAUSE_BEFORE_WRITE_FILE=" + pause_path.native()});
+  const FileDescriptor contender = open_file(first / "file", O_RDWR | O_CREAT);
+  const FileDescriptor holder = open_file(paused / "file", O_WRONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  {
+    std::jthread writer;
+    const FileDescriptor pause_file = open_file(pause_path, O_CREAT | O_WRONLY);
+    ASSERT_EQ(flock(pause_file.get(), LOCK_EX), 0);
+    writer = std::jthread([&] { std::ignore = write(holder.get(), "old", 3); });
+    ASSERT_TRUE(wait_until([&] { return fs::file_size(pause_path) > 0; }));
+    signal_mount(paused, SIGSTOP);
+    EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+    EXPECT_EQ(write(contender.get(), "new", 3), 3);
+    EXPECT_EQ(fsync(contender.get()), 0);
+    signal_mount(paused, SIGCONT);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_NE(read_small_file(first / "file"), "old"));
+}
+
+TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {
+  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
+  write_text(first / "file", "aaaa");
+  const FileDescriptor contender = open_file(first / "file", O_RDWR);
+  const SharedMapping mapping(paused / "file");
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
+  signal_mount(paused, SIGSTOP);
+  EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+  signal_mount(paused, SIGCONT);
+  write_text(contender, "bbbb");
+  ASSERT_EQ(get_errno(write(mapping.get_descriptor(), "X", 1)), EIO);
+  mapping.store_byte('X');
+  EXPECT_KNOWN_BUG(EXPECT_NE(read_text(contender), "Xbbb"));
+}
+
+}  // namespace
+}  // namespace canopy

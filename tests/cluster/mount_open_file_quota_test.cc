@@ -1,0 +1,54 @@
+// The byte limit of a quota applies to files that are already open.
+#include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+// `second` creates the files, because a mount does not check its first write to a new file.
+class MountOpenFileQuotaTest : public MountTest {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (!IsSkipped()) fs::create_directories(first / "project/staging");
+  }
+
+  void set_byte_limit() const { check_canopy({"quota", "set", "/project", "--bytes", "1K"}); }
+  static bool is_write_refused(const FileDescriptor& file) {
+    const ssize_t result = pwrite(file.get(), "x", 1, 0);
+    if (get_errno(result) != EDQUOT) check_system_call(result, "pwrite");
+    return result < 0;
+  }
+  void exceed_byte_limit() const {
+    const FileDescriptor file = open_file(second / "project/large", O_WRONLY | O_CREAT);
+    check_system_call(ftruncate(file.get(), 2048), "ftruncate");
+    ASSERT_TRUE(wait_until([&] { return is_write_refused(file); }));
+  }
+};
+
+TEST_F(MountOpenFileQuotaTest, AppliesToDescriptorThatIsOlderThanTheQuota) {
+  write_text(second / "project/log", "");
+  const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
+  set_byte_limit();
+  exceed_byte_limit();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
+  read_attributes(first / "project/log");
+  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterRemovalOfTheFormerDirectory) {
+  set_byte_limit();
+  write_text(second / "project/staging/log", "");
+  const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
+  fs::rename(first / "project/staging/log", first / "project/log");
+  ASSERT_TRUE(fs::remove(first / "project/staging"));
+  exceed_byte_limit();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
+  read_attributes(first / "project/log");
+  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+}
+
+}  // namespace
+}  // namespace canopy

@@ -1,0 +1,120 @@
+// Mounts that outlast their session, a forwarding record or a retry record.
+#include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+using testing::AnyOf;
+
+constexpr Nanoseconds kRetentionNs = 2 * kSessionTimeout;
+
+class MountExpiryTest : public SimulatedMountTest {
+ protected:
+  MountExpiryTest()
+      : SimulatedMountTest([] {
+          ShardSettings settings;
+          settings.transaction.retry_retention_ns = kRetentionNs;
+          settings.file_system.forwarding_retention_ns = kRetentionNs;
+          return make_mount_test_options(settings);
+        }()) {}
+
+  // For SimulatedMount::on_request.
+  static std::function<void()> make_one_shot_hook(std::function<void()> action) {
+    return [action = std::move(action)]() mutable {
+      if (action) std::exchange(action, nullptr)();
+    };
+  }
+};
+
+TEST_F(MountExpiryTest, RenamedOpenFileSurvivesLongPause) {
+  const auto unchanged = require_value(first.create_file("/a/unchanged"));
+  const auto renamed = require_value(first.create_file("/a/temporary"));
+  require_value(first.execute_request(first, make_rename("/a/temporary", "/a/output")));
+  run_mounts({&second}, 2 * kRetentionNs);
+  ASSERT_EQ(first.session.renew_session(first).error, 0);
+  ASSERT_EQ(first.write_text(*unchanged, "text").error, 0);
+  const int error = first.write_text(*renamed, "text").error;
+  ASSERT_THAT(error, AnyOf(0, EIO));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+// The kernel refers to an O_PATH descriptor, a FIFO or a bind mount after a lookup without an open.
+TEST_F(MountExpiryTest, UnopenedInodeFollowsItsRename) {
+  require_success(make_create("/a/f"));
+  const uint64_t inode_number = require_value(first.stat_file("/a/f")).inode_number;
+  const auto stat_inode = [&] {
+    const Handle handle = require_value(first.inodes.find_inode(inode_number)).handle;
+    return first.execute_request(first, {Operation::kStat, {handle, {}}}).get_status().error;
+  };
+  require_success(make_rename("/a/f", "/a/renamed"));
+  ASSERT_EQ(stat_inode(), 0);
+  run_mounts({&first, &second}, 2 * kRetentionNs);
+  EXPECT_KNOWN_BUG(EXPECT_NE(stat_inode(), ESTALE));
+}
+
+TEST_F(MountExpiryTest, FsyncWaitsOutLongPartition) {
+  SimulatedClient& client = add_client();
+  SimulatedMount isolated{*this, client, data};
+  const auto file = require_value(isolated.create_file("/a/f"));
+  ASSERT_EQ(isolated.write_text(*file, "text").error, 0);
+  filter_messages(FilterAction::kDrop, [node = client.get_node()](const MessageView& message) {
+    return message.sender == node;
+  });
+  isolated.on_request = make_one_shot_hook([&] {
+    run_for(kSecond);
+    // The second request has a later logical time than the fsync, and its retry record expires.
+    for (const char* path : {"/a/g", "/a/h"}) require_success(make_create(path));
+    run_for(2 * kRetentionNs);
+    release_messages();
+  });
+  const int error = file->sync_contents(isolated).error;
+  ASSERT_THAT(error, AnyOf(0, EIO));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountExpiryTest, FileThatIsUnlinkedInTheNewSessionIsWritable) {
+  first.on_request = make_one_shot_hook([&] { run_mounts({&second}); });
+  const SessionId old_session = first.session.get_status().session;
+  const auto file = require_value(first.create_empty_file("/a/temporary"));
+  ASSERT_EQ(first.session.renew_session(first).error, 0);
+  ASSERT_NE(first.session.get_status().session, old_session);
+  require_value(first.execute_request(first, make_unlink("/a/temporary")));
+  const int error = first.write_text(*file, "text").error;
+  ASSERT_THAT(error, AnyOf(0, EIO));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+// Quotas count the size in the inode, and `seal` refuses an inode that has a writer.
+TEST_F(MountExpiryTest, NewFileOfCrashedMountIsSettledWithoutAStat) {
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  ASSERT_EQ(first.write_text(*file, "text").error, 0);
+  run_mounts({&second}, 4 * kSessionTimeout);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/f").size, 4));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0));
+  require_value(second.stat_file("/a/f"));
+  run_mounts({&second});
+  EXPECT_EQ(fetch_attributes("/a/f").size, 4);
+  EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
+}
+
+TEST_F(MountExpiryTest, LocksOfCrashedMountDoNotCountTowardTheLimit) {
+  const auto file = require_value(first.open_file(make_create("/a/f")));
+  const auto make_lock = [](uint64_t index) {
+    return FileLock{
+        .type = LockType::kExclusive, .first_offset = 2 * index, .last_offset = 2 * index};
+  };
+  for (uint64_t index = 0; index < kMaxExclusiveLockCount; ++index) {
+    if (index % 32 == 0) first.run_periodic_tasks();
+    ASSERT_FALSE(require_value(file->set_lock(first, make_lock(index), nullptr)));
+  }
+  run_mounts({&second}, 4 * kSessionTimeout);
+  const auto remote = require_value(second.open_file(make_stat("/a/f")));
+  const int error =
+      remote->set_lock(second, make_lock(kMaxExclusiveLockCount), nullptr).get_status().error;
+  ASSERT_THAT(error, AnyOf(0, ENOLCK));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

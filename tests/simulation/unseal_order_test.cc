@@ -1,0 +1,45 @@
+// An unseal after a `quota set`, or during a seal.
+#include "client/quota_administration.h"
+#include "client/tree_sealer.h"
+#include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+class UnsealOrderTest : public ScriptedTest {
+ protected:
+  UnsealOrderTest() : ScriptedTest(make_mount_test_options()) {
+    for (const char* path : {"/b/tree", "/b/tree/inner"}) require_success(make_mkdir(path));
+  }
+
+  BlockingClient client = add_client().make_blocking_client();
+  const Credentials root{};
+};
+
+TEST_F(UnsealOrderTest, QuotaAppliesInUnsealedTree) {
+  ASSERT_TRUE(seal_tree(client, root, "/b/tree"));
+  set_quota(client, "/b", {.inode_limit = 1});
+  ASSERT_TRUE(unseal_tree(client, root, "/b/tree"));
+  ASSERT_EQ(get_error(make_create("/b/new")), EDQUOT);
+  EXPECT_KNOWN_BUG(EXPECT_NE(get_error(make_create("/b/tree/inner/new")), 0));
+}
+
+TEST_F(UnsealOrderTest, UnsealCancelsSealThatIsCheckingTheTree) {
+  BlockingClient other = add_client().make_blocking_client();
+  bool has_unsealed = false;
+  client.set_progress_observer([&](std::string_view step) {
+    if (step.starts_with("listed") && !std::exchange(has_unsealed, true))
+      unseal_tree(other, root, "/b/tree");
+  });
+  try {
+    seal_tree(client, root, "/b/tree");
+  } catch (const TreeSealError& failure) {
+    ASSERT_EQ(failure.error, ECANCELED);
+  }
+  ASSERT_TRUE(has_unsealed);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/b/tree").sealed_tree, 0));
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -7,6 +7,6 @@ Found by a model that tested policies. Root took over a file that was open on a 
 **Fix.** A client key may settle a file while that has a writer through which a user other than root has written. Otherwise its settlement can only remove writers,
 and only if the size is unchanged. Always removing the writer alone would leave an inode whose size omits completed writes. Marking the key in each writer would change the inode format.
 
-**Cost.** The servers cannot tell mounts apart, so any client key has these rights. Stores to a mapping alone do not set the mtime after such a `chown`.
+**Cost.** The servers cannot tell mounts apart, so any client key has these rights. [Some writers still remain](bug-chown-still-leaves-permanent-writer.md).
 
 **Test.** `WriterReleaseTest`.

@@ -4,6 +4,6 @@ Found by a model that tested the operator's tools. `statvfs` of an ancestor of a
 
 **Cause.** The mount skipped the query if the cached attributes had no quota flag, and no getattr precedes a `statfs`.
 
-**Fix.** `statfs` asks the cluster, which costs one request. The mount point still relies on its flags, so that `umount` does not wait during an outage; any `stat` or lookup there refreshes them.
+**Fix.** `statfs` fetches the current flags, which costs one request. The mount point still relies on its flags, so that `umount` does not wait during an outage; any `stat` or lookup there refreshes them.
 
 **Test.** `DefaultMountAuthorizationTest.AncestorOfCachedSealedTreeHasCurrentDefaultAclAndQuota`.

@@ -17,9 +17,17 @@ Result<Response> execute_quota_query(Caller& caller, const MountServices& servic
   if (!inode.get_status().is_ok()) return Status{ENODATA};
   // No getattr precedes a statfs, so `quota_flags` may be outdated. That of the mount point relies
   // on them nevertheless, because umount(8) calls it, also during an outage.
-  const bool uses_flags =
+  const bool uses_cached_flags =
       inode_number == kRootInodeNumber || !std::holds_alternative<GetQuota>(query);
-  if (uses_flags && inode.get_value().attributes.quota_flags == 0) return Status{ENODATA};
+  if (inode.get_value().attributes.quota_flags == 0) {
+    if (uses_cached_flags) return Status{ENODATA};
+    // Unlike GetQuota, this reads no ancestor.
+    Result<Response> current = services.metadata.execute_request(
+        caller, {Operation::kStat, {inode.get_value().handle, {}}, {}, kSkipDirectoryTimes});
+    if (current.get_status().error == ESTALE) return Status{ENODATA};
+    RETURN_IF_ERROR(current.get_status());
+    if (current.get_value().attributes.quota_flags == 0) return Status{ENODATA};
+  }
   Result<Response> response = services.metadata.execute_request(
       caller, make_quota_query({std::move(inode.get_value().handle), {}}, query));
   if (response.get_status().error == ESTALE) return Status{ENODATA};

@@ -1,5 +1,6 @@
 // A mount refuses what the mode and the ACL forbid, whichever reply its kernel has applied, and
 // also if it cannot read the caller's credentials.
+#include <linux/capability.h>
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
 #include <sys/resource.h>
@@ -353,6 +354,103 @@ TEST_P(DefaultMountAuthorizationTest, AncestorOfCachedSealedTreeHasCurrentDefaul
   struct statvfs usage {};
   ASSERT_EQ(statvfs(project.c_str(), &usage), 0);
   EXPECT_EQ(usage.f_files, 1000);
+}
+
+TEST_P(DefaultMountAuthorizationTest, RenamedFileHasItsCurrentAcl) {
+  run_script(second, "touch old; chmod 644 old");
+  ASSERT_EQ(open_as_user(kOtherUser, first / "old", O_RDONLY), 0);
+  run_script(second, "mv old new; setfacl -m u:4002:- new");
+  EXPECT_EQ(get_errno(getxattr((first / "new").c_str(), "system.posix_acl_access", nullptr, 0)), 0);
+}
+
+TEST_P(DefaultMountAuthorizationTest, TruncatingCreateInStickyDirectoryIsNotStale) {
+  run_script(second, "mkdir -m 1777 shared; setfacl -dm o:rw shared");
+  const auto create_files = [](uid_t uid, const fs::path& path) {
+    for (int round = 0; round < 400 && !HasFailure(); ++round) {
+      // EACCES depends on fs.protected_regular.
+      EXPECT_THAT(open_as_user(uid, path, O_CREAT | O_WRONLY | O_TRUNC), testing::AnyOf(0, EACCES));
+      unlink_as_user(uid, path);
+    }
+  };
+  const std::array mounts{first, second, add_mount("third", get_options())};
+  std::vector<std::jthread> users(mounts.size());
+  for (size_t index = 0; index < mounts.size(); ++index)
+    users[index] = std::jthread(create_files, kOwner + index, mounts[index] / "shared/lock");
+}
+
+TEST_P(DefaultMountAuthorizationTest, AccessUsesThePermittedCapabilitiesOfRoot) {
+  run_script(first, "touch file; chown 4001:4001 file; chmod 600 file");
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> original{};
+  check_system_call(syscall(SYS_capget, &header, original.data()), "capget");
+  auto reduced = original;
+  reduced[0].effective = reduced[1].effective = 0;
+  const fs::path path = first / "file";
+  check_system_call(syscall(SYS_capset, &header, reduced.data()), "capset");
+  // The mount cannot read the system call of a caller that is preempted.
+  EXPECT_TRUE(wait_until([&] {
+    int success_count = 0;
+    while (success_count < 5 && access(path.c_str(), R_OK) == 0) ++success_count;
+    return success_count == 5;
+  }));
+  EXPECT_EQ(get_errno(faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS)), EACCES);
+  check_system_call(syscall(SYS_capset, &header, original.data()), "capset");
+}
+
+TEST_P(DefaultMountAuthorizationTest, AclGrantsAChangeToAGroupBeyondTheLimitOfARequest) {
+  run_script(second, "mkdir -m 770 project; setfacl -m g:6999:rwx project");
+  std::vector<gid_t> groups(2000);
+  std::iota(groups.begin(), groups.end(), 5000);
+  EXPECT_EQ(open_as_user(kOwner, add_client_key_mount() / "project/new", O_CREAT, groups), 0);
+}
+
+TEST_P(DefaultMountAuthorizationTest, ParentOfDescriptorHasItsCurrentAcl) {
+  run_script(second, "mkdir -p project/job; setfacl -m u:4001:r project");
+  const FileDescriptor job = open_file(first / "project/job", O_PATH);
+  const std::string path = fmt::format("/proc/self/fd/{}/..", job.get());
+  const auto read_acl_size = [](const fs::path& target) {
+    return check_system_call(getxattr(target.c_str(), "system.posix_acl_access", nullptr, 0),
+                             "getxattr");
+  };
+  read_acl_size(path);
+  run_script(second, "setfacl -m u:4002:r project");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_acl_size(path), read_acl_size(second / "project")));
+}
+
+TEST_P(DefaultMountAuthorizationTest, CapabilitiesDecideWhetherAChownKeepsSetIdBits) {
+  const auto change_group = [&](const char* mode, const char* capabilities) {
+    return run_script(first, fmt::format(R"(touch {0}; chown 4002:4002 {0}; chmod {0} {0}
+      setpriv --reuid 4001 --regid 4001 --clear-groups --inh-caps {1} --ambient-caps {1} \
+        chgrp 4003 {0} || true
+      stat -c '%a %g' {0})",
+                                         mode, capabilities));
+  };
+  EXPECT_KNOWN_BUG(EXPECT_EQ(change_group("4755", "+chown"), "4755 4002\n"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(change_group("2644", "+chown,+fowner,+fsetid"), "2644 4003\n"));
+}
+
+// Overlayfs uses the credentials of its mounter, which /proc does not show.
+TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
+  const auto copy_file = [&](const fs::path& parent) {
+    return run_script(get_scratch().get_path(), fmt::format(R"sh(
+      mkdir {0}/lower; echo text > {0}/lower/file; chown 4001 {0}/lower/file; chmod 600 {0}/lower/file
+      cd "$(mktemp -dp .)"; mkdir upper work merged
+      unshare -m sh -ec '
+        mount -t overlay overlay -o userxattr,lowerdir={0}/lower,upperdir=upper,workdir=work merged
+        setpriv --bounding-set=-all,+chown chown 0 merged/file; echo copied' || true)sh",
+                                                            parent.native()));
+  };
+  if (copy_file(get_scratch().get_path()).empty()) GTEST_SKIP() << "cannot mount an overlay";
+  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_file(first), "copied\n"));
+}
+
+// The invalidation of the cached ACL makes the kernel discard the owner in the lookup's reply.
+TEST_P(DefaultMountAuthorizationTest, NewOwnerCanChangeARenamedFileWithANewAcl) {
+  write_text(first / "old", "");
+  run_script(second, "mv old new; setfacl -m u:4002:- new; chown 4001 new");
+  const auto change_mode = [&] { return chmod((first / "new").c_str(), 0640); };
+  EXPECT_KNOWN_BUG(EXPECT_EQ(call_as_user(kOwner, change_mode), 0));
+  EXPECT_EQ(call_as_user(kOwner, change_mode), 0);
 }
 
 // The kernel checks the cached owner, and sends no request.

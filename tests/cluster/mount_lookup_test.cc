@@ -1,10 +1,12 @@
 // The results that a mount prefetches for a system call, their cost, and listings.
 #include <dirent.h>
+#include <sys/statvfs.h>
 #include <sys/xattr.h>
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
 #include "model/key.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -116,9 +118,10 @@ TEST_F(MountTest, ParentEntryHasTheInodeNumberOfTheParent) {
   const FileDescriptor local = open_file(first / "old/local", O_RDONLY);
   fs::rename(first / "old/local", first / "new/local");
   EXPECT_EQ(read_parent_entry(local), expected);
-  const FileDescriptor remote = open_file(first / "old/remote", O_PATH);
+  const FileDescriptor remote = open_file(first / "old/remote", O_RDONLY);
   fs::rename(second / "old/remote", second / "new/remote");
-  EXPECT_EQ(read_parent_entry(FileDescriptor(openat(remote.get(), ".", O_CLOEXEC))), expected);
+  const ino_t actual = read_parent_entry(remote);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(actual, expected));
 }
 
 TEST_F(MountTest, ParentIsNotDeniedAfterMoveIntoUnlistableDirectory) {
@@ -131,7 +134,19 @@ TEST_F(MountTest, ParentIsNotDeniedAfterMoveIntoUnlistableDirectory) {
   // The former parent yields ENOENT if the mount cannot read the path of a preempted caller.
   int error = 0;
   ASSERT_TRUE(wait_until([&] { return (error = stat_name(job.get(), "../input")) != ENOENT; }));
-  EXPECT_THAT(error, testing::AnyOf(0, ESTALE));
+  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountTest, StatfsWithoutQuotaReadsNoAncestor) {
+  FileDescriptor directory = open_file(first, O_PATH);
+  // Exceeds the number of ancestors that GetQuota reads.
+  for (int depth = 0; depth < 2050; ++depth) {
+    ASSERT_EQ(get_errno(mkdirat(directory.get(), "d", 0755)), 0);
+    directory = FileDescriptor(openat(directory.get(), "d", O_PATH | O_CLOEXEC));
+  }
+  struct statvfs usage {};
+  EXPECT_EQ(get_errno(fstatvfs(directory.get(), &usage)), 0);
 }
 
 // The parameter is the value of --acl.

@@ -1,5 +1,6 @@
 // A closed file has no writer.
 #include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -40,6 +41,34 @@ TEST_F(WriterReleaseTest, CloseRemovesIdleWriterAfterChownToRoot) {
   ASSERT_EQ(fetch_attributes("/a/file").writer_count, 1);
   ASSERT_EQ(squashed.files.close_file(squashed, file).error, 0);
   EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0);
+}
+
+TEST_F(WriterReleaseTest, CloseAfterChownToRootDoesNotHideAStore) {
+  const OpenFilePointer initial = require_value(first.open_file(make_stat("/a/file")));
+  ASSERT_EQ(first.write_text(*initial, "aaaa", 0, {}).error, 0);
+  ASSERT_EQ(first.files.close_file(first, initial).error, 0);
+  ASSERT_EQ(file->open_writable_object(squashed).error, 0);
+  ASSERT_EQ(file->writer.register_mappable(squashed).error, 0);
+  set_owner(0);
+  const Nanoseconds previous_mtime_ns = fetch_attributes("/a/file").mtime_ns;
+  run_for(kSecond);
+  ASSERT_EQ(require_value(file->object.write_bytes("bbbb", 0)), 4);
+  ASSERT_EQ(file->object.set_mtime(previous_mtime_ns + kSecond).error, 0);
+  ASSERT_EQ(file->writer.release_writer(squashed).error, 0);
+  const Attributes attributes = fetch_attributes("/a/file");
+  // While a writer remains, a stat reports the mtime of the object.
+  EXPECT_TRUE(attributes.writer_count > 0 || attributes.mtime_ns > previous_mtime_ns);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.writer_count, 0));
+}
+
+TEST_F(WriterReleaseTest, CloseRemovesIdleWriterDuringAppendOfRoot) {
+  ASSERT_EQ(file->prepare_writing(squashed).error, 0);
+  set_owner(0);
+  const OpenFilePointer appended = require_value(first.open_file(make_stat("/a/file")));
+  ASSERT_EQ(first.write_text(*appended, "text", 0, {}).error, 0);
+  ASSERT_EQ(squashed.files.close_file(squashed, file).error, 0);
+  ASSERT_EQ(first.files.close_file(first, appended).error, 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0));
 }
 
 }  // namespace

@@ -233,6 +233,12 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
     ASSIGN_OR_RETURN(approved, approve_node(request, checked));
     if (approved) user.approval->inodes->push_back(*approved);
     relevant_gids.push_back(checked.attributes.gid);
+    if (groups.size() <= kMaxGroupCount) continue;
+    ASSIGN_OR_RETURN(acl, fetch_access_acl(request, checked.node, checked.attributes));
+    ASSIGN_OR_RETURN(entries, decode_acl(acl.value));
+    for (const AclEntry& entry : entries) {
+      if (entry.tag == AclTag::kNamedGroup) relevant_gids.push_back(entry.id);
+    }
   }
   user.groups = limit_groups(std::move(groups), relevant_gids);
   return user;

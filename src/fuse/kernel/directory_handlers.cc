@@ -112,8 +112,7 @@ Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, o
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));
     RETURN_IF_ERROR(fetch_page(request, directory, 0, page));
     if (offset == 0) buffer.add_entry({".", inode.attributes.inode_number, S_IFDIR}, 1);
-    ASSIGN_OR_RETURN(parent_inode_number, fetch_parent_inode_number(request, inode));
-    buffer.add_entry({"..", parent_inode_number, S_IFDIR}, kFirstEntryOffset);
+    buffer.add_entry({"..", get_parent_inode_number(request, inode), S_IFDIR}, kFirstEntryOffset);
     offset = kFirstEntryOffset;
   }
   // An empty reply ends the listing, but an empty page does not.

@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
@@ -169,14 +170,22 @@ Status send_create_reply(KernelRequest& request, const fuse_entry_param& entry,
   return send_reply(request, fuse_reply_buf, bytes.data(), sizeof(fuse_entry_out) + sizeof reply);
 }
 
-// Whether a create in `directory` may open an existing inode with `attributes`. The kernel accepts
-// only a regular file, and would apply fs.protected_regular only after the truncation.
-bool can_open_in_create(KernelRequest& request, uint64_t directory, const Attributes& attributes,
-                        int flags) {
-  const bool may_be_protected =
-      (request.file_system.inodes.find_attributes(directory).mode & S_ISVTX) != 0 &&
-      attributes.uid != fuse_req_ctx(request.native)->uid;
-  return S_ISREG(attributes.mode) && !(may_be_protected && (flags & O_TRUNC) != 0);
+// Checks that a create in `directory` may open an existing inode with `attributes`. The kernel
+// accepts only a regular file, and would apply fs.protected_regular only after the truncation.
+Status check_open_in_create(KernelRequest& request, uint64_t directory,
+                            const Attributes& attributes, int flags) {
+  if (!S_ISREG(attributes.mode)) return {ESTALE};
+  const Attributes parent = request.file_system.inodes.find_attributes(directory);
+  if ((flags & O_TRUNC) == 0 || (parent.mode & S_ISVTX) == 0 || attributes.uid == parent.uid ||
+      attributes.uid == fuse_req_ctx(request.native)->uid) {
+    return {};
+  }
+  int protection_level = 0;
+  std::ifstream setting("/proc/sys/fs/protected_regular");
+  if (!(setting >> protection_level)) return {ESTALE};
+  const bool is_protected = (protection_level >= 1 && (parent.mode & S_IWOTH) != 0) ||
+                            (protection_level >= 2 && (parent.mode & S_IWGRP) != 0);
+  return {is_protected ? EACCES : 0};
 }
 
 // Another client may have added `name` since the kernel's lookup. After ESTALE, the kernel opens
@@ -187,9 +196,9 @@ Result<Response> create_or_find_file(KernelRequest& request, uint64_t directory,
     Result<Response> result = request.execute_at(directory, creation);
     if (result.get_status().error != EEXIST || (flags & O_EXCL) != 0) return result;
     result = request.execute_at(directory, {Operation::kStat, creation.location});
-    if (result.get_status().is_ok() &&
-        !can_open_in_create(request, directory, result.get_value().attributes, flags))
-      return Status{ESTALE};
+    if (result.get_status().is_ok())
+      RETURN_IF_ERROR(
+          check_open_in_create(request, directory, result.get_value().attributes, flags));
     if (result.get_status().error != ENOENT) return result;
   }
 }

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "namespace/permissions.h"
@@ -237,6 +238,10 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownI
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, LookupResult found) {
   KnownInode& inode = found.inode;
   inode.parent_inode_number = nodes.get_inode_number(name.parent);
+  const Attributes previous = file_system.inodes.find_attributes(inode.attributes.inode_number);
+  const bool has_acl_changed =
+      previous.mode != 0 && previous.acl_summary != inode.attributes.acl_summary;
+  const KernelNodeId named_node = has_acl_changed ? nodes.find_named_node(name) : 0;
   file_system.inodes.add_reference(inode);
   Result<struct stat> attributes = make_stat(inode.attributes.inode_number);
   if (!attributes.get_status().is_ok()) {
@@ -246,6 +251,10 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   const LookupContext context{get_thread(), found.node_version, found.is_retriable};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
+  // The kernel drops its cached ACLs when it revalidates a dentry, but not for a new one.
+  // Offset -1 keeps the pages.
+  if (has_acl_changed && added != named_node && does_kernel_check_acls(*this))
+    fuse_lowlevel_notify_inval_inode(session_, added, -1, 0);
   return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
 }
 

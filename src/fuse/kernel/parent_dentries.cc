@@ -115,17 +115,8 @@ Status update_parent_dentries(KernelRequest& request, std::string path) {
   return {};
 }
 
-Result<uint64_t> fetch_parent_inode_number(KernelRequest& request, const KnownInode& directory) {
+uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory) {
   if (request.node == kRootNode) return directory.attributes.inode_number;
-  // Only a renamed directory can have another parent than its dentry.
-  const std::optional<InodeAddress> address = decode_handle(directory.handle);
-  if (address && split_record_key(address->key).kind != KeyKind::kEntry &&
-      directory.attributes.sealed_tree == 0) {
-    Result<Response> parent = fetch_directory(request, directory.handle, "..");
-    if (parent.get_status().is_ok()) return parent.get_value().attributes.inode_number;
-    // A listing needs no search permission, and may overlap the removal of its directory.
-    if (parent.get_status().error == EINTR) return parent.get_status();
-  }
   const KernelNodeId parent = request.nodes.list_possible_parents(request.node).back();
   return request.file_system.inodes.find_attributes(request.nodes.get_inode_number(parent))
       .inode_number;

@@ -1,13 +1,16 @@
 #include "fuse/kernel/thread_credentials.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <atomic>
 #include <iterator>
 #include <sstream>
 
+#include "fuse/kernel/calling_thread.h"
 #include "io/files.h"
 #include "io/system_clock.h"
 #include "model/client_messages.h"
@@ -41,6 +44,18 @@ Result<std::istringstream> find_status_field(const std::string& status, const st
       status.substr(value_index, status.find('\n', value_index) - value_index));
 }
 
+// Whether `thread` is known to be in an access(2) without AT_EACCESS.
+bool is_checking_real_ids(pid_t thread) {
+  FileDescriptor proc_file;
+  const std::optional<SystemCall> call = read_system_call(thread, proc_file);
+  if (!call) return false;
+#ifdef SYS_access
+  if (call->number == SYS_access) return true;
+#endif
+  return call->number == SYS_faccessat ||
+         (call->number == SYS_faccessat2 && (call->arguments[3] & AT_EACCESS) == 0);
+}
+
 }  // namespace
 
 Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid) {
@@ -52,6 +67,14 @@ Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid) {
   credentials.groups.assign(std::istream_iterator<uint32_t>(groups), {});
   if (!groups.eof() || !(capabilities >> std::hex >> credentials.capabilities))
     return Status{EACCES};
+  if (uid == 0) {
+    // access(2) makes the permitted capabilities of root effective.
+    ASSIGN_OR_RETURN(permitted_field, find_status_field(text, "CapPrm:"));
+    uint64_t permitted = 0;
+    if (!(permitted_field >> std::hex >> permitted)) return Status{EACCES};
+    if (permitted != credentials.capabilities && is_checking_real_ids(thread))
+      credentials.capabilities = permitted;
+  }
   // The file system uid is the last one.
   credentials.is_overridden = !uids.str().ends_with(fmt::format("\t{}", uid));
   if (credentials.is_overridden) credentials.capabilities = uid == 0 ? UINT64_MAX : 0;

@@ -114,11 +114,11 @@ bool may_settle(const OperationContext& context, const Inode& inode) {
 }
 
 // For a caller who may not settle `inode`: reduces `settled` to the removal of the ended writers.
-// Returns false if that would hide a size, or the mtime of another mount's write.
+// Returns false if that would hide a size, or the mtime of a store or another mount's write.
 bool reduce_to_writer_removal(const SettleContents& call, const Inode& inode, Inode& settled) {
   if (settled.file_state->writers.size() == inode.attributes.writer_count ||
       settled.attributes.size != inode.attributes.size ||
-      (settled.attributes != inode.attributes && !call.last_write && !call.is_mappable)) {
+      (settled.attributes != inode.attributes && !call.last_write)) {
     return false;
   }
   std::vector<Writer> writers = std::move(settled.file_state->writers);

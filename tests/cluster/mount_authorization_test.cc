@@ -183,6 +183,7 @@ TEST_P(MountAuthorizationTest, AclDeniesAGroupBeyondTheLimitOfARequest) {
 }
 
 TEST_P(MountAuthorizationTest, AclDeniesAGroupAtTheDescriptorLimit) {
+  if (kHasSanitizers) GTEST_SKIP() << "the vptr check needs a pipe, and fails without a descriptor";
   run_script(second, R"(mkdir -m 777 denied files; touch denied/file; setfacl -m g:9000:- denied
     for index in {0..199}; do echo text > files/$index; done)");
   const fs::path limited = add_mount("limited", get_options(), {"prlimit", "--nofile=200"});

@@ -134,7 +134,18 @@ TEST_F(LaneLimitTest, MovesDoNotExhaustTheLimitOfAClientThatReusesItsLanes) {
   }
 }
 
-TEST_F(LaneLimitTest, RefusedRequestsContinueOnAdmittedLanes) {
+// The checker would take minutes for thousands of concurrent calls under a sanitizer.
+struct UnrecordedLaneLimitTest : ClientRetransmissionTest {
+  UnrecordedLaneLimitTest()
+      : ClientRetransmissionTest([] {
+          ClusterOptions options =
+              make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}});
+          options.records_history = false;
+          return options;
+        }()) {}
+};
+
+TEST_F(UnrecordedLaneLimitTest, RefusedRequestsContinueOnAdmittedLanes) {
   for (int round = 0; round < 2; ++round) {
     const Nanoseconds start_ns = get_now_ns();
     ASSERT_NO_FATAL_FAILURE(expect_successes(start_creates(3 * kLaneLimit)));

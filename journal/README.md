@@ -119,5 +119,183 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Independent check of the guarantees](independent-check.md)
 - [Review of the last fixes of 0.2](review-of-last-fixes.md)
 - [What the code assumes about its dependencies](dependency-assumptions.md)
+- [What the fixes after 0.2 cost](cost-of-fixes.md)
 - [The time of continuous integration](ci-time.md)
 - [Tests that fail only sometimes](flaky-tests.md)
+
+## Bugs
+
+- [An aborted restore overwrote later files](bug-aborted-restore-overwrites-used-cluster.md)
+- [A server that was absent from a salvage kept its old replica](bug-absent-server-keeps-salvaged-replica.md)
+- [access(2) ignored root's permitted capabilities](bug-access-ignores-permitted-capabilities.md)
+- [An ACL's denial was ignored at the mount's descriptor limit](bug-acl-denial-ignored-at-descriptor-limit.md)
+- [An ACL's denial was ignored for a caller with over 1,024 groups](bug-acl-denial-ignored-with-many-groups.md)
+- [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
+- [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
+- [An added server ignores an earlier step of the clock (open)](bug-added-server-ignores-clock-step.md)
+- [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
+- [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
+- [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
+- [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
+- [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
+- [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
+- [A remote chmod was ignored while the file was written](bug-chmod-ignored-while-file-is-written.md)
+- [A chown to root left a permanent writer](bug-chown-leaves-permanent-writer.md)
+- [A chown ignores CAP_FOWNER and CAP_FSETID](bug-chown-set-id-ignores-capabilities.md)
+- [A chown to root can still leave a writer](bug-chown-still-leaves-permanent-writer.md)
+- [Churn evicted a file that another user had removed too](bug-churn-evicts-linked-file.md)
+- [Churn in many trees evicted other users' removals](bug-churn-in-many-trees-evicts-others.md)
+- [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
+- [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
+- [No standby recorded commit positions](bug-commit-position-not-recorded.md)
+- [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
+- [A confined key saw the usage of an enclosing quota](bug-confined-key-reads-outer-quota.md)
+- [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
+- [open(O_CREAT) failed with ESTALE](bug-create-fails-with-estale.md)
+- [A joining server with a damaged directory stopped all failovers](bug-damaged-new-server-stops-failovers.md)
+- [A directory rename at depth 40,000 never finished](bug-deep-directory-rename-hangs.md)
+- [An abandoned attempt took effect after later commands](bug-delayed-freeze-stops-cluster.md)
+- [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
+- [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
+- [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
+- [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
+- [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
+- [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
+- [Retry records of exited clients made another client time out](bug-exited-clients-fill-retry-table.md)
+- [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
+- [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
+- [A refused open truncated the file](bug-failed-open-truncates-program.md)
+- [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
+- [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
+- [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
+- [A forked child hung when it opened its own client](bug-forked-child-open-hangs.md)
+- [A child still hung if threads closed clients during the fork](bug-forked-child-still-hangs.md)
+- [A former owner could still change the mode](bug-former-owner-keeps-fchmod.md)
+- [fsck reported lost contents during an import](bug-fsck-during-import-reports-missing-objects.md)
+- [fsck did not check the objects of files in the trash](bug-fsck-misses-trash-objects.md)
+- [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
+- [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
+- [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
+- [Python executed an interrupted batch twice](bug-interrupted-batch-executes-twice.md)
+- [An incomplete append split the next one](bug-killed-append-splits-next-append.md)
+- [A killed creator left a permanent writer](bug-killed-creator-leaves-writer.md)
+- [A killed mount blocked the appends of others](bug-killed-mount-keeps-append-lock.md)
+- [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
+- [A batch of large requests made no progress](bug-large-requests-time-out.md)
+- [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
+- [The test of linked inodes depended on its seed](bug-linked-inode-test-depends-on-seed.md)
+- [A listing by path failed with `ESTALE`](bug-listdir-returns-estale.md)
+- [A lock call succeeded with a lock of an ended session](bug-lock-granted-to-expired-session.md)
+- [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
+- [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
+- [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
+- [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
+- [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
+- [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
+- [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
+- [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
+- [The kernel refuses calls by outdated permissions (open)](bug-new-owner-fchmod-refused.md)
+- [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
+- [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
+- [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
+- [One repair thawed the shards under another](bug-overlapping-repairs.md)
+- [An overlay refuses permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
+- [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
+- [An owner's `trash enable` broke renames in a private directory](bug-owner-enable-breaks-member-renames.md)
+- [getxattr("..") returns an outdated ACL](bug-parent-acl-is-outdated.md)
+- [A listing had a wrong inode number for ".."](bug-parent-entry-has-wrong-inode.md)
+- [".." failed with EACCES after a move](bug-parent-path-refused-after-move.md)
+- [A partition split a large append](bug-partition-splits-large-append.md)
+- [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
+- [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
+- [A pin did not stop a running export](bug-pin-ignores-running-export.md)
+- [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
+- [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
+- [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
+- [Five Python calls differed from those of `os`](bug-python-arguments-differ-from-os.md)
+- [Requests timed out in the client's own queue](bug-queued-requests-time-out.md)
+- [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
+- [An unreadable block stopped every start of a server](bug-read-error-stops-recovery.md)
+- [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
+- [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
+- [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
+- [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
+- [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
+- [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
+- [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
+- [A rename circled between an old and a new server](bug-rename-livelock-during-upgrade.md)
+- [Renames stayed locked after a failover undid a split](bug-rename-stuck-after-undone-spread.md)
+- [A renamed file kept its former ACL](bug-renamed-file-keeps-old-acl.md)
+- [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
+- [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
+- [A repair freed a lock whose holder could still write](bug-repair-lock-holder-keeps-writing.md)
+- [A stalled import deleted files from the tree that its repetition had finished](bug-repeated-import-removes-files.md)
+- [The restore that a salvage advised loaded nothing](bug-repeated-restore-after-salvage-skips-load.md)
+- [An interrupted `trash restore --id` could not be repeated](bug-repeated-restore-by-id-fails.md)
+- [A repeated `trash enable` missed renamed directories](bug-repeated-trash-enable-misses-directories.md)
+- [A replaced process registered again](bug-replaced-process-registers-again.md)
+- [Two replicas stayed in one failure domain after a third was added](bug-replicas-stay-in-one-domain.md)
+- [A restart after a failed sync acknowledged an entry that was not on the disk](bug-restart-after-failed-sync.md)
+- [A rolling restart undid a drain](bug-restart-undoes-drain.md)
+- [A shard stayed down after a restart while one link was broken](bug-restart-with-broken-link.md)
+- [A restore that spanned a salvage reported success without most files](bug-restore-across-salvage-loses-files.md)
+- [fsck called a restored file's contents surplus](bug-restore-library-file-contents.md)
+- [A restore merged files into a directory with another group or ACL](bug-restore-merge-widens-access.md)
+- [`trash restore FILE` moved a private file into another user's directory](bug-restore-of-absent-path-skips-merge-check.md)
+- [A restore silently omitted a directory that had been created again](bug-restore-omits-recreated-directory.md)
+- [A restore brought back a file that an import had omitted](bug-restore-revives-failed-import.md)
+- [Restored sessions did not end](bug-restored-sessions-never-end.md)
+- [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
+- [A resumed import kept outdated links](bug-resumed-import-keeps-outdated-links.md)
+- [A resumed import published files without contents](bug-resumed-import-publishes-unreadable-files.md)
+- [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
+- [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)
+- [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
+- [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
+- [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
+- [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
+- [A trash entry of a lost inode hid an earlier removal](bug-salvage-keeps-dangling-trash-entries.md)
+- [A salvage lifted the fence of a restore from one shard](bug-salvage-lifts-restore-fence.md)
+- [A salvage reused the inode numbers of a lost repair](bug-salvage-reuses-inode-numbers.md)
+- [The lock of an ended mount stayed after a salvage](bug-salvage-reuses-session-ids.md)
+- [Two mounts shared a session after a salvage](bug-salvage-shared-session.md)
+- [Removals were unreachable after a salvage lost their directory](bug-salvage-strands-surviving-trash.md)
+- [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
+- [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
+- [A seal missed an open writer during another shard's outage](bug-seal-misses-writer-during-outage.md)
+- [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
+- [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)
+- [A second salvage made lost+found contain itself](bug-second-repair-reuses-lost-and-found-number.md)
+- [A second restore of a backup reused inode numbers](bug-second-restore-reuses-inode-numbers.md)
+- [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
+- [A server that reached no controller kept sending to a dead primary](bug-server-without-controllers-keeps-old-map.md)
+- [Set-ID bits followed uid 0 instead of CAP_FSETID](bug-set-id-ignores-capabilities.md)
+- [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
+- [fsck reported a sealed file as settled](bug-settle-sealed-reports-clean.md)
+- [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
+- [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
+- [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
+- [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
+- [lstat of "link/" returned an old mtime](bug-stat-omits-directory-times.md)
+- [A `stat` through a symlink made a later `unlink` need the symlink's shard](bug-stat-through-symlink-blocks-unlink.md)
+- [Reads through a symlink to another shard timed out](bug-stat-through-symlink-times-out.md)
+- [Reads through a symlink time out while its target is written (open)](bug-stat-through-symlink-with-writer-times-out.md)
+- [statfs and listings waited for an ancestor's shard](bug-statfs-and-listing-need-ancestor-shard.md)
+- [statfs failed below 2,047 levels](bug-statfs-fails-in-deep-directory.md)
+- [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
+- [open(O_CREAT | O_TRUNC) failed with ESTALE](bug-sticky-truncating-create-gives-estale.md)
+- [`subtree move` omitted directories and reported success](bug-subtree-move-omits-directories.md)
+- [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
+- [Open: renames fail with EXDEV during `trash enable`](bug-trash-enable-fails-concurrent-renames.md)
+- [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
+- [An open file on an unavailable shard stopped the settlement of others](bug-unavailable-open-file-stops-settlements.md)
+- [256 unavailable quota roots stopped all other quotas](bug-unavailable-quotas-stop-other-scans.md)
+- [256 closes on an unavailable shard stopped all releases](bug-unavailable-shard-blocks-releases.md)
+- [One unavailable shard stopped the registration of all open files](bug-unavailable-shard-stops-registration.md)
+- [No tool noticed an unfinished restore](bug-unfinished-restore-not-detected.md)
+- [An unlinked file that was never written gave EIO](bug-unlinked-unwritten-file-gives-eio.md)
+- [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
+- [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
+- [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
+- [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
+- [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)

@@ -22,9 +22,14 @@ constinit bool is_cleaned_up = false;
     const std::lock_guard lock(openssl_mutex);
     is_cleaned_up = true;
   };
-  // The lock names its holder by a thread id that does not exist in the child.
-  const int error = pthread_atfork([] { openssl_mutex.lock(); }, [] { openssl_mutex.unlock(); },
-                                   [] { std::construct_at(&openssl_mutex); });
+  // The unlock is for ThreadSanitizer. It does not suffice for glibc, whose lock names its holder
+  // by a thread id that does not exist in the child.
+  const auto reset_mutex = [] {
+    openssl_mutex.unlock();
+    std::construct_at(&openssl_mutex);
+  };
+  const int error =
+      pthread_atfork([] { openssl_mutex.lock(); }, [] { openssl_mutex.unlock(); }, reset_mutex);
   CHECK_INVARIANT(
       error == 0 && OPENSSL_init_crypto(0, nullptr) == 1 && OPENSSL_atexit(record_cleanup) == 1,
       "cannot register the handlers of fork and OPENSSL_cleanup: error={}", error);

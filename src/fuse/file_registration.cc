@@ -3,6 +3,21 @@
 #include "namespace/file_locks.h"
 
 namespace canopy::fuse {
+namespace {
+
+// Treats each wait of `caller` as not repeatable.
+class NonRepeatableCaller : public Caller {
+ public:
+  explicit NonRepeatableCaller(Caller& caller) : caller_(caller) {}
+  bool is_interrupted(bool /*is_repeatable*/) override {
+    return caller_.is_interrupted(/*is_repeatable=*/false);
+  }
+
+ private:
+  Caller& caller_;
+};
+
+}  // namespace
 
 Status FileRegistration::register_if_older(Caller& caller, uint64_t sequence) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
@@ -189,7 +204,9 @@ Result<LockResult> FileRegistration::execute_in_current_session(const FileCalls:
     may_be_registered_ = true;
     ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, call));
     if (result.conflict || call.lock.type == LockType::kUnlocked) return result;
-    RETURN_IF_ERROR(join_session(call_lock, caller));
+    // EINTR would hide the grant, and a conversion cannot be undone.
+    NonRepeatableCaller lock_holder(caller);
+    RETURN_IF_ERROR(join_session(call_lock, lock_holder));
     if (registration_.session == session) return result;
   }
 }

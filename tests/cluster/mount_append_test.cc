@@ -90,6 +90,15 @@ TEST_F(MountAppendTest, AsynchronousAppendInsideRangeOfAnotherRequestIsAppended)
   EXPECT_KNOWN_BUG(EXPECT_EQ(read_small_file(second / "log"), "b;a;"));
 }
 
+TEST_F(MountAppendTest, AsynchronousWriteWithNoAppendFlagKeepsItsOffset) {
+  constexpr int kNoAppend = 0x20;  // RWF_NOAPPEND.
+  if (!has_kernel_version("6.9")) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
+  write_text(file, "0123");
+  submit_writes(make_write(file, "X", kNoAppend), make_write(file, "X", kNoAppend));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_small_file(second / "log"), "X123"));
+}
+
 TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {
   const PartlyReadableBuffer buffer;
   for (int round = 0; round < 10; ++round) {

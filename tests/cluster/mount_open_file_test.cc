@@ -68,6 +68,16 @@ TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnAnotherMount) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
+TEST_F(MountOpenFileTest, LibraryTruncatesUnwrittenFileAfterUnlinkWhileOpen) {
+  check_canopy({"fs", "create", "/file"});
+  fs::create_hard_link(first / "file", first / "link");
+  {
+    const FileDescriptor file = open_file(first / "file", O_RDONLY);
+    fs::remove(first / "link");
+  }
+  EXPECT_KNOWN_BUG(EXPECT_NO_THROW(check_canopy({"fs", "truncate", "--size", "5", "/file"})));
+}
+
 TEST_F(MountOpenFileTest, StopSignalDoesNotFailWriteThatWaitsForTheLease) {
   const fs::path waiting = add_mount("waiting", {"--session-timeout", "2"});
   const fs::path trigger = get_scratch().get_path() / "trigger";

@@ -28,6 +28,17 @@ TEST_F(MountTest, ReconnectsAtDescriptorLimit) {
   }));
 }
 
+TEST_F(MountTest, CommittedCreateSucceedsAtDescriptorLimit) {
+  const fs::path limited = add_mount("limited", {}, {"prlimit", "--nofile=200"});
+  std::vector<FileDescriptor> files;
+  while (files.size() < 200)
+    files.push_back(open_file(limited / std::to_string(files.size()), O_WRONLY | O_CREAT | O_EXCL));
+  const FileDescriptor last_file = std::move(files.back());
+  files.clear();
+  ASSERT_TRUE(wait_until([&] { return pwrite(last_file.get(), "text", 4, 0) == 4; }));
+  EXPECT_EQ(read_small_file(second / "199"), "text");
+}
+
 TEST_F(MountTest, ReclaimsAlthoughOldestMountHasReadOnlyStorage) {
   const fs::path data = get_data_directory();
   if (mount(data.c_str(), data.c_str(), nullptr, MS_BIND, nullptr) < 0)

@@ -23,5 +23,24 @@ TEST_F(LockGrantTest, GrantThatOutlastsItsSessionIsRepeated) {
   EXPECT_EQ(file->sync_contents(first).error, 0);
 }
 
+// Any signal ends a repeatable wait with EINTR, and the caller would keep the lock.
+TEST_F(LockGrantTest, LeaseWaitAfterGrantIsNotRepeatable) {
+  struct RecordingCaller : fuse::Caller {
+    bool is_interrupted(bool is_repeatable) override {
+      is_wait_repeatable = is_repeatable;
+      return true;
+    }
+    std::optional<bool> is_wait_repeatable;
+  } caller;
+  const auto file = require_value(first.create_file("/a/f"));
+  first.on_request = [&] { run_for(kSessionTimeout / 2); };
+  const FileLock lock{.type = LockType::kExclusive};
+  ASSERT_EQ(file->set_lock(caller, lock, nullptr).get_status().error, EINTR);
+  EXPECT_EQ(caller.is_wait_repeatable, false);
+  // This call waits for the lease before it sends its request.
+  ASSERT_EQ(file->set_lock(caller, lock, nullptr).get_status().error, EINTR);
+  EXPECT_EQ(caller.is_wait_repeatable, true);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

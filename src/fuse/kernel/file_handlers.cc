@@ -58,6 +58,7 @@ Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint6
 }
 
 // Except at the descriptor limit, a failure to open the object is left to the call that needs it.
+// With `is_new`, so is ENFILE, because the create has been committed.
 Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool is_new,
                         bool wants_passthrough) {
   RETURN_IF_ERROR(file.registration.check_locks(request));
@@ -69,7 +70,7 @@ Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool 
   // This excludes other mounts' leases, which would fail the kernel's open with O_NONBLOCK.
   if (status.is_ok() && mode != O_RDONLY && wants_passthrough)
     status = file.open_writable_object(request);
-  return status.error == EINTR || status.error == ENFILE ? status : Status{};
+  return status.error == EINTR || (status.error == ENFILE && !is_new) ? status : Status{};
 }
 
 // Passthrough serves mappings, and read-only descriptions altogether. All writes come to the mount,

@@ -34,6 +34,8 @@ int call_as_user(uid_t uid, const std::function<int()>& call,
   const int error = get_errno(call());
   setfsuid(0);
   setfsgid(0);
+  // A later command of this process would fail with over 1,024 groups.
+  check_system_call(syscall(SYS_setgroups, 0, nullptr), "setgroups");
   return error;
 }
 

@@ -6,9 +6,9 @@ Found by a model that tested storage and replication.
 
 **Cause.** Replicas moved only between servers whose replica counts differed by two.
 
-**Fix.** A backup also moves whenever that gives its shard another failure domain. The counts are then evened out without new conflicts.
+**Fix.** A backup also moves if that gives its shard another failure domain. The counts are then evened out without new conflicts.
 
-**Cost.** With three domains, each holds a replica of every shard, as in a new cluster. The servers of a small domain therefore hold more, until they
-report a lack of capacity.
+**Limits.** A domain with under a third of the servers [gets about three replicas per server](bug-added-domain-server-fills-up.md), so some shards keep
+two replicas in one domain until it has grown.
 
 **Tests.** `ReplicaRecoveryTest.SpreadsReplicasOverAddedFailureDomain`.

@@ -38,6 +38,22 @@ std::vector<ServerId> list_ready_members(const ShardEntry& entry, const ReplicaR
                         [&](ServerId backup) { return contains_server(entry.members, backup); });
 }
 
+// Whether `server` missed the creation of the shard. It joins at any capacity level, like the
+// other initial voters. Its vote raises the epoch to 2.
+bool is_late_initial_voter(const ShardEntry& entry, ServerId server) {
+  const Epoch expected_epoch = entry.change && entry.change->is_voting ? 2 : 1;
+  return entry.epoch == expected_epoch && entry.members.size() < kMaxMemberCount &&
+         contains_server(entry.preferred_members, server);
+}
+
+// Whether those of `servers` in the failure domain of `server` can hold a replica of every shard
+// with at most kMaxMemberCount replicas each.
+bool can_domain_host_all_shards(const ClusterMap& map, ServerId server,
+                                const std::vector<ServerId>& servers) {
+  return count_domain_conflicts(map.servers, server, servers) * kMaxMemberCount >=
+         map.shards.size();
+}
+
 }  // namespace
 
 ShardEntry make_new_shard(const ClusterMap& map, std::vector<ServerId> preferred_members) {
@@ -96,8 +112,11 @@ bool ShardPlanner::is_stable(const ShardEntry& entry) const {
   const auto is_available = [&](ServerId member) {
     return map_.servers[member].is_up && is_active(member);
   };
-  return !entry.change && entry.members.size() == kMaxMemberCount &&
-         absl::c_all_of(entry.members, is_available) && list_returned_servers(entry).empty();
+  const bool can_grow =
+      entry.members.empty() || (entry.members.size() < kMaxMemberCount &&
+                                choose_new_member(entry, std::nullopt, {}).has_value());
+  return !entry.change && !can_grow && absl::c_all_of(entry.members, is_available) &&
+         list_returned_servers(entry).empty();
 }
 
 bool ShardPlanner::accepts_replicas(ServerId server) const {
@@ -180,8 +199,9 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
   std::vector<ServerId> candidates;
   for (ServerId server = 0; server < map_.servers.size(); ++server) {
     // A new shard is empty, and needs members even if all other servers are full.
-    const bool is_suitable = entry.members.empty() ? monitor_.is_up(server) && !is_drained(server)
-                                                   : accepts_replicas(server);
+    const bool is_suitable = entry.members.empty() || is_late_initial_voter(entry, server)
+                                 ? monitor_.is_up(server) && !is_drained(server)
+                                 : accepts_replicas(server);
     if (is_suitable && !contains_server(hosts, server)) candidates.push_back(server);
   }
   if (candidates.empty()) return std::nullopt;
@@ -271,6 +291,10 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
       if (conflict_count > old_conflict_count ||
           (conflict_count == old_conflict_count && difference < 2))
         continue;
+      // An overloaded server of a small domain would limit the capacity of all its shards.
+      if (difference < 2 && replica_counts_[joining] >= kMaxMemberCount &&
+          !can_domain_host_all_shards(map_, joining, accepting_servers_))
+        continue;
       candidates.emplace_back(old_conflict_count - conflict_count, difference, leaving, joining);
     }
   }
@@ -301,8 +325,9 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   const bool is_leaving_back = leaving && !contains_server(primary.silent_backups, *leaving) &&
                                monitor_.is_up(*leaving) && !is_drained(*leaving) &&
                                contains_server(entry.preferred_members, *leaving);
-  const bool is_joining_full =
-      monitor_.is_up(joining) && !monitor_.has_capacity(joining, CapacityLevel::kShedding);
+  const bool is_joining_full = monitor_.is_up(joining) &&
+                               !monitor_.has_capacity(joining, CapacityLevel::kShedding) &&
+                               !is_late_initial_voter(entry, joining);
   const bool is_leaving_needed = leaving && entry.members.size() < kMaxMemberCount;
   if (is_joining_down || is_leaving_back || is_leaving_needed || is_joining_full ||
       is_drained(joining)) {

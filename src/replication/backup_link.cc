@@ -80,7 +80,8 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
   record_reply();
-  if (snapshot_) snapshot_->handle_reply(reply);
+  if (snapshot_ && snapshot_->handle_reply(reply))
+    progress_ns_ = context_.process.detector_clock.read_ns();
 }
 
 // The next Append reveals to the backup whether any was lost.

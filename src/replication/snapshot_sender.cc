@@ -13,13 +13,15 @@ SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup,
       sent_index_(context.store.get_stable_index()),
       progress_ns_(context.process.detector_clock.read_ns()) {}
 
-void SnapshotSender::handle_reply(const SnapshotReply& reply) {
-  if (reply.transfer != transfer_) return;
+bool SnapshotSender::handle_reply(const SnapshotReply& reply) {
+  if (reply.transfer != transfer_) return false;
+  const uint64_t previous_count = acknowledged_count_;
   for (; acknowledged_count_ < reply.chunk_count && !window_.empty(); ++acknowledged_count_) {
     window_bytes_ -= window_.front().size();
     window_.pop_front();
     progress_ns_ = context_.process.detector_clock.read_ns();
   }
+  return acknowledged_count_ > previous_count;
 }
 
 bool SnapshotSender::can_send() const {

@@ -22,7 +22,8 @@ class SnapshotSender {
   uint64_t get_sent_index() const { return sent_index_; }
   uint64_t get_scanned_bytes() const { return scanned_bytes_; }
 
-  void handle_reply(const SnapshotReply& reply);
+  // Returns whether `reply` acknowledges a new chunk.
+  bool handle_reply(const SnapshotReply& reply);
   // Sends at most one slice of the scan. Returns whether to call again at once.
   bool send_chunks();
   // Sends the window again if it has not advanced for `failure_timeout_ns`.

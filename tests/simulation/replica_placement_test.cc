@@ -1,0 +1,105 @@
+// Member changes with slow links, nearly full servers and unequal failure domains.
+#include "replication/membership.h"
+#include "simulation/operator_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy::simulation {
+namespace {
+
+class ReplicaPlacementTest : public OperatorFixture {
+ protected:
+  std::vector<int> count_replicas() {
+    const ClusterMap map = cluster->get_cluster_map();
+    std::vector<int> replica_counts(map.servers.size());
+    for (const ShardEntry& entry : map.shards) {
+      for (const ServerId member : entry.members) ++replica_counts[member];
+    }
+    return replica_counts;
+  }
+  void start_replacing_server_2() {
+    call_controller(*client, SetServerMode{2, ServerMode::kDrained});
+    wait_until([&] { return get_entry().change.has_value(); });
+    ASSERT_EQ(get_entry().change->joining, 3);
+  }
+};
+
+TEST_F(ReplicaPlacementTest, SlowSnapshotIsNotStalled) {
+  options.server.replication.slice_bytes = 100;
+  options.server.replication.retained_log_bytes = 1;
+  start_with_client(6);
+  create_files(100);
+  uint64_t allowed_chunk_count = 0;
+  const FilterId filter =
+      cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
+        const auto chunk = decode_replication_message<SnapshotChunk>(message);
+        return chunk && chunk->sequence >= allowed_chunk_count;
+      });
+  start_replacing_server_2();
+  for (; allowed_chunk_count < 15; ++allowed_chunk_count) cluster->run_for(kSecond);
+  release_messages(filter);
+  ASSERT_TRUE(get_entry().change);
+  EXPECT_EQ(get_entry().change->joining, 3);
+  wait_until([&] { return !get_entry().change; });
+  EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
+}
+
+TEST_F(ReplicaPlacementTest, OnlyServerOfAddedDomainIsNotOverloaded) {
+  for (ServerId server = 0; server < 9; ++server)
+    options.failure_domains[server] = fmt::format("rack-{}", server / 4);
+  start_with_client(8);
+  cluster->add_server();
+  cluster->run_for(20 * kSecond);
+  EXPECT_EQ(count_replicas().at(8), 3);
+}
+
+TEST_F(ReplicaPlacementTest, ReplacesJoiningServerWithoutControllers) {
+  start_with_client(6);
+  start_replacing_server_2();
+  cluster->get_network().block_link(make_server_node(3), make_controller_node(0));
+  cluster->get_network().block_link(make_controller_node(0), make_server_node(3));
+  cluster->run_for(60 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(contains_server(get_entry().members, 2)));
+  heal_partitions();
+}
+
+TEST_F(ReplicaPlacementTest, RestartDetectsIdleHungDisk) {
+  start_with_client(4);
+  cluster->run_for(2 * kSecond);
+  cluster->set_disk_stalled(2, true);
+  cluster->run_for(10 * kSecond);
+  bool is_stopped = false;
+  const auto stop_server = [&] {
+    is_stopped = true;
+    throw std::logic_error("stopped");
+  };
+  EXPECT_ANY_THROW(restart_server(*client, 1, stop_server));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_stopped));
+  cluster->set_disk_stalled(2, false);
+  cluster->crash_server(1);
+  cluster->restart_server(1);
+}
+
+// The parameter is the memory usage of the initial servers, in percent of their limit.
+class LateInitialVoterTest : public ReplicaPlacementTest,
+                             public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LateInitialVoterTest, JoinsNewShardAtAnyCapacityLevel) {
+  start_with_client(3);
+  for (const ServerId server : {0, 1, 2}) cluster->set_memory_percent(server, GetParam());
+  cluster->run_for(kSecond);
+  cluster->set_disk_stalled(1, true);
+  cluster->add_server();
+  wait_until([&] {
+    const ClusterMap map = cluster->get_cluster_map();
+    return map.shards.size() == 4 && map.shards[3].members.size() == 2;
+  });
+  cluster->set_disk_stalled(1, false);
+  cluster->run_for(20 * kSecond);
+  EXPECT_THAT(count_replicas(), testing::Each(3));
+  for (const ServerId server : {0, 1, 2}) cluster->set_memory_percent(server, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(MemoryPercents, LateInitialVoterTest, testing::Values(85, 100));
+
+}  // namespace
+}  // namespace canopy::simulation

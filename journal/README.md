@@ -132,8 +132,10 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An ACL's denial was ignored for a caller with over 1,024 groups](bug-acl-denial-ignored-with-many-groups.md)
 - [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
 - [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
+- [One server in a new failure domain limited the capacity of the cluster](bug-added-domain-server-fills-up.md)
 - [An added server ignores an earlier step of the clock (open)](bug-added-server-ignores-clock-step.md)
 - [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
+- [`io_submit` ignores RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
 - [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
@@ -162,6 +164,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
 - [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
 - [Retry records of exited clients made another client time out](bug-exited-clients-fill-retry-table.md)
+- [A create that failed with ENFILE left its file](bug-failed-create-leaves-file.md)
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
@@ -177,6 +180,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
 - [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
 - [Python executed an interrupted batch twice](bug-interrupted-batch-executes-twice.md)
+- [A lock call failed with EINTR after its grant](bug-interrupted-lock-stays-granted.md)
+- [A member change waits for a joining server that reaches no controller](bug-joining-server-without-controllers.md)
 - [An incomplete append split the next one](bug-killed-append-splits-next-append.md)
 - [A killed creator left a permanent writer](bug-killed-creator-leaves-writer.md)
 - [A killed mount blocked the appends of others](bug-killed-mount-keeps-append-lock.md)
@@ -195,9 +200,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
 - [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
 - [The kernel refuses calls by outdated permissions (open)](bug-new-owner-fchmod-refused.md)
+- [A new shard of a nearly full cluster kept two members](bug-new-shard-keeps-two-members.md)
 - [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
+- [An outage splits a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
 - [An overlay refuses permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
 - [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
@@ -208,6 +215,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A partition split a large append](bug-partition-splits-large-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
+- [A pause of the mount splits a large append](bug-paused-mount-splits-append.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
@@ -216,8 +224,10 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Requests timed out in the client's own queue](bug-queued-requests-time-out.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
 - [An unreadable block stopped every start of a server](bug-read-error-stops-recovery.md)
+- [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
 - [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
+- [A reader keeps another mount's closed writer registered](bug-reader-keeps-closed-writer.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
 - [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
@@ -236,6 +246,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A replaced process registered again](bug-replaced-process-registers-again.md)
 - [Two replicas stayed in one failure domain after a third was added](bug-replicas-stay-in-one-domain.md)
 - [A restart after a failed sync acknowledged an entry that was not on the disk](bug-restart-after-failed-sync.md)
+- [`server restart` does not notice an idle hung disk](bug-restart-ignores-idle-hung-disk.md)
 - [A rolling restart undid a drain](bug-restart-undoes-drain.md)
 - [A shard stayed down after a restart while one link was broken](bug-restart-with-broken-link.md)
 - [A restore that spanned a salvage reported success without most files](bug-restore-across-salvage-loses-files.md)
@@ -273,6 +284,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
 - [fsck reported a sealed file as settled](bug-settle-sealed-reports-clean.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
+- [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
@@ -293,9 +305,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [256 closes on an unavailable shard stopped all releases](bug-unavailable-shard-blocks-releases.md)
 - [One unavailable shard stopped the registration of all open files](bug-unavailable-shard-stops-registration.md)
 - [No tool noticed an unfinished restore](bug-unfinished-restore-not-detected.md)
+- [An unlink of an open file disables the library's truncation](bug-unlink-disables-library-truncate.md)
 - [An unlinked file that was never written gave EIO](bug-unlinked-unwritten-file-gives-eio.md)
 - [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
 - [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
 - [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
 - [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
+- [A failed write-back can outlive the last close](bug-writeback-error-outlives-last-close.md)

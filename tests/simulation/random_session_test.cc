@@ -11,6 +11,12 @@
 namespace canopy::simulation {
 namespace {
 
+// No other thread renews a simulated lease, so every wait for it must end with EINTR, including the
+// one after a grant, which only a termination signal ends.
+struct TerminatedCaller : fuse::Caller {
+  bool is_interrupted(bool /*is_repeatable*/) override { return true; }
+} terminated_caller;
+
 constexpr int kNameCount = 5;
 constexpr int kMountCount = 3;
 
@@ -197,7 +203,7 @@ class SessionWorkload {
     const int64_t start_time = ++event_count_;
     if (description.lock_index) {
       const FileLock unlock{.owner = locks_[*description.lock_index].lock.owner};
-      RETURN_IF_ERROR(description.file->set_lock(mount, unlock, nullptr).get_status());
+      RETURN_IF_ERROR(description.file->set_lock(terminated_caller, unlock, nullptr).get_status());
       locks_[*std::exchange(description.lock_index, {})].confirmed_time = start_time;
       return {};
     }
@@ -206,7 +212,7 @@ class SessionWorkload {
                   .type = random_.draw_element({LockType::kShared, LockType::kExclusive}),
                   .first_offset = random_.draw_index(3U)};
     lock.last_offset = lock.first_offset + random_.draw_index(3U);
-    ASSIGN_OR_RETURN(conflict, description.file->set_lock(mount, lock, nullptr));
+    ASSIGN_OR_RETURN(conflict, description.file->set_lock(terminated_caller, lock, nullptr));
     if (conflict) {
       ++conflict_count_;
     } else {
@@ -228,7 +234,7 @@ class SessionWorkload {
       const OpenFilePointer file = mount.open_file(make_stat("/" + name)).get_value();
       linked_inodes.insert(file->get_inode_number());
       ASSERT_EQ(mount.session.renew_session(mount).error, 0);
-      auto outcome = file->set_lock(mount, {.type = LockType::kExclusive}, nullptr);
+      auto outcome = file->set_lock(terminated_caller, {.type = LockType::kExclusive}, nullptr);
       EXPECT_TRUE(outcome.get_status().is_ok() && !outcome.get_value()) << name;
     }
     for (const uint64_t inode_number : written_inodes_)

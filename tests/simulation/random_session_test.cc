@@ -180,8 +180,7 @@ class SessionWorkload {
     Description& description = host.descriptions[index];
     const bool closes = random_.draw_percent(35);
     Status status = verify_contents(mount, description);
-    if (status.is_ok() && (!closes || description.lock_index))
-      status = toggle_lock(mount, description);
+    if (status.is_ok() && (!closes || description.lock_index)) status = toggle_lock(description);
     EXPECT_TRUE(status.is_ok() || status.error == EINTR ||
                 (status.error == EIO && has_ended(description.session)))
         << status.error;
@@ -199,7 +198,7 @@ class SessionWorkload {
     return {};
   }
 
-  Status toggle_lock(SimulatedMount& mount, Description& description) {
+  Status toggle_lock(Description& description) {
     const int64_t start_time = ++event_count_;
     if (description.lock_index) {
       const FileLock unlock{.owner = locks_[*description.lock_index].lock.owner};

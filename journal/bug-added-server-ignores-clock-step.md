@@ -1,13 +1,15 @@
-# An added server ignores an earlier step of the clock (open)
+# An added server ignored an earlier step of the clock
 
 Found by a model that tested the [delay of expiry](bug-clock-jump-erases-trash.md).
 
 **Symptom.** A file was removed while all clocks were 8 days late. After their correction, its directory moved to an added server, which erased the removal.
 
-**Cause.** Each shard measures the delay itself, and a new one starts without any.
+**Cause.** Each shard measures the delay itself, and a new one started without any.
 
-**Attempt.** A field of `Handoff` carried the delay, and the importer kept the later step and the longer delay. The test passed. But release 0.2 does not acknowledge a handoff with an unknown field,
-so after any stop of the cluster of over a minute, a move during a rolling upgrade would block its channel. Such a field [takes two releases](../docs/protocol.md#adding-a-field).
-Release 0.2 would ignore a field of `ChannelBatch` or `PeerHeader`; neither was tried. Expiring nothing during a shard's first period would also keep removals too long when no clock was wrong.
+**Fix.** While a shard delays expiry, each of its channel batches carries its clock's state. The receiver takes over a state that delays expiry by over a minute more than its own,
+and logs it with the batch. States are compared by the delayed time that they give, so a step that both shards have seen counts once.
+Release 0.2 ignores a field of `ChannelBatch`, but would not acknowledge a `Handoff` with one.
 
-**Test.** `TrashClockTest.RemovalUnderLateClockSurvivesMoveToAddedServer`, expected to fail.
+**Cost.** About 25 bytes per batch while a delay lasts.
+
+**Test.** `TrashClockTest.RemovalUnderLateClockSurvivesMoveToAddedServer`.

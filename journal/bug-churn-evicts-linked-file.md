@@ -6,8 +6,8 @@ Found by a model that tested the policies.
 
 **Cause.** The inode has one `Retention`, which was evicted with the removals of the last remover.
 
-**Fix.** A second removing user marks the `Retention` as shared, by the tree 0. Shared ones have their own account, which ordinary churn does not fill. It is still limited, so churn of files that are
-all shared can evict an older shared one. Never evicting them would remove the memory bound, and counting down the entries needs a transaction per eviction.
+**Fix.** A second removing user marks the `Retention` as shared. Shared ones have their own account, which ordinary churn does not fill. It is still limited, and
+[divided by the set of removing users](bug-shared-churn-evicts-third-users-file.md). Never evicting them would remove the memory bound, and counting down the entries needs a transaction per eviction.
 For the same reason, contents stay until their expiry if one name is evicted and the other purged.
 
-**Tests.** `TrashEvictionTest.KeepsInodeThatAnotherUserRemovedToo`; `ChurnOfSharedInodesKeepsThatOfThirdUser` shows what remains.
+**Test.** `TrashEvictionTest.KeepsInodeThatAnotherUserRemovedToo`.

@@ -97,7 +97,8 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
     const auto messages =
         context_.get_state().find_value(Table::kOutbox, make_outbox_key(sender, sequence));
     CHECK_INVARIANT(messages, "the outbox for shard={} lacks sequence={}", sender, sequence);
-    messenger_.send_message(sender, ChannelBatch{sequence, read_outbox_messages(*messages)});
+    messenger_.send_message(
+        sender, ChannelBatch{sequence, read_outbox_messages(*messages), trash_clock_state_});
   }
 }
 
@@ -176,7 +177,7 @@ void RedoChannels::seal_batch(ShardId destination, std::string& messages) {
   store_sequences(destination, sequences);
   context_.store.put_record(Table::kOutbox, make_outbox_key(destination, sequences.sent), messages);
   track_batch(destination, sequences.sent, messages.size(), start_retransmit_timer(context_));
-  messenger_.send_message(destination, ChannelBatch{sequences.sent, messages});
+  messenger_.send_message(destination, ChannelBatch{sequences.sent, messages, trash_clock_state_});
   messages.clear();
 }
 

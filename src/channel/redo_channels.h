@@ -7,6 +7,7 @@
 
 #include "channel/peer_messenger.h"
 #include "channel/retransmit_timer.h"
+#include "model/trash_clock_state.h"
 
 namespace canopy {
 
@@ -15,8 +16,10 @@ struct ChannelBatch {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelBatch;
   uint64_t sequence = 0;  // Consecutive from 1.
   std::string_view messages;
+  // The sender's, while it delays expiry. It applies to the removals in a handoff.
+  std::optional<TrashClockState> trash_clock_state;
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages)
+CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages, trash_clock_state)
 
 // Follows the batches up to `sent_sequence` on their connection, so a receiver that lacks one has
 // lost it. A slow receiver therefore causes no retransmission.
@@ -61,6 +64,9 @@ class RedoChannels {
     if (messages.size() >= context_.budget.get_turn_limit() / 4) seal_batch(destination, messages);
   }
   size_t get_unacknowledged_bytes(ShardId destination) const;
+  void set_trash_clock_state(const std::optional<TrashClockState>& state) {
+    trash_clock_state_ = state;
+  }
 
   // Returns whether `batch` is the next one. If so, the caller must deliver it in this turn.
   [[nodiscard]] bool accept_batch(ShardId sender, const ChannelBatch& batch);
@@ -94,6 +100,7 @@ class RedoChannels {
   PeerMessenger& messenger_;
   absl::btree_map<ShardId, std::string> open_batches_;
   std::map<ShardId, Outbox> outboxes_;
+  std::optional<TrashClockState> trash_clock_state_;
 };
 
 }  // namespace canopy

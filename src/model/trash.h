@@ -29,7 +29,7 @@ struct Removal {
   Nanoseconds time_ns = 0;  // The new ctime of the inode.
   uint32_t uid = 0;         // Of the caller.
   // A directory's period includes that of its entries. `tree` is 0 for a directory that only those
-  // keep, and in the Retention of a file whose names several users have removed.
+  // keep, and a set of users in some Retentions (model/trash_id.h).
   TrashPolicy policy;
 
   Nanoseconds get_expiry_ns() const { return time_ns + policy.retention_seconds * kSecond; }

@@ -1,7 +1,8 @@
-// The id of a TrashEntry, which is the last part of its key, and a reserved id of a tree.
+// The id of a TrashEntry, which is the last part of its key, and reserved ids of trees.
 #pragma once
 
 #include "base/codec.h"
+#include "model/inode_number.h"
 #include "model/key.h"
 
 namespace canopy {
@@ -9,6 +10,21 @@ namespace canopy {
 // The TrashPolicy::tree of a removed directory whose policy holds the period of its own removal.
 // Release 0.2 leaves the policy unchanged, so it may be that of an unfinished `enable`.
 inline constexpr uint64_t kRemovedDirectoryTree = UINT64_MAX;
+
+// In the Retention of a file whose names several users have removed, TrashPolicy::tree is a Bloom
+// filter of those users. Its shard bits belong to no shard, so it is no inode number.
+inline constexpr uint64_t kUserSetTag = (1U << kInodeShardBits) - 2;
+
+inline bool is_user_set(uint64_t tree) { return tree % (1U << kInodeShardBits) == kUserSetTag; }
+// The union of two sets is their bitwise OR.
+inline uint64_t make_user_set(uint32_t uid) {
+  constexpr int kFilterBitCount = 64 - kInodeShardBits;
+  uint64_t set = kUserSetTag;
+  uint64_t hash = hash_name(encode(uid));
+  for (int index = 0; index < 4; ++index, hash /= kFilterBitCount)
+    set |= uint64_t{1} << (kInodeShardBits + hash % kFilterBitCount);
+  return set;
+}
 
 // The high half identifies the inode, also after a restore has erased the entry.
 inline uint64_t make_trash_id(uint64_t inode_number, uint32_t low_half) {

@@ -25,6 +25,7 @@ class Namespace {
   // Returns the time of the next call.
   Nanoseconds expire_state(Nanoseconds now_ns);
   const PathCache& get_path_cache() const { return path_cache_; }
+  TrashClock& get_trash_clock() { return trash_collector_.get_clock(); }
 
  private:
   Nanoseconds sweep_inode_table(Nanoseconds now_ns);

@@ -63,7 +63,7 @@ void TrashCollector::visit_record(std::string_view key, std::string_view value, 
   }
   const bool is_directory = S_ISDIR(entry != nullptr ? entry->mode : inode->attributes.mode);
   const uint64_t tree = removal.policy.tree;
-  const Account account{removal.uid, !is_directory && tree == 0};
+  const Account account{removal.uid, is_user_set(tree)};
   const auto eviction = eviction_times_.find({account, tree});
   const bool is_evicted = eviction != eviction_times_.end() && removal.time_ns <= eviction->second;
   const auto add_write = [&](bool is_eviction) {

@@ -24,6 +24,7 @@ class TrashCollector {
   // Whether the removals need a slice before the sweeper's timer.
   bool is_slice_due() const;
 
+  TrashClock& get_clock() { return clock_; }
   // Precedes the slices of each turn.
   void begin_turn() { clock_.observe_clocks(); }
   void begin_pass();

@@ -285,6 +285,8 @@ class Shard::Components : public BalancerHost {
   void handle_channel_batch(ShardId sender, const ChannelBatch& batch) {
     check_channel_messages(batch.messages);
     if (!transport_.channels.accept_batch(sender, batch)) return;
+    if (batch.trash_clock_state)
+      namespace_.get_trash_clock().observe_peer_state(*batch.trash_clock_state);
     try {
       handle_peer_messages(sender, batch.messages);
     } catch (const DecodeError& error) {

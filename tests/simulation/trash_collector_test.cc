@@ -1,7 +1,6 @@
 // Eviction and expiry must not erase a removal because of another user or a wrong clock.
 #include "simulation/fault_injector.h"
 #include "simulation/trash_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -53,7 +52,7 @@ TEST_F(TrashEvictionTest, ChurnOfSharedInodesKeepsThatOfThirdUser) {
   for (int round = 0; round < 1000; ++round) remove_shared_file("/a/temporary", kOtherUser);
   EXPECT_LT(count_records(kShardA, Table::kInode), kMaxRecordCount);
   const TrashContext context{client, {}, [](const std::string&, int) {}};
-  EXPECT_KNOWN_BUG(EXPECT_EQ(restore_from_trash(context, "/a/result").restored_count, 1));
+  EXPECT_EQ(restore_from_trash(context, "/a/result").restored_count, 1);
 }
 
 TEST_F(TrashEvictionTest, DividesLimitAmongUsersBeforeTrees) {
@@ -169,7 +168,12 @@ TEST_F(TrashClockTest, RemovalUnderLateClockSurvivesMoveToAddedServer) {
   ASSERT_THAT(list_paths("/"), ElementsAre("/a/top/file"));
   move_subtree("/a/top", added_shard);
   run_for(3 * kSweepIntervalNs);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/"), ElementsAre("/a/top/file")));
+  EXPECT_THAT(list_paths("/"), ElementsAre("/a/top/file"));
+  cycle_all_power();
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_THAT(list_paths("/"), ElementsAre("/a/top/file"));
+  run_for(5 * kSweepIntervalNs);
+  EXPECT_THAT(list_paths("/"), IsEmpty());
 }
 
 }  // namespace

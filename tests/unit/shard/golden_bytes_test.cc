@@ -42,7 +42,6 @@
 #include "model/snapshot_messages.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
-#include "namespace/trash_clock.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
 #include "replication/server_links.h"
@@ -852,7 +851,9 @@ TEST(GoldenBytesTest, Trash) {
   extended_entry.extension_seconds = 12;
   expect_record_bytes("43230801610503040201020712000000000000000000010000000000000001090a0b01620c",
                       extended_entry);
-  expect_bytes("010203", TrashClock::State{.logical_time_ms = 1, .wall_ns = 2, .delay_ns = 3});
+  expect_bytes("010203", TrashClockState{.logical_time_ms = 1, .wall_ns = 2, .delay_ns = 3});
+  expect_bytes("080101620103010203",
+               ChannelBatch{.sequence = 1, .messages = "b", .trash_clock_state = {{1, 2, 3}}});
   expect_bytes("0105", std::vector{QueryKind::kTrashEntry});
   expect_bytes("0101", SetTrashPolicy{.retention_seconds = 1});
   expect_bytes("1607120000000000000000000100000000000000010161",

@@ -7,6 +7,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1024 
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # For example: make test CTEST_OPTIONS='-R Network'
 CTEST_OPTIONS ?=
+# The index of one workload of check-promises, or * for all.
+WORKLOAD ?= *
 
 PACKAGES := ccache cmake etcd-server g++ libabsl-dev libasio-dev libbenchmark-dev \
 	libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev \
@@ -49,8 +51,11 @@ test-upgrade: build
 	tests/upgrade/two_builds_test.sh $(BUILD_DIRECTORY)/bin/canopy build/next-release $(JOBS)
 
 check-promises: build-all
-	$(BUILD_DIRECTORY)/bin/cluster_test --gtest_also_run_disabled_tests --gtest_filter='*PromiseCheck*'
+	$(BUILD_DIRECTORY)/bin/cluster_test --gtest_also_run_disabled_tests \
+		--gtest_filter='*PromiseCheck*/$(WORKLOAD)'
+ifeq ($(WORKLOAD),*)
 	$(BUILD_DIRECTORY)/bin/mount_model_test --seed $$(date +%s) --seconds 60
+endif
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/bin/canopy $(BUILD_DIRECTORY)

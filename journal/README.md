@@ -117,6 +117,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The Spin models](protocol-models.md)
 - [Can the checks fail?](test-strength.md)
 - [Independent check of the guarantees](independent-check.md)
+- [Deciding inconclusive histories](inconclusive-histories.md)
 - [Review of the last fixes of 0.2](review-of-last-fixes.md)
 - [What the code assumes about its dependencies](dependency-assumptions.md)
 - [What the fixes after 0.2 cost](cost-of-fixes.md)

@@ -3,6 +3,15 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${sources})
 list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
 list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+if(CANOPY_SANITIZERS STREQUAL thread)
+  # The simulator has one thread. Only the mount's and the importer's code can start another.
+  foreach(source ${test_sources})
+    file(STRINGS ${source} includes REGEX "^#include \"(fuse/|import/|simulation/.*mount)")
+    if(NOT includes)
+      list(REMOVE_ITEM test_sources ${source})
+    endif()
+  endforeach()
+endif()
 
 add_library(canopy_simulation STATIC ${sources})
 target_link_libraries(canopy_simulation PUBLIC canopy_server canopy_controller canopy_bench canopy_fuse)
@@ -33,6 +42,9 @@ target_link_libraries(canopy_simulated_sessions canopy_simulation canopy_allocat
 
 add_executable(canopy_simulator simulator_main.cc)
 target_link_libraries(canopy_simulator canopy_simulation)
+if(CANOPY_SANITIZERS STREQUAL thread)
+  return()
+endif()
 # Separate tests, so that CTest runs them in parallel.
 set(seeds_per_test 250)
 if(CANOPY_SANITIZERS)

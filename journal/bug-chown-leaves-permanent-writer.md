@@ -4,9 +4,10 @@ Found by a model that tested policies. Root took over a file that was open on a 
 
 **Cause.** The servers stored no part of a client key's settlement of a file that only root may write, not even the end of its writer.
 
-**Fix.** A client key may settle a file while that has a writer through which a user other than root has written. Otherwise its settlement can only remove writers,
-and only if the size is unchanged. Always removing the writer alone would leave an inode whose size omits completed writes. Marking the key in each writer would change the inode format.
+**Fix.** A client key may settle such a file while one of its writers has [that key's tag](bug-client-key-ends-other-session.md), as a descriptor outlives a `chown`. Otherwise its settlement can only remove the
+writers of ended sessions, and only if the size is unchanged. Always removing the writer alone would leave an inode whose size omits completed writes.
 
-**Cost.** The servers cannot tell mounts apart, so any client key has these rights. [Some writers still remain](bug-chown-still-leaves-permanent-writer.md).
+The first fix could not tell keys apart, and let any client key settle a file that a user other than root had written. That gave a key without a descriptor the power to
+change the size of root's file, and [still left some writers](bug-chown-still-leaves-permanent-writer.md).
 
 **Test.** `WriterReleaseTest`.

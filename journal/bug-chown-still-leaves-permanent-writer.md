@@ -1,9 +1,9 @@
-# A chown to root can still leave a writer
+# A chown to root could still leave a writer
 
-Found by a model that tested the mount's permissions. Root takes over a file that is open on a mount with a client key. If the user only stores to a mapping, or closes without a write during an append of root, the tree cannot be sealed.
+Found by a model that tested the mount's permissions. Root took over a file that was open on a mount with a client key. If the user only stored to a mapping, or closed without a write during an append of root, the tree could not be sealed.
 
-**Cause.** The writer has no registered user, so the servers refuse its settlement, and the mount does not retry.
+**Cause.** The writer had no registered user, so the servers refused its settlement.
 
-**Open.** The writer would have to record its key, which changes the inode format. No fix was attempted.
+**Fix.** The right to settle now follows from [the writer's key](bug-chown-leaves-permanent-writer.md), not from its users.
 
-**Test.** `WriterReleaseTest.CloseRemovesIdleWriterDuringAppendOfRoot`, which is expected to fail.
+**Tests.** `WriterReleaseTest.CloseRemovesIdleWriterDuringAppendOfRoot` and `CloseAfterChownToRootDoesNotHideAStore`.

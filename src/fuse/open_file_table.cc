@@ -50,8 +50,12 @@ Status run_for_files(Caller& caller, const auto& files, const auto& step) {
 
 }  // namespace
 
+uint64_t OpenFileTable::allocate_open_id() {
+  return make_open_id(services_.session.get_status().key_tag, ++open_count_);
+}
+
 Registration OpenFileTable::make_writer_registration() {
-  return {services_.session.get_status().session, ++last_open_id_};
+  return {services_.session.get_status().session, allocate_open_id()};
 }
 
 Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint64_t inode_number) {
@@ -71,7 +75,7 @@ std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode) {
   Entry* entry = find_usable_entry(entries_, inode.attributes.inode_number);
   if (entry == nullptr) {
     if (inode.linked_sequence < min_linked_sequence_) return nullptr;
-    auto file = std::make_shared<OpenFile>(services_, inode, ++last_open_id_);
+    auto file = std::make_shared<OpenFile>(services_, inode, allocate_open_id());
     entry = &entries_.emplace(inode.attributes.inode_number, Entry{std::move(file)})->second;
   }
   ++entry->open_count;

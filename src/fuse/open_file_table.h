@@ -80,9 +80,10 @@ class OpenFileTable {
   Status release_if_unmapped(Caller& caller, const std::shared_ptr<OpenFile>& file);
   void record_writers(uint64_t inode_number, std::vector<Registration> writers);
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
+  uint64_t allocate_open_id();
 
   const MountServices services_;
-  std::atomic<uint64_t> last_open_id_ = 0;
+  std::atomic<uint64_t> open_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;

@@ -96,6 +96,12 @@ inline constexpr Nanoseconds kMaxHybridLeadNs = kSecond;
 // A hybrid time that is further ahead stems from wrong clocks, and its holder discards it.
 inline constexpr Nanoseconds kWrongHybridLeadNs = 2 * kMaxHybridLeadNs;
 
+inline constexpr int kKeyTagBitCount = 24;
+// Marks what belongs to a key. Never 0.
+constexpr uint32_t get_key_tag(uint64_t key_id) {
+  return 1 + key_id % ((uint32_t{1} << kKeyTagBitCount) - 1);
+}
+
 struct ClientRequest {
   AttemptId id;
   // The slot on whose owner the request starts. Any slot gives the right answer; the predicted one
@@ -114,10 +120,13 @@ struct ClientRequest {
   bool is_time_probe = false;
   // If `follows_idle_period`, the reply has the rows of the hot moves since this logical time.
   uint64_t hint_time_ms = 0;
+  // The entry server overwrites it with get_key_tag(Peer::key_id) if the request can name a
+  // session. 0 after a server of release 0.2 has passed the request on.
+  uint32_t key_tag = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
                          is_region_unknown, follows_idle_period, request, root, is_time_probe,
-                         hint_time_ms)
+                         hint_time_ms, key_tag)
 
 // A server may drop an added field of ClientRequest itself. One that matters belongs in Request.
 inline void handle_unknown_fields(ClientRequest& /*request*/) {}

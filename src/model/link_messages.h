@@ -22,7 +22,7 @@ struct LinkPing {
 CANOPY_EXTENSIBLE_FIELDS(LinkPing, is_answer, map_version)
 
 // A server that is not `destination` passes this on, directly. If it has it from a client, it
-// overwrites `origin` and `traffic_class`, and sets the last two fields to those of that client's
+// overwrites `origin` and `traffic_class`, and sets the last three fields to those of that client's
 // Peer.
 struct RelayedMessage {
   NodeId origin;
@@ -31,7 +31,9 @@ struct RelayedMessage {
   std::string_view message;  // Complete, MessageType included.
   Role role = Role::kServer;
   std::string_view root;
+  uint64_t key_id = 0;  // 0 from release 0.2.
 };
-CANOPY_EXTENSIBLE_FIELDS(RelayedMessage, origin, destination, traffic_class, message, role, root)
+CANOPY_EXTENSIBLE_FIELDS(RelayedMessage, origin, destination, traffic_class, message, role, root,
+                         key_id)
 
 }  // namespace canopy

@@ -1,5 +1,7 @@
 // The calls of Operation::kMountCall. Request::value holds a MountCall, and Response::value the
 // result that the call's comment names. The servers check no permissions: the mount has done so.
+// But for a client key, a call fails with EPERM if it would renew or close an open session of
+// another key, or change a registration, lock, writer or hold of such a session.
 #pragma once
 
 #include <optional>
@@ -26,7 +28,7 @@ inline constexpr size_t kMaxRegistrationCount = 49'152;  // Also of its writers.
 // bits of those name the partition. A mount keeps its partition for all of its sessions. The other
 // partitions are used only once partition 0 has held kMaxFirstPartitionSize sessions.
 inline constexpr uint32_t kSessionPartitionCount = 128;
-inline constexpr uint64_t kSessionBucketCount = 32;  // The records of a partition after its header.
+inline constexpr uint64_t kSessionBucketCount = 32;  // The records after a partition's header.
 inline constexpr size_t kMaxFirstPartitionSize = 256;
 inline constexpr int kSessionPartitionShift = 52;
 constexpr uint32_t get_session_partition(SessionId session) {
@@ -35,6 +37,15 @@ constexpr uint32_t get_session_partition(SessionId session) {
 // Below the partition's sequence numbers, so it is the id of no session.
 constexpr SessionId get_partition_base(uint32_t partition) {
   return SessionId{partition} << kSessionPartitionShift;
+}
+
+// The high bits of Registration::open_id are the tag of its mount's key, or 0 in release 0.2.
+inline constexpr int kKeyTagShift = 64 - kKeyTagBitCount;
+constexpr uint64_t make_open_id(uint32_t key_tag, uint64_t open_count) {
+  return uint64_t{key_tag} << kKeyTagShift | open_count % (uint64_t{1} << kKeyTagShift);
+}
+constexpr uint32_t get_key_tag(const Registration& registration) {
+  return registration.open_id >> kKeyTagShift;
 }
 
 // Calls on get_session_table_handle(). Those that advance a partition's clock end its overdue
@@ -61,12 +72,14 @@ struct SessionStatus {
   bool is_oldest = false;   // In its partition, of those that do not decline reclamation.
   Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
   bool has_other_partitions = false;
+  uint32_t key_tag = 0;  // The caller's, for make_open_id.
 
   // Whether the call must be repeated with `session`, which is the base of another partition.
   bool is_redirect() const { return session != 0 && sequence == 0; }
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
-                         min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions)
+                         min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
+                         key_tag)
 
 struct CloseSession {
   SessionId session = 0;
@@ -121,7 +134,7 @@ CANOPY_EXTENSIBLE_FIELDS(LastWrite, time_ns, content_version, user)
 
 // Copies the state of the object to the inode, and removes `ended_writers`. Returns Settlement.
 // For a client key and a file that only root may write, it can only remove writers, unless one of
-// the file's writers is not `is_privileged`.
+// the file's writers has that key's tag.
 struct SettleContents {
   // Received before `object` was read. If the inode has another, the call has a conflict.
   uint64_t content_version = 0;

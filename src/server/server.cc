@@ -172,7 +172,7 @@ class Server::Components {
       if (relayed.destination == settings_.server)
         throw DecodeError("a server is not its own relay");
       router_.relay_message({sender.node, relayed.destination, TrafficClass::kForward,
-                             relayed.message, sender.role, sender.root});
+                             relayed.message, sender.role, sender.root, sender.key_id});
     } else if (type == MessageType::kLinkPing) {
       network_.send(sender.node, TrafficClass::kClient,
                     encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
@@ -193,6 +193,7 @@ class Server::Components {
     router_.get_client_links().set_relay(relayed.origin, relay);
     const Peer client{.node = relayed.origin,
                       .role = relayed.role,
+                      .key_id = relayed.key_id,
                       .root = *relayed_roots_.emplace(relayed.root).first};
     try {
       const auto type = decoder.read<MessageType>();

@@ -52,6 +52,9 @@ class Shard::Components : public BalancerHost {
     if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
     if (sender.role == Role::kClient) squash_root(request.request);
     if (request.root != sender.root) request.root = sender.root;
+    const bool may_name_session = request.request.operation == Operation::kMountCall ||
+                                  (request.request.flags & kWithContents) != 0;
+    request.key_tag = may_name_session && sender.key_id != 0 ? get_key_tag(sender.key_id) : 0;
     task->transaction.route = route;
     task->transaction.needs_range_hints = generation == 0;
 

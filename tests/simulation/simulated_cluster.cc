@@ -294,7 +294,8 @@ SimulatedClient& SimulatedCluster::add_client(Role role, std::string_view root) 
   settings.random_seed = random_.draw_seed();
   const NodeId node{NodeKind::kClient, static_cast<uint32_t>(clients_.size())};
   return *clients_.emplace_back(std::make_unique<SimulatedClient>(
-      scheduler_, fabric_, history_, Peer{.node = node, .role = role, .root = root}, settings));
+      scheduler_, fabric_, history_,
+      Peer{.node = node, .role = role, .key_id = node.index + 1, .root = root}, settings));
 }
 
 Response SimulatedCluster::require_success(const Request& request) {

@@ -1,6 +1,5 @@
 // A closed file has no writer.
 #include "simulation/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -56,9 +55,8 @@ TEST_F(WriterReleaseTest, CloseAfterChownToRootDoesNotHideAStore) {
   ASSERT_EQ(file->object.set_mtime(previous_mtime_ns + kSecond).error, 0);
   ASSERT_EQ(file->writer.release_writer(squashed).error, 0);
   const Attributes attributes = fetch_attributes("/a/file");
-  // While a writer remains, a stat reports the mtime of the object.
-  EXPECT_TRUE(attributes.writer_count > 0 || attributes.mtime_ns > previous_mtime_ns);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.writer_count, 0));
+  EXPECT_GT(attributes.mtime_ns, previous_mtime_ns);
+  EXPECT_EQ(attributes.writer_count, 0);
 }
 
 TEST_F(WriterReleaseTest, CloseRemovesIdleWriterDuringAppendOfRoot) {
@@ -68,7 +66,17 @@ TEST_F(WriterReleaseTest, CloseRemovesIdleWriterDuringAppendOfRoot) {
   ASSERT_EQ(first.write_text(*appended, "text", 0, {}).error, 0);
   ASSERT_EQ(squashed.files.close_file(squashed, file).error, 0);
   ASSERT_EQ(first.files.close_file(first, appended).error, 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0));
+  EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0);
+}
+
+TEST_F(WriterReleaseTest, KeyWithoutAWriterCannotResizeAFileThatRootHasTakenOver) {
+  ASSERT_EQ(squashed.write_text(*file, "text", 0, {.uid = kUserId}).error, 0);
+  set_owner(0);
+  const Response before = require_success(make_stat("/a/file"));
+  const SettleContents call{before.attributes.content_version, ObjectState{.size = 1000}};
+  BlockingClient client = add_client(Role::kClient).make_blocking_client();
+  ASSERT_EQ(client.execute_request(make_mount_request(before.handle, call)).error, 0);
+  EXPECT_EQ(fetch_attributes("/a/file"), before.attributes);
 }
 
 }  // namespace

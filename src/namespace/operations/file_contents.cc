@@ -106,11 +106,29 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
   return true;
 }
 
-// A user who has written a file keeps that right until the close, also after a chown to root.
+// A key that has opened a file for writing keeps that right until the close, also after a chown to
+// root.
 bool may_settle(const OperationContext& context, const Inode& inode) {
-  return may_change_contents(context, inode) ||
-         (inode.file_state &&
-          !std::ranges::all_of(inode.file_state->writers, &Writer::is_privileged));
+  if (may_change_contents(context, inode)) return true;
+  const uint32_t key_tag = context.execution.get_client_request().key_tag;
+  return key_tag != 0 && inode.file_state &&
+         std::ranges::any_of(inode.file_state->writers, [&](const Writer& writer) {
+           return get_key_tag(writer.registration) == key_tag;
+         });
+}
+
+// Fails with EPERM if `call` removes a writer of `state` that another key's open session has.
+Status check_ended_writers(const OperationContext& context, const SettleContents& call,
+                           const FileState& state) {
+  for (const Writer& writer : state.writers) {
+    const Registration& registration = writer.registration;
+    if (!is_foreign_key(context, get_key_tag(registration)) ||
+        std::ranges::count(call.ended_writers, registration) == 0)
+      continue;
+    ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, registration.session));
+    if (is_open) return {EPERM};
+  }
+  return {};
 }
 
 // For a caller who may not settle `inode`: reduces `settled` to the removal of the ended writers.
@@ -137,6 +155,7 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   Inode settled = inode;
   // A restore or a salvage has lost the file's first RegisterWriter.
   if (!settled.file_state) settled.file_state.emplace();
+  RETURN_IF_ERROR(check_ended_writers(context, call, *settled.file_state));
   settlement.has_conflict = !apply_settlement(context, call, settled);
   if (settlement.has_conflict) mark_trace_point("contents.conflict");
   settlement.is_stored =
@@ -194,6 +213,7 @@ Result<bool> settle_before_setattr(OperationContext& context, Inode& inode) {
 }
 
 Status execute_call(OperationContext& context, const RegisterWriter& call) {
+  RETURN_IF_ERROR(check_registration_key(context, call.registration));
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
   RETURN_IF_ERROR(check_unsealed(node.inode));
   if (!may_change_contents(context, node.inode)) return {EACCES};

@@ -56,6 +56,15 @@ void write_mount_record(Execution& execution, std::string_view key, const T& pay
 inline constexpr size_t kMaxListedRegistrationCount = 16;
 
 Result<bool> is_session_open(Execution& execution, SessionId session);
+// Whether the caller has a client key, and `key_tag` is known to be that of another key.
+bool is_foreign_key(const OperationContext& context, uint32_t key_tag);
+inline Status check_registration_key(const OperationContext& context,
+                                     const Registration& registration) {
+  return {is_foreign_key(context, get_key_tag(registration)) ? EPERM : 0};
+}
+// Fails with EPERM if `session` is open, and is_foreign_key holds for the key that has opened it.
+// Must follow all reads outside the session table, so that the transaction does not lock that.
+Status check_session_key(const OperationContext& context, SessionId session);
 // Fails with EINVAL for another file type.
 Result<Node> resolve_regular_file(OperationContext& context);
 // Adds one if the inode has none.

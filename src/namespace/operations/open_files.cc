@@ -61,6 +61,7 @@ Status write_file(OperationContext& context, const Node& node) {
 }
 
 Status execute_call(OperationContext& context, const RegisterFile& call) {
+  RETURN_IF_ERROR(check_registration_key(context, call.registration));
   ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, call.registration.session));
   describe_node(holders.get_node(), context.response);
   if (is_registered(holders.get_state(), call.registration)) return {};
@@ -69,6 +70,7 @@ Status execute_call(OperationContext& context, const RegisterFile& call) {
 }
 
 Status execute_call(OperationContext& context, const ReleaseFile& call) {
+  RETURN_IF_ERROR(check_registration_key(context, call.registration));
   return remove_registrations(
       context, call.registration.session,
       [&](const Registration& registration) { return registration == call.registration; });
@@ -88,6 +90,7 @@ Status execute_call(OperationContext& context, const EvictSession& call) {
 Status execute_call(OperationContext& context, const SetFileLock& call) {
   const FileLock& lock = call.lock;
   if (!is_valid_lock(lock)) return {EINVAL};
+  RETURN_IF_ERROR(check_registration_key(context, lock.registration));
   ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, lock.registration.session));
   FileState& state = holders.get_state();
   if (call.must_exist && !is_registered(state, lock.registration)) return {ESTALE};

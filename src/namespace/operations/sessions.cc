@@ -1,5 +1,5 @@
-// A partition of the session table: a header record, and buckets so that a renewal logs only a
-// small part of it. See journal/many-mounts.md.
+// A partition of the session table: a header record, buckets so that a renewal logs only a
+// small part of it, and a record with the key of each session. See journal/many-mounts.md.
 #include "namespace/operations/sessions.h"
 
 #include "namespace/operations/mount_calls.h"
@@ -9,6 +9,7 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kHeaderIndex = 0;
+constexpr uint64_t kSessionKeysIndex = kSessionBucketCount + 1;
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;
@@ -49,6 +50,15 @@ struct Session {
 CANOPY_FIELDS(Session, id, acknowledged_sequence, deadline_ms)
 
 using Bucket = std::vector<Session>;
+
+// Has no entry for a session that release 0.2 has opened, and may have some for ended sessions.
+struct SessionKey {
+  SessionId session = 0;
+  uint32_t key_tag = 0;
+};
+CANOPY_FIELDS(SessionKey, session, key_tag)
+
+using SessionKeys = std::vector<SessionKey>;
 
 uint64_t get_bucket_index(SessionId session) { return 1 + session % kSessionBucketCount; }
 
@@ -153,6 +163,19 @@ SessionId find_reclaiming_session(const Header& header, const std::vector<Sessio
   return oldest;
 }
 
+// Adds `added`, and removes the keys of all but the open `sessions`.
+Status store_session_key(Partition& partition, const SessionKey& added,
+                         std::vector<Session> sessions) {
+  ASSIGN_OR_RETURN(keys, partition.read_record<SessionKeys>(kSessionKeysIndex));
+  std::ranges::sort(sessions, {}, &Session::id);
+  std::erase_if(keys, [&](const SessionKey& key) {
+    return !std::ranges::binary_search(sessions, key.session, {}, &Session::id);
+  });
+  keys.push_back(added);
+  partition.write_record(kSessionKeysIndex, keys);
+  return {};
+}
+
 // Sends a new mount to another partition if partition 0 is full. Returns whether it has.
 Result<bool> redirect_mount(OperationContext& context, Partition& partition, Header& header) {
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
@@ -213,6 +236,16 @@ Result<bool> is_session_open(Execution& execution, SessionId session) {
   return find_session(bucket, session) != bucket.end();
 }
 
+Status check_session_key(const OperationContext& context, SessionId session) {
+  if (!context.has_flag(kIsRootSquashed)) return {};
+  Partition partition(context.execution, get_session_partition(session));
+  ASSIGN_OR_RETURN(keys, partition.read_record<SessionKeys>(kSessionKeysIndex));
+  const auto key = std::ranges::find(keys, session, &SessionKey::session);
+  if (key == keys.end() || !is_foreign_key(context, key->key_tag)) return {};
+  ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, session));
+  return {is_open ? EPERM : 0};
+}
+
 Status execute_call(OperationContext& context, const RenewSession& call) {
   const uint32_t index = get_session_partition(call.session);
   if (call.timeout_ms == 0 || call.timeout_ms > kMaxSessionTimeoutMs ||
@@ -236,6 +269,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
     ASSIGN_OR_RETURN(is_redirected, redirect_mount(context, partition, header));
     if (is_redirected) return {};
   }
+  RETURN_IF_ERROR(check_session_key(context, call.session));
   ++header.sequence;
   partition.advance_clock(header);
 
@@ -248,6 +282,9 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                 [&](const TimeoutGroup& group) { return group.timeout_ms == call.timeout_ms; });
   header.timeout_groups.push_back({call.timeout_ms, renewed.deadline_ms});
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header, renewed));
+  const uint32_t key_tag = execution.get_client_request().key_tag;
+  if (!is_renewable && key_tag != 0)
+    RETURN_IF_ERROR(store_session_key(partition, {renewed.id, key_tag}, sessions));
   std::erase_if(header.declining_sessions, [&](SessionId id) {
     return id == renewed.id || find_session(sessions, id) == sessions.end();
   });
@@ -261,11 +298,13 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                                std::min(header.sequence, find_min_acknowledged_sequence(sessions)),
                            .is_oldest = find_reclaiming_session(header, sessions) == renewed.id,
                            .time_ns = execution.get_time_ns(),
-                           .has_other_partitions = header.has_other_partitions});
+                           .has_other_partitions = header.has_other_partitions,
+                           .key_tag = key_tag});
   return {};
 }
 
 Status execute_call(OperationContext& context, const CloseSession& call) {
+  RETURN_IF_ERROR(check_session_key(context, call.session));
   Partition partition(context.execution, get_session_partition(call.session));
   const uint64_t index = get_bucket_index(call.session);
   ASSIGN_OR_RETURN(bucket, partition.read_record<Bucket>(index));

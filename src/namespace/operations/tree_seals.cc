@@ -211,7 +211,9 @@ Status execute_call(OperationContext& context, const ReleaseSealedTree& call) {
   ASSIGN_OR_RETURN(top, read_top_directory(context, call.tree));
   const std::string key = make_session_holder_key(top, call.session);
   ASSIGN_OR_RETURN(holders, read_holders(context.execution, key));
-  if (std::erase(holders, call.session) > 0) write_holders(context.execution, key, holders);
+  if (std::erase(holders, call.session) == 0) return {};
+  RETURN_IF_ERROR(check_session_key(context, call.session));
+  write_holders(context.execution, key, holders);
   return {};
 }
 

@@ -274,6 +274,8 @@ TEST(GoldenBytesTest, ModelLayer) {
                              .follows_idle_period = true,
                              .request = {},
                              .root = "h"});
+  expect_bytes("2400000000000000000016000000000000000000000000000000000004000000000000000b",
+               ClientRequest{.key_tag = 11});
   expect_bytes("010162", PlacementHint{.path_size = 1, .placement = "b"});
   expect_bytes("0d00000000010304050600010000", ReplyHeader{.id = {},
                                                            .status = ReplyStatus::kNotPrimary,
@@ -341,6 +343,7 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("0101", LinkPing{.is_answer = true});
   expect_bytes("020002", LinkPing{.map_version = 2});
   expect_bytes("4c", MessageType::kRelayedSeal);
+  expect_bytes("080000000300000007", RelayedMessage{.key_id = 7});
   expect_bytes("09000002010164010166", RelayedMessage{.origin = {},
                                                       .destination = 2,
                                                       .traffic_class = TrafficClass::kReplication,
@@ -360,6 +363,7 @@ TEST(GoldenBytesTest, ModelLayer) {
       "0401020304",
       RenewSession{
           .session = 1, .acknowledged_sequence = 2, .timeout_ms = 3, .data_directory_id = 4});
+  expect_bytes("080000000000000008", SessionStatus{.key_tag = 8});
   expect_bytes("0701020304010601", SessionStatus{.session = 1,
                                                  .data_directory_id = 2,
                                                  .sequence = 3,

@@ -69,4 +69,10 @@ void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   if (entry != entries_.end()) merge_inode(entry->second, inode);
 }
 
+void InodeTable::set_parent(uint64_t inode_number, uint64_t parent_inode_number) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(inode_number);
+  if (entry != entries_.end()) entry->second.inode.parent_inode_number = parent_inode_number;
+}
+
 }  // namespace canopy::fuse

@@ -19,7 +19,7 @@ struct KnownInode {
   // SessionStatus::sequence before the last request that found the inode linked was sent.
   uint64_t linked_sequence = 0;
   std::string symlink_target;
-  uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup.
+  uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup or local rename.
 };
 
 // Thread-safe. Responses can arrive out of order, so the table keeps the latest inode. A salvage
@@ -38,6 +38,8 @@ class InodeTable {
   void remove_references(uint64_t inode_number, uint64_t count);
   // Ignores an inode without references.
   void update_inode(uint64_t inode_number, const KnownInode& inode);
+  // The same.
+  void set_parent(uint64_t inode_number, uint64_t parent_inode_number);
 
   // The time of a write: `wall_time_ns`, or later, so that it follows each earlier result and each
   // ctime in the table.

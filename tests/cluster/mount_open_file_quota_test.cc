@@ -33,8 +33,6 @@ TEST_F(MountOpenFileQuotaTest, AppliesToDescriptorThatIsOlderThanTheQuota) {
   const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
   set_byte_limit();
   exceed_byte_limit();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
-  read_attributes(first / "project/log");
   EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
 }
 
@@ -44,6 +42,16 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterRemovalOfTheFormerDirectory) {
   const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
   fs::rename(first / "project/staging/log", first / "project/log");
   ASSERT_TRUE(fs::remove(first / "project/staging"));
+  exceed_byte_limit();
+  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheFormerDirectory) {
+  set_byte_limit();
+  write_text(second / "project/staging/log", "");
+  const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
+  fs::rename(second / "project/staging/log", second / "project/log");
+  ASSERT_TRUE(fs::remove(second / "project/staging"));
   exceed_byte_limit();
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
   read_attributes(first / "project/log");

@@ -114,6 +114,13 @@ Status handle_removal(KernelRequest& request, uint64_t directory, const char* na
   return send_status(request, {});
 }
 
+void record_new_parent(KernelRequest& request, const EntryName& old_name, KernelNodeId parent) {
+  if (const KernelNodeId node = request.nodes.find_named_node(old_name)) {
+    request.file_system.inodes.set_parent(request.nodes.get_inode_number(node),
+                                          request.nodes.get_inode_number(parent));
+  }
+}
+
 Status handle_rename(KernelRequest& request, uint64_t directory, const char* name,
                      KernelNodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
@@ -124,6 +131,9 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
+  record_new_parent(request, {request.node, name}, new_parent_node);
+  if ((flags & RENAME_EXCHANGE) != 0)
+    record_new_parent(request, {new_parent_node, new_name}, request.node);
   request.nodes.record_rename(request.get_thread(), {request.node, name},
                               {new_parent_node, new_name}, (flags & RENAME_EXCHANGE) != 0);
   return send_status(request, {});

@@ -14,5 +14,9 @@ Comparing its log with `salvaged_epoch` failed, because a thaw and a rebuilt map
 
 **Tests.** `ReplicaRecoveryTest.AbsentServerDiscardsLongerLogAfterSalvage`.
 
-**Still open.** If the server first rejoins with an empty disk and is then started with its old one, it is a member and keeps that replica
-(`ReplicaRecoveryTest.MemberDiscardsDiskFromBeforeSalvage`). Restart it with an empty data directory.
+## The old disk of a member
+
+A server that first rejoined with an empty disk and then started with its old one was a member, and kept that replica. A replica that has not caught up now compares each
+position that it receives with its own log. A later epoch at an index that it has committed proves a salvage, and the server replaces the replica by an empty one.
+
+**Tests.** `ReplicaRecoveryTest.MemberDiscardsDiskFromBeforeSalvage*`.

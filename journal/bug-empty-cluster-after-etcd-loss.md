@@ -12,6 +12,6 @@ keeps the last catalog record, so this holds for existing directories and needs 
 a catalog to a log without records.
 
 **Limit.** If all initial servers start with empty directories before any other server reports, nothing distinguishes that from an installation.
-The manual's procedure therefore starts empty servers last.
+The manual's procedure therefore starts empty servers last. `DisasterRecoveryTest.StartsNoEmptyClusterIfInitialServersAndEtcdHaveLostTheirData` shows it, and is expected to fail.
 
 **Tests.** `DrainedServerTest.StartsNoNewCluster*`.

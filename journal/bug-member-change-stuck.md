@@ -10,6 +10,7 @@ Found by a model that tested storage and replication.
 write. It keeps reporting it for 30 s after the cancellation, so all controllers agree without storing anything. The controller cancels the change if
 it is optional or another server can join. A limit on the total time would abort large snapshots.
 
-**Limits.** If no other server can join, the change waits for the repair of the link or the disk, because log entries are not relayed.
+If no other server can join and the primary does not hear it, the members take turns as primary, because log entries are not relayed. If none reaches it, that costs a planned handover
+every 6 s. A hung disk of the only possible server must be repaired.
 
-**Tests.** `StalledJoinTest`. `ReplicaRecoveryTest.OnlyPossibleServerJoinsDespiteBrokenLink` shows the limit.
+**Tests.** `StalledJoinTest`. `ReplicaRecoveryTest.OnlyPossibleServerJoinsDespiteBrokenLink`.

@@ -7,8 +7,11 @@ Found by a model that tested the operator's tools.
 **Cause.** The repair erased all sessions, while a mount trusts its lease until its next renewal.
 
 **Fix.** The repair keeps the sessions until their deadlines, and stores in each header the sequence up to which none can be renewed. After a salvage, which can lose the lock or the session itself,
-the shards stay frozen for the longest lease that the session table shows, and at least the 17 s of a default one. A longer lease whose session is lost stays open as a bug: nothing records it, and the longest possible one would stop every salvage for 30 minutes. Old locks now conflict for up to a session timeout after a repair.
+the shards stay frozen for the longest lease that the session table shows, and at least the 15 s of a default one, plus 4 s. Old locks now conflict for up to a session timeout after a repair.
+
+Nothing records the timeout of a lost session, and the longest possible lease would stop every salvage for 30 minutes. So no mount's lease exceeds 15 s. That costs availability: with a
+`--session-timeout` above 30 s, writes wait after 15 s without contact. Locks still last for the whole timeout. A mount of 0.2 keeps its longer lease.
 
 An attempt counted every unknown id as open for 30 s instead. That revived ended sessions, and did not cover a lost lock record.
 
-**Test.** `RecoverySessionTest`: `RepairRefusesRenewalButKeepsLockUntilTheTimeout` and `LockThatSalvageLosesIsNotGrantedDuringItsLease`. `SalvageWaitsForALongLeaseOfALostSession` is expected to fail.
+**Test.** `RecoverySessionTest`: `RepairRefusesRenewalButKeepsLockUntilTheTimeout`, `LockThatSalvageLosesIsNotGrantedDuringItsLease` and `SalvageWaitsForALongLeaseOfALostSession`.

@@ -1,11 +1,11 @@
-# `server restart` does not notice an idle hung disk
+# `server restart` did not notice an idle hung disk
 
-Found by a model that tested the fixes of replication. Open.
+Found by a model that tested the fixes of replication.
 
-**Symptom.** The command stops a server although another member's disk hangs, and the shard commits nothing until the server is back.
+**Symptom.** The command stopped a server although another member's disk hung, and the shard committed nothing until the server was back.
 
-**Cause.** A disk is reported only after a sync has been pending for 6 s.
+**Cause.** A disk is reported only after a sync has been pending for 6 s, and an idle server starts none.
 
-**No fix yet.** The command would have to wait for a new sync from each other member.
+**Fix.** The command's status requests make each server write an empty frame, and it waits for a sync of each other member before the handover. Servers of 0.2 ignore the request, and are not awaited.
 
-**Tests.** `ReplicaPlacementTest.RestartDetectsIdleHungDisk` is expected to fail.
+**Tests.** `ReplicaPlacementTest.RestartDetectsIdleHungDisk`.

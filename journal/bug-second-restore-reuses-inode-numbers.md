@@ -12,4 +12,7 @@ Without that documented step, numbers can still repeat under the conditions in [
 Rejected on paper: a faster clock overflows the 47 bits. The maximum of the clock and the old bound is the same for both restores if the backup is of a recently restored cluster. A random start
 uses up the counter after some hundred restores. `O_EXCL` on the object fails when another mount creates it first. The restore itself does not know the data directory.
 
+**Still open** without `fsck --settle`. Two restores of one backup at the same clock reading have the same inputs, so no rule can give the second a higher counter. Only the data directory has the
+evidence, and a mount cannot use it: a library may create files before the first mount, and a client key cannot raise the counters. `SecondRestoreStartsAboveTheFirstIfTheClockWentBack` is expected to fail.
+
 **Test.** `RecoveryInodeNumberTest`: `SecondRestoreOfOneBackupStartsAboveTheFirst`, `RestoresDifferIfTheBackupIsOfARecentlyRestoredCluster` and `SettlementSkipsSurplusObjectsIfTheClockWentBack`.

@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 
 #include "cli/client_session.h"
+#include "cli/salvage_command.h"
 #include "client/admin/server_lifecycle.h"
 #include "io/address.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -63,7 +65,11 @@ void run_restart(ClientSession& session, const ServerArguments& arguments) {
 }
 
 void run_rebuild_map(ClientSession& session, const RebuildMap& request) {
-  call_controller(session.get_client(), request);
+  const std::vector<std::string> events = call_controller(session.get_client(), request);
+  if (request.accepts_loss && has_unrepaired_salvage(session.get_client().wait_for_cluster_map())) {
+    for (const std::string& line : events) session.print_line(line);
+    return finish_salvage(session);
+  }
   session.print_line("rebuilt the cluster map; check `canopy status`, then run `canopy fsck`");
 }
 
@@ -99,6 +105,9 @@ void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& gl
       ->add_option("--absent", commands.arguments->absent_servers,
                    "Servers that are powered off: drained ones, and at most one other")
       ->delimiter(',');
+  command->add_flag(
+      "--accept-data-loss", commands.arguments->accepts_loss,
+      "Salvage the shards that may lack acknowledged writes, and repair the namespace");
 }
 
 }  // namespace canopy

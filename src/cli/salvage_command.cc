@@ -20,13 +20,7 @@ void run_salvage(ClientSession& session, const SalvageShards& request) {
   if (!request.accepts_loss) {
     throw CommandError(ExitCode::kUsage, "nothing was changed; to proceed, add --accept-data-loss");
   }
-  run_repair(session, /*is_json=*/false);
-  const FsckReport report = run_fsck(session.get_client());
-  for (const std::string& warning : report.warnings)
-    session.print_line("warning: " + escape_text(warning));
-  if (!report.problems.empty())
-    throw CommandError(ExitCode::kInconsistent, "problems remain; run `canopy fsck`");
-  session.print_line(fmt::format("clean: {} paths", report.counts.entry_count));
+  finish_salvage(session);
 }
 
 void add_salvage_command(CLI::App& program, const GlobalOptions& global_options) {
@@ -54,6 +48,16 @@ void run_repair(ClientSession& session, bool is_json) {
                                          escape_text(problem.description));
     is_json ? fmt::print(stderr, "{}", line) : session.print_text(line);
   }
+}
+
+void finish_salvage(ClientSession& session) {
+  run_repair(session, /*is_json=*/false);
+  const FsckReport report = run_fsck(session.get_client());
+  for (const std::string& warning : report.warnings)
+    session.print_line("warning: " + escape_text(warning));
+  if (!report.problems.empty())
+    throw CommandError(ExitCode::kInconsistent, "problems remain; run `canopy fsck`");
+  session.print_line(fmt::format("clean: {} paths", report.counts.entry_count));
 }
 
 }  // namespace canopy

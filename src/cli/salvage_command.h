@@ -7,5 +7,7 @@ namespace canopy {
 
 // Prints one line per repaired problem, to standard error if `is_json`.
 void run_repair(ClientSession& session, bool is_json);
+// Repairs the namespace, and then checks it.
+void finish_salvage(ClientSession& session);
 
 }  // namespace canopy

@@ -20,17 +20,19 @@ void AdminCallTracker::submit_admin_request(ShardId shard, const AdminRequest& r
 }
 
 void AdminCallTracker::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
-                                            StatusCallback callback) {
+                                            StatusCallback callback,
+                                            const ServerStatusRequest& request) {
   const uint64_t call_id = ++last_call_id_;
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
-  status_calls_[call_id] = {node, deadline_ns, std::move(callback)};
+  const StatusCall& call =
+      status_calls_[call_id] = {node, request, deadline_ns, std::move(callback)};
   next_scan_ns_ = std::min(next_scan_ns_, deadline_ns);
-  send_status_request(call_id, node);
+  send_status_request(call_id, call);
 }
 
-void AdminCallTracker::send_status_request(uint64_t call_id, NodeId node) {
-  network_.send(node, TrafficClass::kClient,
-                encode(MessageType::kServerStatusRequest, call_id, ServerStatusRequest{}));
+void AdminCallTracker::send_status_request(uint64_t call_id, const StatusCall& call) {
+  network_.send(call.node, TrafficClass::kClient,
+                encode(MessageType::kServerStatusRequest, call_id, call.request));
 }
 
 void AdminCallTracker::send_attempt(AdminCall& call, Nanoseconds now_ns) {
@@ -141,7 +143,7 @@ void AdminCallTracker::scan_status_calls(Nanoseconds now_ns) {
       StatusCall& call = position->second;
       if (now_ns >= call.transmit_ns) {
         call.transmit_ns = kNoDeadline;
-        send_status_request(position->first, call.node);
+        send_status_request(position->first, call);
       }
       next_scan_ns_ = std::min({next_scan_ns_, call.deadline_ns, call.transmit_ns});
       ++position;

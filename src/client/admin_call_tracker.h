@@ -26,7 +26,8 @@ class AdminCallTracker {
         retry_policy_(retry_policy) {}
 
   void submit_admin_request(ShardId shard, const AdminRequest& request, AdminCallback callback);
-  void fetch_process_status(NodeId node, Nanoseconds timeout_ns, StatusCallback callback);
+  void fetch_process_status(NodeId node, Nanoseconds timeout_ns, StatusCallback callback,
+                            const ServerStatusRequest& request);
 
   void handle_admin_reply(Decoder& decoder);
   void handle_server_status(Decoder& decoder);
@@ -51,12 +52,13 @@ class AdminCallTracker {
 
   struct StatusCall {
     NodeId node;
+    ServerStatusRequest request;
     Nanoseconds deadline_ns = 0;
     StatusCallback callback;
     Nanoseconds transmit_ns = kNoDeadline;  // Of a repetition.
   };
 
-  void send_status_request(uint64_t call_id, NodeId node);
+  void send_status_request(uint64_t call_id, const StatusCall& call);
   void send_attempt(AdminCall& call, Nanoseconds now_ns);
   void schedule_transmission(AdminCall& call, Nanoseconds transmit_ns);
   void schedule_retry(AdminCall& call, std::string_view failure);

@@ -99,24 +99,27 @@ std::vector<AdminReply> BlockingClient::poll_shards(
 }
 
 std::vector<std::optional<ServerStatus>> BlockingClient::fetch_server_statuses(
-    Nanoseconds timeout_ns) {
+    Nanoseconds timeout_ns, const ServerStatusRequest& request) {
   wait_for_cluster_map();
-  return fetch_process_statuses(timeout_ns, /*includes_controllers=*/false).servers;
+  return fetch_process_statuses(timeout_ns, /*includes_controllers=*/false, request).servers;
 }
 
 ProcessStatuses BlockingClient::fetch_process_statuses(Nanoseconds timeout_ns,
-                                                       bool includes_controllers) {
+                                                       bool includes_controllers,
+                                                       const ServerStatusRequest& request) {
   const ClientSettings& settings = core_.get_settings();
   const std::vector<ServerEntry>& servers = core_.get_cluster_map().servers;
   const auto results = std::make_shared<std::pair<ProcessStatuses, size_t>>();
   ProcessStatuses& statuses = results->first;
   const auto fetch_status = [&](NodeId node, std::optional<ServerStatus>& result) {
     ++results->second;
-    core_.fetch_process_status(node, timeout_ns,
-                               [results, &result](std::optional<ServerStatus> status) {
-                                 result = std::move(status);
-                                 --results->second;
-                               });
+    core_.fetch_process_status(
+        node, timeout_ns,
+        [results, &result](std::optional<ServerStatus> status) {
+          result = std::move(status);
+          --results->second;
+        },
+        request);
   };
   statuses.servers.resize(servers.empty() ? settings.server_count : servers.size());
   for (ServerId server = 0; server < statuses.servers.size(); ++server) {

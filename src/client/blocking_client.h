@@ -67,10 +67,12 @@ class BlockingClient {
   std::vector<AdminReply> poll_shards(const AdminRequest& request, Nanoseconds timeout_ns,
                                       const std::function<bool(ShardId)>& is_skipped);
   // Indexed by server; std::nullopt for a server that does not answer within `timeout_ns`.
-  std::vector<std::optional<ServerStatus>> fetch_server_statuses(Nanoseconds timeout_ns);
+  std::vector<std::optional<ServerStatus>> fetch_server_statuses(
+      Nanoseconds timeout_ns, const ServerStatusRequest& request = {});
   // The same, and for the configured controllers too. While there is no cluster map, the servers
   // are the configured ones.
-  ProcessStatuses fetch_process_statuses(Nanoseconds timeout_ns, bool includes_controllers = true);
+  ProcessStatuses fetch_process_statuses(Nanoseconds timeout_ns, bool includes_controllers = true,
+                                         const ServerStatusRequest& request = {});
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.
   const ClusterMap& wait_for_cluster_map();
 

@@ -91,8 +91,9 @@ void ClientCore::fetch_server_status(ServerId server, Nanoseconds timeout_ns,
 }
 
 void ClientCore::fetch_process_status(NodeId node, Nanoseconds timeout_ns,
-                                      std::function<void(std::optional<ServerStatus>)> callback) {
-  state_->admin_calls.fetch_process_status(node, timeout_ns, std::move(callback));
+                                      std::function<void(std::optional<ServerStatus>)> callback,
+                                      const ServerStatusRequest& request) {
+  state_->admin_calls.fetch_process_status(node, timeout_ns, std::move(callback), request);
 }
 
 void ClientCore::set_lock_handler(std::function<void(uint64_t)> handler) {

@@ -55,7 +55,8 @@ class ClientCore : public Process {
                            std::function<void(std::optional<ServerStatus>)> callback);
   // The same for a server or a controller.
   void fetch_process_status(NodeId node, Nanoseconds timeout_ns,
-                            std::function<void(std::optional<ServerStatus>)> callback);
+                            std::function<void(std::optional<ServerStatus>)> callback,
+                            const ServerStatusRequest& request = {});
   // `handler` receives the wait id of each MessageType::kLockAvailable.
   void set_lock_handler(std::function<void(uint64_t)> handler);
   ControllerCaller& get_controller_caller();

@@ -114,8 +114,9 @@ class Controller::Components {
     }
     // An answer says that etcd was available after the question.
     if (!is_request_pending_ && !status_calls_.empty()) {
-      read_map(find_server_ahead(), [this, calls = std::exchange(status_calls_, {})](bool) {
-        answer_status_calls(calls);
+      read_map(find_server_ahead(), [this, calls = std::exchange(status_calls_, {})](bool is_read) {
+        if (!is_read) return answer_status_calls(calls);
+        probe_write([this, calls] { answer_status_calls(calls); });
       });
     }
     return std::min(check_deadline_ns_, takeover_deadline_ns_);
@@ -345,6 +346,22 @@ class Controller::Components {
         });
   }
 
+  // An etcd that has exceeded its quota refuses every transaction with a put, even one whose
+  // comparison fails. get_problem reports a failure until the next probe is due.
+  void probe_write(std::function<void()> on_completion) {
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    if (now_ns < probe_deadline_ns_) return on_completion();
+    probe_deadline_ns_ = now_ns + settings_.report_timeout_ns;
+    is_request_pending_ = true;
+    store_.compare_and_swap(
+        key_, kImpossibleRevision, "",
+        [this, on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
+          is_request_pending_ = false;
+          if (!result) report_failed_write();
+          on_completion();
+        });
+  }
+
   void handle_swap_result(const std::optional<SwapResult>& result,
                           const std::vector<std::string>& events) {
     if (!result) return report_failed_write();
@@ -502,6 +519,7 @@ class Controller::Components {
   std::string logged_failure_cause_;  // Since etcd last answered a write.
   std::string missing_server_cause_;  // Of the last plan for a new cluster.
   Nanoseconds write_failure_expiry_ns_ = 0;
+  Nanoseconds probe_deadline_ns_ = kImmediateDeadline;
   Nanoseconds commit_record_deadline_ns_ = kNoDeadline;
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;

@@ -112,8 +112,10 @@ bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_c
         committed.epoch > entry.epoch) {
       continue;
     }
-    const bool is_urgent =
-        committed.epoch > entry.committed_epoch || monitor.is_commit_record_overdue(shard);
+    // The controllers may be stopped next, and forget the last position of a stopped primary.
+    const bool is_urgent = committed.epoch > entry.committed_epoch ||
+                           monitor.is_down(entry.primary) ||
+                           monitor.is_commit_record_overdue(shard);
     if (!is_urgent && !records_all_commits && entry.changed_version != plan.map.version) continue;
     entry.committed_epoch = committed.epoch;
     entry.committed_index = committed.index;

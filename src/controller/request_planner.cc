@@ -41,37 +41,113 @@ ServerEntry rebuild_server(ServerId server, const RebuildMap& request,
   return {report->address, report->failure_domain, true, report->incarnation};
 }
 
-// The most recent of all logs has every committed entry, whichever servers were the members.
-ShardEntry rebuild_shard(ShardId shard, const ServerMonitor& monitor) {
-  const auto find_replica = [&](ServerId server) { return monitor.find_replica(server, shard); };
-  std::vector<ServerId> members;
-  size_t intact_count = 0;
+// The running servers whose disks may have lost replicas.
+std::vector<ServerId> list_servers_with_lost_disks(const ServerMonitor& monitor) {
+  std::vector<ServerId> servers;
   for (const auto& [server, report] : monitor.get_reports()) {
-    if (find_replica(server) == nullptr) continue;
-    members.push_back(server);
-    intact_count += find_replica(server)->is_intact;
+    const bool is_empty = !report.has_used_directory && report.replicas.empty();
+    if (is_empty || report.has_damaged_directory) servers.push_back(server);
   }
-  if (intact_count < get_seal_quorum(kMaxMemberCount)) {
-    refuse_request(
-        "shard {} needs {} intact replicas but has {}, so acknowledged writes may be missing; "
-        "start the other servers with their original data directories",
-        shard, get_seal_quorum(kMaxMemberCount), intact_count);
+  return servers;
+}
+
+// The running servers with a replica of `shard`: that with the most recent log, then intact ones.
+std::vector<ServerId> list_replica_servers(ShardId shard, const ServerMonitor& monitor) {
+  const auto find_replica = [&](ServerId server) { return monitor.find_replica(server, shard); };
+  std::vector<ServerId> servers;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    if (find_replica(server) != nullptr) servers.push_back(server);
   }
-  absl::c_stable_sort(members, [&](ServerId left, ServerId right) {
+  if (servers.empty()) return servers;
+  absl::c_stable_sort(servers, [&](ServerId left, ServerId right) {
     return find_replica(left)->last > find_replica(right)->last;
   });
-  std::stable_partition(members.begin() + 1, members.end(),
+  std::stable_partition(servers.begin() + 1, servers.end(),
                         [&](ServerId server) { return find_replica(server)->is_intact; });
-  members.resize(std::min(members.size(), kMaxMemberCount));
+  return servers;
+}
+
+// Counts the intact replicas of `shard`. With `requires_last_epoch`, only those whose logs end in
+// the epoch of the most recent one.
+size_t count_intact_replicas(ShardId shard, const ServerMonitor& monitor,
+                             bool requires_last_epoch) {
+  const std::vector<ServerId> servers = list_replica_servers(shard, monitor);
+  return absl::c_count_if(servers, [&](ServerId server) {
+    const ReplicaReport& replica = *monitor.find_replica(server, shard);
+    return replica.is_intact &&
+           (!requires_last_epoch ||
+            replica.last.epoch == monitor.find_replica(servers.front(), shard)->last.epoch);
+  });
+}
+
+// Why the most recent log of `shard` may lack a committed entry, or the empty string. Two disks had
+// each such entry. No disk records the members, so an intact replica may be that of a former one.
+std::string describe_possible_loss(ShardId shard, const RebuildMap& request,
+                                   const ServerMonitor& monitor,
+                                   const std::vector<ServerId>& lost_disk_servers) {
+  constexpr size_t kQuorum = get_seal_quorum(kMaxMemberCount);
+  if (const size_t intact_count = count_intact_replicas(shard, monitor, false);
+      intact_count < kQuorum) {
+    return fmt::format("shard {} needs {} intact replicas but has {}", shard, kQuorum,
+                       intact_count);
+  }
+  if (lost_disk_servers.size() >= kQuorum) {
+    return fmt::format(
+        "the data directories of servers {} are empty or damaged, and the intact replicas of shard "
+        "{} may be those of former members",
+        fmt::join(lost_disk_servers, ", "), shard);
+  }
+  // The operator asserts that all but one of these were drained; this detects most mistakes.
+  if (lost_disk_servers.size() + request.absent_servers.size() >= kQuorum &&
+      count_intact_replicas(shard, monitor, true) < kQuorum) {
+    return fmt::format(
+        "several servers are absent or without their data, and shard {} has fewer than {} intact "
+        "replicas of its last epoch",
+        shard, kQuorum);
+  }
+  return {};
+}
+
+// The shard continues from the most recent of all logs, whichever servers were the members.
+ShardEntry rebuild_shard(ShardId shard, const ServerMonitor& monitor) {
+  std::vector<ServerId> members = list_replica_servers(shard, monitor);
+  const Epoch last_epoch =
+      members.empty() ? 0 : monitor.find_replica(members.front(), shard)->last.epoch;
+  if (members.empty())
+    members.push_back(monitor.is_up(shard) ? shard : monitor.get_reports().begin()->first);
+  const bool has_quorum =
+      count_intact_replicas(shard, monitor, false) >= get_seal_quorum(kMaxMemberCount);
+  members.resize(has_quorum ? std::min(members.size(), kMaxMemberCount) : 1);
 
   std::vector<ServerId> preferred_members = {shard};
   absl::c_remove_copy(members, std::back_inserter(preferred_members), shard);
   preferred_members.resize(std::min(preferred_members.size(), kMaxMemberCount));
-  return {.epoch = find_replica(members.front())->last.epoch + kSkippedEpochCount,
+  return {.epoch = last_epoch + kSkippedEpochCount,
           .primary = members.front(),
           .members = members,
           .primary_incarnation = monitor.find_report(members.front())->incarnation,
           .preferred_members = std::move(preferred_members)};
+}
+
+// Marks the shards of the rebuilt map that may lack acknowledged writes as salvaged.
+void salvage_rebuilt_shards(Plan& plan, const RebuildMap& request, const ServerMonitor& monitor) {
+  const std::vector<ServerId> lost_disk_servers = list_servers_with_lost_disks(monitor);
+  for (ShardId shard = 0; shard < request.server_count; ++shard) {
+    const std::string cause = describe_possible_loss(shard, request, monitor, lost_disk_servers);
+    if (cause.empty()) continue;
+    if (!request.accepts_loss) {
+      refuse_request(
+          "{}, so acknowledged writes may be missing; start the other servers with their original "
+          "data directories, or add --accept-data-loss",
+          cause);
+    }
+    ShardEntry& entry = plan.map.shards[shard];
+    // In `salvaged_epoch`, each member marks its replica as intact, which only a sole one may do.
+    entry.salvaged_epoch = entry.members.size() == 1 ? entry.epoch : entry.epoch - 1;
+    plan.events.push_back(
+        fmt::format("{}; it continues from server {}, and may lack writes", cause, entry.primary));
+  }
+  if (has_unrepaired_salvage(plan.map)) freeze_shards(plan.map, /*repair_id=*/0);
 }
 
 void check_server_count(const RebuildMap& request, const ServerMonitor& monitor) {
@@ -127,6 +203,7 @@ Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map) {
 
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns) {
+  if (request.accepts_loss && has_unrepaired_salvage(map)) return plan_repeated_salvage();
   if (map.version != 0) refuse_request("etcd already has a cluster map (version {})", map.version);
   check_server_count(request, monitor);
   Plan plan;
@@ -149,6 +226,7 @@ Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
   for (ShardEntry& entry : plan.map.shards) entry.epoch = entry.changed_version = plan.map.version;
   plan.events.push_back(fmt::format("rebuilt the cluster map of {} servers, from epoch {}",
                                     request.server_count, plan.map.version));
+  salvage_rebuilt_shards(plan, request, monitor);
   return plan;
 }
 

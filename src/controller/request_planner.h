@@ -26,6 +26,10 @@ class OutdatedRequest : public TemporaryRefusal {
   OutdatedRequest() : TemporaryRefusal("the cluster map has changed") {}
 };
 
+// The answer to a request that accepts a loss while has_unrepaired_salvage holds: the reply to an
+// earlier attempt was lost, or its command was interrupted.
+Plan plan_repeated_salvage();
+
 // All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);

@@ -100,6 +100,12 @@ Plan plan_thaw(uint64_t repair_id, const ClusterMap& map) {
 
 }  // namespace
 
+Plan plan_repeated_salvage() {
+  return {.events = {"a salvage is recorded and awaits its repair; the controllers' logs name the "
+                     "shards that may lack writes"},
+          .is_preview = true};
+}
+
 // The other members rejoin as after any loss of a replica, and discard what they hold.
 Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
                   const ServerMonitor& monitor) {
@@ -130,6 +136,7 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
     entry.change.reset();
     entry.committed_epoch = entry.committed_index = 0;
   }
+  if (plan.events.empty() && has_unrepaired_salvage(map)) return plan_repeated_salvage();
   if (plan.events.empty())
     throw RequestRefusal("every shard serves, or recovers by itself without loss");
   check_servers_upgraded(map, monitor);
@@ -145,7 +152,8 @@ Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMo
   // The repair could not finish, and would stop the other shards too.
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ReplicaReport* primary = monitor.find_replica(map.shards[shard].primary, shard);
-    if (primary != nullptr && primary->is_serving) continue;
+    // restore_freeze must come first, because it sets `salvaged_epoch`.
+    if (primary != nullptr && primary->is_serving && !primary->needs_freeze) continue;
     throw TemporaryRefusal(fmt::format("shard {} does not serve; see `canopy status`", shard));
   }
   Plan plan{map, {"all shards are frozen for a repair"}};

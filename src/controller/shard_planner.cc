@@ -163,6 +163,35 @@ bool ShardPlanner::allows_early_failover(ServerId server) const {
          monitor_.get_primary_policy().allows_early_failover(server);
 }
 
+bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
+  const ShardEntry& entry = map_.shards[shard];
+  return entry.committed_index > 0 && absl::c_all_of(entry.members, [&](ServerId member) {
+           const ReplicaReport* replica = monitor_.find_replica(member, shard);
+           if (replica == nullptr) return is_absent_old && !monitor_.is_up(member);
+           return replica->is_intact && !replica->is_eligible && replica->last.index > 0 &&
+                  replica->last < LogPosition{entry.committed_epoch, entry.committed_index};
+         });
+}
+
+// Such a shard may lack commits after its recorded one, and any new commit would make its current
+// disks old ones. A suspension lasts while the operator stops the servers to replace their disks.
+bool ShardPlanner::needs_suspension(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  const bool is_restarting = absl::c_all_of(entry.members, [&](ServerId member) {
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    return replica != nullptr ? !replica->is_eligible : is_suspended(entry);
+  });
+  // The candidate of a shard with old disks refuses them itself, and names them.
+  if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
+    return false;
+  std::vector<ServerId> remaining = entry.members;
+  for (ShardId other = 0; other < map_.shards.size(); ++other) {
+    if (other != shard && has_old_disks(other, is_suspended(entry)))
+      remaining = exclude_servers(std::move(remaining), map_.shards[other].members);
+  }
+  return entry.members.size() - remaining.size() >= get_majority(entry.members.size());
+}
+
 ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
   const ServerId old_primary = entry.primary;
@@ -334,9 +363,12 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
     entry.change.reset();
     return fmt::format("server {} no longer joins", joining);
   }
-  if (contains_server(primary.stalled_servers, joining)) {
-    // Another primary may reach the joining server.
-    if (!can_cancel_stalled_change(entry, primary)) return plan_handover(shard, primary);
+  // A controller that hears the joining server gives it its vote long before the primary reports
+  // it.
+  const bool awaits_vote =
+      contains_server(primary.ready_backups, joining) && !monitor_.is_down(joining);
+  if (contains_server(primary.stalled_servers, joining) && !awaits_vote) {
+    if (!can_cancel_stalled_change(entry, primary)) return plan_handover_for_change(shard, primary);
     entry.change.reset();
     return fmt::format("server {} no longer joins, because it makes no progress", joining);
   }
@@ -354,27 +386,52 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   return fmt::format("the voters are servers {}", fmt::join(list_voters(entry), ", "));
 }
 
-ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaReport& primary) {
-  ShardEntry& entry = map_.shards[shard];
-  const ServerId old_primary = entry.primary;
-  const ServerId preferred = entry.preferred_members.front();
-  if (old_primary == preferred && accepts_primaries(old_primary)) return std::nullopt;
+std::vector<ServerId> ShardPlanner::list_handover_candidates(ShardId shard,
+                                                             const ReplicaReport& primary) const {
+  const ShardEntry& entry = map_.shards[shard];
   // A new epoch would restart that member's snapshot.
   const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
     return replica != nullptr && !replica->is_eligible;
   });
+  if (is_any_catching_up) return {};
+  return filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
+    return find_current_replica(member, shard) != nullptr &&
+           (is_active(entry.primary) ? accepts_primaries(member) : is_active(member)) &&
+           !monitor_.get_primary_policy().is_unresponsive(member);
+  });
+}
+
+ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId old_primary = entry.primary;
+  const ServerId preferred = entry.preferred_members.front();
+  if (old_primary == preferred && accepts_primaries(old_primary)) return std::nullopt;
   const std::vector<ServerId> candidates =
-      filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
-        return find_current_replica(member, shard) != nullptr &&
-               (is_active(old_primary) ? accepts_primaries(member) : is_active(member)) &&
-               !monitor_.get_primary_policy().is_unresponsive(member) &&
-               (member == preferred || !accepts_primaries(old_primary) ||
-                primary_counts_[member] + 1 < primary_counts_[old_primary]);
+      filter_servers(list_handover_candidates(shard, primary), [&](ServerId member) {
+        return member == preferred || !accepts_primaries(old_primary) ||
+               primary_counts_[member] + 1 < primary_counts_[old_primary];
       });
-  if (is_any_catching_up || candidates.empty()) return std::nullopt;
+  if (candidates.empty()) return std::nullopt;
   raise_epoch(entry, choose_primary(shard, candidates));
   return fmt::format("planned handover from server {}", old_primary);
+}
+
+// Log entries are not relayed. Each new primary has the stall timeout to reach the joining server.
+ShardPlanner::Decision ShardPlanner::plan_handover_for_change(ShardId shard,
+                                                              const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId joining = entry.change->joining;
+  const std::vector<ServerId> candidates = list_handover_candidates(shard, primary);
+  if (candidates.empty() || !contains_server(primary.silent_backups, joining))
+    return plan_handover(shard, primary);
+  const ServerId old_primary = entry.primary;
+  // The candidates take turns, in the cyclic order of their ids.
+  raise_epoch(entry, choose_cheapest(candidates, [&](ServerId member) {
+                return std::pair(member < old_primary, member);
+              }));
+  return fmt::format("handover from server {}, which does not reach server {}", old_primary,
+                     joining);
 }
 
 ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const ReplicaReport& primary) {
@@ -395,8 +452,14 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
 }
 
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
-  if (Decision decision = plan_failover(shard)) return decision;
   ShardEntry& entry = map_.shards[shard];
+  if (needs_suspension(shard)) {
+    if (is_suspended(entry)) return std::nullopt;
+    raise_epoch(entry, entry.primary);
+    entry.primary_incarnation = 0;
+    return "suspended, because its servers have old copies of their data directories";
+  }
+  if (Decision decision = plan_failover(shard)) return decision;
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
   if (primary == nullptr) return std::nullopt;
 

@@ -27,12 +27,21 @@ class ShardPlanner {
 
  private:
   bool allows_early_failover(ServerId server) const;
+  // Whether the logs of all members end before the recorded commit. `is_absent_old` is the
+  // assumption for a member that is not up.
+  bool has_old_disks(ShardId shard, bool is_absent_old) const;
+  // Whether the shard recovers from a restart of all members, of which a majority have old disks.
+  bool needs_suspension(ShardId shard) const;
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
   Decision record_members(ShardId shard, const ReplicaReport& primary);
   Decision continue_change(ShardId shard, const ReplicaReport& primary);
   Decision start_change(ShardId shard, const ReplicaReport& primary);
   Decision plan_handover(ShardId shard, const ReplicaReport& primary);
+  // For a stalled change that cannot be cancelled: another primary may reach the joining server.
+  Decision plan_handover_for_change(ShardId shard, const ReplicaReport& primary);
+  // The members that can become primary by a planned handover.
+  std::vector<ServerId> list_handover_candidates(ShardId shard, const ReplicaReport& primary) const;
   // Moves a backup out of a failure domain that it shares with another member, or to a server with
   // at least two replicas fewer, such as an added one.
   Decision start_rebalancing(ShardId shard, const ReplicaReport& primary);

@@ -37,7 +37,9 @@ Status Session::renew_session(Caller& caller) {
   const bool is_clock_right = min_offset_ns < kMaxClockErrorNs && max_offset_ns > -kMaxClockErrorNs;
   clock_offset_ns_ =
       is_clock_right ? 0 : std::clamp(clock_offset_ns_.load(), min_offset_ns, max_offset_ns);
-  lease_end_ns_ = sent_ns + timeout_ns_ / 2;
+  // A salvage that has lost this session waits only for the lease of the default timeout.
+  lease_end_ns_ =
+      sent_ns + std::min<Nanoseconds>(timeout_ns_, kDefaultSessionTimeoutMs * kMillisecond) / 2;
   renewed_.notify_all();
   return {};
 }

@@ -34,7 +34,8 @@ class Session {
   void acknowledge_sequence(uint64_t sequence);
   // Sets RenewSession::declines_reclamation, and returns its previous value.
   bool set_declines_reclamation(bool declines) { return declines_reclamation_.exchange(declines); }
-  // Waits until the last successful renewal was sent less than half of the timeout ago.
+  // Waits until the last successful renewal was sent less than half of the timeout ago, and less
+  // than 15 s ago.
   Result<SessionId> wait_for_lease(Caller& caller);
   // Whether wait_for_lease would return `session` at once.
   bool has_lease(SessionId session) const;

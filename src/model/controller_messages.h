@@ -24,8 +24,10 @@ CANOPY_EXTENSIBLE_FIELDS(SetServerMode, server, mode, map_version, preserves_dra
 struct RebuildMap {
   uint32_t server_count = 0;
   std::vector<ServerId> absent_servers;  // Permanently stopped. They become drained.
+  // If a shard may lack acknowledged writes, it is salvaged and all shards are frozen.
+  bool accepts_loss = false;
 };
-CANOPY_EXTENSIBLE_FIELDS(RebuildMap, server_count, absent_servers)
+CANOPY_EXTENSIBLE_FIELDS(RebuildMap, server_count, absent_servers, accepts_loss)
 
 struct RevokeKey {
   uint64_t key_id = 0;

@@ -10,7 +10,10 @@
 
 namespace canopy {
 
-struct ServerStatusRequest {};
+struct ServerStatusRequest {
+  bool requests_sync = false;  // The server syncs its log soon, even if it is idle.
+};
+CANOPY_EXTENSIBLE_FIELDS(ServerStatusRequest, requests_sync)
 
 enum class ReplicaState : uint8_t {
   kCatchingUp = 0,  // A backup that has not caught up since its process started.
@@ -71,10 +74,12 @@ struct ServerStatus {
   std::vector<BrokenLink> broken_links;
   uint64_t relayed_client_count = 0;      // Clients that reach it only through another server.
   std::optional<ServerId> request_relay;  // Through which the request for this status came.
+  bool is_sync_requested = false;         // `sync_count` will rise unless the disk hangs.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
                          clock_offset_ns, has_unsaved_revocations, max_entry_bytes,
-                         dashboard_address, broken_links, relayed_client_count, request_relay)
+                         dashboard_address, broken_links, relayed_client_count, request_relay,
+                         is_sync_requested)
 
 }  // namespace canopy

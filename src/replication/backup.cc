@@ -217,6 +217,8 @@ Nanoseconds Backup::finish_turn() {
 void Backup::fill_report(ReplicaReport& report) const {
   report.suspects_primary = suspects_primary_;
   report.is_primary_overdue = is_primary_overdue_;
+  if (catch_up_index_ == 0 && !context_.store.is_eligible())
+    report.last = context_.store.get_log().get_last_position();
 }
 
 void Backup::fill_status(ReplicaStatus& status) const {

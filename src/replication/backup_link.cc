@@ -27,6 +27,12 @@ bool BackupLink::is_ready() const {
          now_ns - last_message_ns_ < settings.failure_timeout_ns / 2;
 }
 
+bool BackupLink::has_been_ready_for_stall_timeout() const {
+  return is_ready() && current_since_ns_ &&
+         context_.process.detector_clock.read_ns() - *current_since_ns_ >=
+             context_.process.settings.get_stall_timeout_ns();
+}
+
 bool BackupLink::is_stalled() const {
   const auto write_seconds =
       static_cast<int64_t>(is_silent() ? 0 : snapshot_bytes_ / kMinSnapshotBytesPerSecond);
@@ -37,6 +43,10 @@ bool BackupLink::is_stalled() const {
 void BackupLink::record_reply() {
   last_message_ns_ = context_.process.detector_clock.read_ns();
   is_connected_ = true;
+}
+
+void BackupLink::record_snapshot_progress() {
+  if (!has_unsynced_snapshot_) progress_ns_ = context_.process.detector_clock.read_ns();
 }
 
 void BackupLink::end_session() {
@@ -80,8 +90,9 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
   record_reply();
-  if (snapshot_ && snapshot_->handle_reply(reply))
-    progress_ns_ = context_.process.detector_clock.read_ns();
+  if (!snapshot_ || !snapshot_->handle_reply(reply)) return;
+  record_snapshot_progress();
+  has_unsynced_snapshot_ |= snapshot_->is_acknowledged();
 }
 
 // The next Append reveals to the backup whether any was lost.
@@ -107,8 +118,10 @@ void BackupLink::run_heartbeat() {
     snapshot_bytes_ = 0;
   }
   expected_index_ = context_.store.get_committed_index();
-  if (current_since_ns_ || durable_index_ > max_durable_index_)
+  if (current_since_ns_ || durable_index_ > max_durable_index_) {
     progress_ns_ = context_.process.detector_clock.read_ns();
+    has_unsynced_snapshot_ = false;
+  }
   max_durable_index_ = std::max(max_durable_index_, durable_index_);
 }
 
@@ -166,7 +179,7 @@ Nanoseconds BackupLink::finish_turn(const Append& header) {
   const bool has_more_chunks = snapshot_->send_chunks();
   if (snapshot_->get_scanned_bytes() > snapshot_bytes_) {
     snapshot_bytes_ = snapshot_->get_scanned_bytes();
-    progress_ns_ = context_.process.detector_clock.read_ns();
+    record_snapshot_progress();
   }
   return has_more_chunks ? kImmediateDeadline : deadline_ns;
 }

@@ -27,6 +27,8 @@ class BackupLink {
   // of `failure_timeout_ns` without a reply: once its own shards have failed over, a silent server
   // has the fewest, and would be the first choice for a handover.
   bool is_ready() const;
+  // A joining server then gets no vote because no controller hears it, or none works.
+  bool has_been_ready_for_stall_timeout() const;
   // Whether the backup is behind, and has neither synced an entry nor accepted more of a snapshot
   // for the stall timeout, plus the time that it may need to write that snapshot to its disk.
   bool is_stalled() const;
@@ -62,6 +64,7 @@ class BackupLink {
     return header.is_busy && is_connected_ ? busy_heartbeat_ns_ : kNoDeadline;
   }
   void record_reply();
+  void record_snapshot_progress();
   void end_session();
   void run_heartbeat();
   void send_append(Append append);
@@ -86,6 +89,9 @@ class BackupLink {
   uint64_t transfer_count_ = 0;
   std::optional<SnapshotSender> snapshot_;
   uint64_t snapshot_bytes_ = 0;
+  // The backup has received a whole snapshot, and synced nothing since. A repetition of that
+  // snapshot, which new entries make necessary, is no progress.
+  bool has_unsynced_snapshot_ = false;
 
   uint64_t expected_index_ = 0;                  // The committed index at the previous heartbeat.
   std::optional<Nanoseconds> current_since_ns_;  // On the DetectorClock.

@@ -35,7 +35,8 @@ struct ReplicaReport {
   bool is_primary_overdue = false;
   // From a primary: the shard has an unfinished repair, although its entry is not frozen.
   bool needs_freeze = false;
-  // From a primary: joining servers, present or recent, whose catch-up has made no progress.
+  // From a primary: joining servers, present or recent, whose catch-up has made no progress, or
+  // that have caught up but received no vote.
   std::vector<ServerId> stalled_servers;
 
   bool operator==(const ReplicaReport&) const = default;
@@ -86,12 +87,13 @@ struct ServerReport {
   std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
   std::optional<ServerLoad> load;         // A change causes no report.
   bool has_used_directory = false;        // LogStore::is_directory_used.
+  bool has_damaged_directory = false;     // This process has discarded a replica at its start.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load, has_used_directory)
+                         revoked_key_ids, load, has_used_directory, has_damaged_directory)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {

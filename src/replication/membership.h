@@ -38,6 +38,18 @@ inline std::vector<ServerId> list_voters(const ShardEntry& entry) {
   return voters;
 }
 
+// Whether a shard has been salvaged since the last repair that has finished.
+inline bool has_unrepaired_salvage(const ClusterMap& map) {
+  return absl::c_any_of(map.shards,
+                        [](const ShardEntry& entry) { return entry.salvaged_epoch != 0; });
+}
+
+// Whether a controller has left the entry's epoch without a primary, because a majority of its
+// members have old copies of their data directories.
+inline bool is_suspended(const ShardEntry& entry) {
+  return !entry.members.empty() && entry.primary_incarnation == 0;
+}
+
 // The servers that hold a replica.
 inline std::vector<ServerId> list_hosts(const ShardEntry& entry) {
   std::vector<ServerId> hosts = entry.members.empty() ? entry.preferred_members : entry.members;

@@ -213,7 +213,8 @@ void Primary::check_health() {
 void Primary::update_stalled_servers() {
   const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
   for (const auto& [backup, link] : links_) {
-    if (link.is_stalled() && !contains_server(voters_, backup)) {
+    if ((link.is_stalled() || link.has_been_ready_for_stall_timeout()) &&
+        !contains_server(voters_, backup)) {
       stall_expiry_ns_[backup] = now_ns + kStalledServerBackoffNs;
     } else {
       stall_expiry_ns_.erase(backup);

@@ -70,13 +70,15 @@ void Replica::apply_entry(const ShardEntry& entry) {
 }
 
 bool Replica::must_rejoin_empty(const ShardEntry& entry) const {
-  return entry.epoch != entry_.epoch && entry.change && !entry.change->is_voting &&
-         entry.change->joining == context_.process.server;
+  return has_diverged() ||
+         (entry.epoch != entry_.epoch && entry.change && !entry.change->is_voting &&
+          entry.change->joining == context_.process.server);
 }
 
 void Replica::remove_data() {
   mark_trace_point("replication.remove_replica");
-  context_.log_event("no longer a member; removing the replica");
+  context_.log_event(has_diverged() ? "removing a replica from before a salvage"
+                                    : "no longer a member; removing the replica");
   end_epoch();
   context_.process.log_store.remove_replica(context_.shard);
   context_.process.log_store.dispose_state(std::move(get_state()));

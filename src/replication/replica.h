@@ -31,8 +31,10 @@ class Replica {
   // `entry` is from a map that was written after this process started, so its epoch is at least
   // any that an earlier incarnation promised.
   void apply_entry(const ShardEntry& entry);
-  // Whether this replica enters an epoch as a joining one without a vote. No commit depends on its
-  // data, whose committed entries differ from the shard's if it has missed a salvage.
+  bool has_diverged() const { return context_.store.has_diverged(); }
+  // Whether this replica has diverged, or enters an epoch as a joining one without a vote. No
+  // commit depends on its data, whose committed entries differ from the shard's if it has missed a
+  // salvage.
   bool must_rejoin_empty(const ShardEntry& entry) const;
   // Deletes the replica's data. Make no further call.
   void remove_data();

@@ -67,8 +67,20 @@ void ReplicaStore::truncate_after(uint64_t index) {
   while (!pending_syncs_.empty() && pending_syncs_.back().index > index) pending_syncs_.pop_back();
 }
 
+bool ReplicaStore::detect_divergence(LogPosition position) {
+  has_diverged_ |= !is_eligible_ && position.index <= committed_index_ &&
+                   position.epoch > log_.get_position(committed_index_).epoch;
+  return has_diverged_;
+}
+
 bool ReplicaStore::merge_excerpt(const LogExcerpt& excerpt, uint64_t committed_index) {
-  if (!has_entry(excerpt.previous)) return false;
+  // Epochs rise with the index, so the last position that this log has committed decides.
+  LogPosition overlap_end = excerpt.previous;
+  if (const uint64_t end_index = std::min(committed_index_, excerpt.get_last_index());
+      end_index > overlap_end.index) {
+    overlap_end = {excerpt.entries[end_index - overlap_end.index - 1].epoch, end_index};
+  }
+  if (detect_divergence(overlap_end) || !has_entry(excerpt.previous)) return false;
   uint64_t index = excerpt.previous.index;
   commit_through(std::min(committed_index, index));
   for (const EntryView& entry : excerpt.entries) {

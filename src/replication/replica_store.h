@@ -38,6 +38,11 @@ class ReplicaStore {
   bool has_entry(LogPosition position) const {
     return position.index < log_.get_base_index() || log_.contains_position(position);
   }
+  // Whether detect_divergence has returned true. The replica must then be replaced by an empty one.
+  bool has_diverged() const { return has_diverged_; }
+  // `position` is from a log that is at least as recent. Returns whether that log has replaced
+  // entries that this one has committed, which happens if this disk has missed a salvage.
+  bool detect_divergence(LogPosition position);
   DigestHistory get_executed_digests() const;
 
   // Appends an empty entry.
@@ -45,7 +50,8 @@ class ReplicaStore {
   // Appends changes that were made to the state.
   void append_executed(Epoch epoch, Changes changes);
   // Appends the entries of `excerpt` that the log lacks, in place of conflicting ones, and commits
-  // those through `committed_index`. Returns false, with no effect, if the log lacks `previous`.
+  // those through `committed_index`. Returns false, with no effect, if the log lacks `previous` or
+  // has diverged.
   [[nodiscard]] bool merge_excerpt(const LogExcerpt& excerpt, uint64_t committed_index);
   void commit_through(uint64_t index);
   // Applies committed entries until their size reaches `max_bytes`. Returns whether any remain.
@@ -94,6 +100,7 @@ class ReplicaStore {
 
   bool is_intact_;
   bool is_eligible_ = false;
+  bool has_diverged_ = false;
   LogSequence intact_sequence_ = 0;
 
   bool are_checkpoints_suspended_ = false;

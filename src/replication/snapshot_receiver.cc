@@ -19,6 +19,7 @@ void SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
     apply_undo(state_, chunk.payload);
   } else {
     position_ = decode<LogPosition>(chunk.payload);
+    context_.store.detect_divergence(*position_);
     context_.store.suspend_checkpoints();
     context_.process.log_store.begin_checkpoint(context_.shard, *position_);
   }

@@ -15,8 +15,10 @@ class SnapshotReceiver {
 
   uint64_t get_transfer() const { return transfer_; }
   // Whether the log has reached the snapshot, whose installation could then discard entries that
-  // were acknowledged.
-  bool is_obsolete() const { return position_ && context_.store.has_entry(*position_); }
+  // were acknowledged, or has diverged.
+  bool is_obsolete() const {
+    return position_ && (context_.store.has_entry(*position_) || context_.store.has_diverged());
+  }
 
   // Ignores all but the next chunk of this transfer.
   void handle_chunk(const SnapshotChunk& chunk);

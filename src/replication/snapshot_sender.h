@@ -21,6 +21,8 @@ class SnapshotSender {
   // The log must retain the entries after this one.
   uint64_t get_sent_index() const { return sent_index_; }
   uint64_t get_scanned_bytes() const { return scanned_bytes_; }
+  // Whether the backup has acknowledged the last chunk.
+  bool is_acknowledged() const { return scanner_.is_finished() && window_.empty(); }
 
   // Returns whether `reply` acknowledges a new chunk.
   bool handle_reply(const SnapshotReply& reply);

@@ -126,6 +126,7 @@ class Server::Components {
       connect_to_next_peers();
       if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
       update_capacity();
+      replace_diverged_replicas();
       controller_link_.check_not_superseded();
     }
     deliver_local_messages();
@@ -239,10 +240,13 @@ class Server::Components {
                type == MessageType::kSubscribeHints) {
       handle_shard_input(sender, type, decoder);
     } else if (type == MessageType::kServerStatusRequest) {
+      const uint64_t call_id = decoder.read_varint();
       ServerStatus status = get_status();
       status.request_relay = router_.get_client_links().find_relay(sender.node);
-      router_.send_to_client(sender.node,
-                             encode(MessageType::kServerStatus, decoder.read_varint(), status));
+      status.is_sync_requested =
+          !decoder.is_at_end() && decoder.read<ServerStatusRequest>().requests_sync;
+      if (status.is_sync_requested) log_store_.request_sync();
+      router_.send_to_client(sender.node, encode(MessageType::kServerStatus, call_id, status));
     } else if (type == MessageType::kSubscribeClusterMap) {
       publisher_.add_subscriber(sender.node);
     } else {
@@ -344,6 +348,14 @@ class Server::Components {
     if (!is_host) return;
     if (host == nullptr) host = add_host({.shard = shard});
     host->get_replica().apply_entry(entry);
+  }
+
+  void replace_diverged_replicas() {
+    std::vector<ShardId> shards;
+    for (const auto& [shard, host] : hosts_) {
+      if (host->get_replica().has_diverged()) shards.push_back(shard);
+    }
+    for (const ShardId shard : shards) apply_shard_entry(shard);
   }
 
   // The other servers that hold a replica of one of this server's shards.

@@ -250,6 +250,8 @@ void LogStore::dispose_state(StateStore state) {
 
 void LogStore::enable_pacing() { state_->writer.enable_pacing(); }
 
+void LogStore::request_sync() { state_->writer.request_sync(); }
+
 Nanoseconds LogStore::finish_turn() {
   state_->rewrite_old_uncommitted_entries();
   const Nanoseconds sync_deadline_ns = state_->writer.finish_turn();

@@ -126,6 +126,8 @@ class LogStore {
   // Applies `sync_interval_ns` for a short time, as a replica with several uncommitted entries
   // does.
   void enable_pacing();
+  // Makes a sync start within 500 ms of the previous one, even without a new record.
+  void request_sync();
   // Group commit: starts one write and sync for all new records, unless one is in progress. Called
   // in every turn. Returns the monotonic time by which it must be called again, or kNoDeadline.
   Nanoseconds finish_turn();

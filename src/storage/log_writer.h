@@ -27,6 +27,8 @@ class LogWriter {
   void enable_pacing();
   // Calls `action` once the record that was just added is durable.
   void run_when_durable(std::function<void()> action);
+  // Makes finish_turn write a frame soon, even an empty one.
+  void request_sync() { is_last_frame_empty_ = false; }
   // Writes a frame at once, even an empty one. No sync may be in progress.
   void start_sync();
   // See LogStore::finish_turn.

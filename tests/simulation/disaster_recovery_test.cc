@@ -1,11 +1,15 @@
 // Recovery after the loss of two disks of a shard, or after a start on old disks.
+#include "client/admin/cluster_health.h"
+#include "client/admin/fsck.h"
+#include "client/admin/repair.h"
+#include "replication/membership.h"
 #include "simulation/operator_fixture.h"
 #include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
 
-using testing::AnyOf;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -47,9 +51,27 @@ class DisasterRecoveryTest : public OperatorFixture {
     }
   }
 
-  // Starts three servers, and returns copies of their disks from before the creation of "/file-0".
-  DiskCopies start_and_copy_old_disks() {
-    start_with_client(3);
+  // Server 4 is the third member of shard 0. Servers 0 and 2 have the replicas of former members.
+  void lose_etcd_data_after_write_that_only_servers_1_and_3_have() {
+    options.controller.replacement_delay_ns = kSecond;
+    start_with_client(5);
+    cluster->require_success(make_create("/early"));
+    for (const ServerId server : {0, 2}) {
+      cluster->run_for(kSecond);
+      cluster->crash_server(server);
+      drain_server(*client, server);
+      wait_until([&] { return cluster->is_healthy(); });
+    }
+    ASSERT_THAT(get_entry().members, testing::UnorderedElementsAre(1, 3, 4));
+    cluster->run_for(kSecond);
+    cluster->crash_server(4);
+    cluster->require_success(make_create("/acknowledged"));
+    lose_etcd_data();
+  }
+
+  // Starts the servers, and returns copies of their disks from before the creation of "/file-0".
+  DiskCopies start_and_copy_old_disks(uint32_t server_count = 3) {
+    start_with_client(server_count);
     cluster->run_for(3 * kSecond);
     DiskCopies copies = copy_disks();
     create_files(1);
@@ -59,29 +81,32 @@ class DisasterRecoveryTest : public OperatorFixture {
 };
 
 TEST_F(DisasterRecoveryTest, RebuildCountsNoReplicaOfFormerMember) {
-  options.controller.replacement_delay_ns = kSecond;
-  start_with_client(5);
-  cluster->require_success(make_create("/early"));
-  for (const ServerId server : {0, 2}) {
-    cluster->run_for(kSecond);
-    cluster->crash_server(server);
-    drain_server(*client, server);
-    wait_until([&] { return cluster->is_healthy(); });
-  }
-  ASSERT_THAT(get_entry().members, testing::UnorderedElementsAre(1, 3, 4));
-  cluster->run_for(kSecond);
-  cluster->crash_server(4);
-  cluster->require_success(make_create("/acknowledged"));
-  lose_etcd_data();
+  lose_etcd_data_after_write_that_only_servers_1_and_3_have();
   for (const ServerId server : {1, 3}) cluster->get_disk(server).wipe();
   restart_all_servers();
+  EXPECT_THAT(get_refusal(RebuildMap{5}), HasSubstr("may be those of former members"));
 
-  const std::string refusal = get_refusal(RebuildMap{5});
-  ASSERT_THAT(refusal, AnyOf(IsEmpty(), HasSubstr("intact replicas")));
-  const bool is_write_lost =
-      refusal.empty() &&
-      cluster->add_client().execute_request(make_stat("/acknowledged")).error == ENOENT;
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+  call_controller(*client, RebuildMap{5, {}, true});
+  EXPECT_TRUE(get_entry().is_frozen);
+  repair_cluster(*client);
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("early"));
+}
+
+TEST_F(DisasterRecoveryTest, RebuildCountsDamagedDiskAsLost) {
+  lose_etcd_data_after_write_that_only_servers_1_and_3_have();
+  cluster->get_disk(1).wipe();
+  SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();
+  ASSERT_EQ(files.erase("identity"), 1);
+  cluster->get_disk(3).restore_snapshot(files);
+  restart_all_servers();
+  EXPECT_THAT(get_refusal(RebuildMap{5}), HasSubstr("servers 1, 3 are empty or damaged"));
+}
+
+TEST_F(DisasterRecoveryTest, RebuildWithoutTwoMembersCountsNoReplicaOfEarlierEpoch) {
+  lose_etcd_data_after_write_that_only_servers_1_and_3_have();
+  for (const ServerId server : {0, 2, 4}) cluster->restart_server(server);
+  EXPECT_THAT(get_refusal(RebuildMap{5, {1, 3}}),
+              HasSubstr("shard 0 has fewer than 2 intact replicas of its last epoch"));
 }
 
 TEST_F(DisasterRecoveryTest, SalvageUsesLastReplicaAfterLossOfEtcdData) {
@@ -91,11 +116,29 @@ TEST_F(DisasterRecoveryTest, SalvageUsesLastReplicaAfterLossOfEtcdData) {
   lose_etcd_data();
   for (const ServerId server : {1, 2}) cluster->get_disk(server).wipe();
   restart_all_servers();
+  ASSERT_THAT(get_refusal(RebuildMap{3}), HasSubstr("intact replicas but has 1"));
 
-  ASSERT_THAT(get_refusal(RebuildMap{3}), AnyOf(IsEmpty(), HasSubstr("intact replicas but has 1")));
-  const std::string refusal = get_refusal(SalvageShards{{}, true});
-  ASSERT_THAT(refusal, AnyOf(IsEmpty(), HasSubstr("cluster map")));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(refusal, ""));
+  // The second call stands for the retransmission after a lost reply.
+  for (int index = 0; index < 2; ++index) call_controller(*client, RebuildMap{3, {}, true});
+  const Future<Response> stat = start_request(make_stat("/file-0"));
+  EXPECT_TRUE(is_blocked(stat));
+  repair_cluster(*client);
+  EXPECT_EQ(cluster->wait_for_response(stat).error, 0);
+  wait_until_restored();
+  EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 2));
+}
+
+TEST_F(DisasterRecoveryTest, RebuildSalvagesShardWithoutAnyReplica) {
+  start_with_client(6);
+  create_files(1);
+  cluster->run_for(kSecond);
+  lose_etcd_data();
+  for (const ServerId server : {3, 4, 5}) cluster->get_disk(server).wipe();
+  restart_all_servers();
+  call_controller(*client, RebuildMap{6, {}, true});
+  repair_cluster(*client);
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+  EXPECT_THAT(run_fsck(*client).problems, IsEmpty());
 }
 
 TEST_F(DisasterRecoveryTest, SalvageSucceedsDespiteLostReply) {
@@ -111,8 +154,9 @@ TEST_F(DisasterRecoveryTest, SalvageSucceedsDespiteLostReply) {
   const std::string refusal = get_refusal(SalvageShards{{}, true});
   release_messages(filter);
   ASSERT_TRUE(is_reply_lost);
-  ASSERT_THAT(refusal, AnyOf(IsEmpty(), HasSubstr("every shard serves")));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(refusal, ""));
+  EXPECT_EQ(refusal, "");
+  repair_cluster(*client);
+  EXPECT_THAT(get_refusal(SalvageShards{{}, true}), HasSubstr("every shard serves"));
 }
 
 TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterControllerRestart) {
@@ -123,6 +167,15 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterControllerRestart) {
   const Future<Response> stat = start_request(make_stat("/file-0"));
   const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+}
+
+TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfControllerOutlivesServers) {
+  replace_disks(start_and_copy_old_disks());
+  cluster->run_for(3 * kSecond);
+  cluster->crash_controller(0);
+  cluster->restart_controller(0);
+  restart_all_servers();
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 
 TEST_F(DisasterRecoveryTest, AcceptsCurrentDisksAfterRefusingOldOnes) {
@@ -137,7 +190,58 @@ TEST_F(DisasterRecoveryTest, AcceptsCurrentDisksAfterRefusingOldOnes) {
   restart_all_servers();
   ASSERT_EQ(cluster->wait_for_response(stat).error, 0);
   cluster->run_for(30 * kSecond);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(cluster->is_healthy()));
+  EXPECT_TRUE(cluster->is_healthy());
+}
+
+TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithMajorityOfOldDisks) {
+  const DiskCopies old_disks = start_and_copy_old_disks(6);
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  restart_all_servers();
+  const auto list_suspended_shards = [&] {
+    std::vector<ShardId> shards;
+    const ClusterMap map = cluster->get_cluster_map();
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+      if (is_suspended(map.shards[shard])) shards.push_back(shard);
+    }
+    return shards;
+  };
+  ASSERT_THAT(list_suspended_shards(), ElementsAre(1, 5));
+  const auto [servers, controllers] = client->fetch_process_statuses(kSecond);
+  EXPECT_THAT(assess_health(client->wait_for_cluster_map(), servers, controllers),
+              testing::Contains(testing::Field(&HealthFinding::cause,
+                                               HasSubstr("shard 1 does not serve: it shares"))));
+
+  for (const ServerId server : {0, 1, 2}) {
+    cluster->crash_server(server);
+    cluster->run_for(3 * kSecond);
+    EXPECT_THAT(list_suspended_shards(), ElementsAre(1, 5));
+  }
+  for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+TEST_F(DisasterRecoveryTest, SalvageEndsSuspension) {
+  replace_disks(start_and_copy_old_disks());
+  restart_all_servers();
+  ASSERT_TRUE(is_suspended(cluster->get_cluster_map().shards[1]));
+  EXPECT_THAT(call_controller(*client, SalvageShards{{}, true}),
+              ElementsAre(HasSubstr("shard 0 continues")));
+  repair_cluster(*client);
+  wait_until_restored();
+}
+
+TEST_F(DisasterRecoveryTest, StartsNoEmptyClusterIfInitialServersAndEtcdHaveLostTheirData) {
+  start_with_client(3);
+  create_files(1);
+  for (int index = 0; index < 3; ++index) cluster->add_server();
+  wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
+  for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+  lose_etcd_data();
+  for (const ServerId server : {0, 1, 2}) cluster->get_disk(server).wipe();
+  restart_all_servers();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(cluster->get_cluster_map().version, 0));
 }
 
 }  // namespace

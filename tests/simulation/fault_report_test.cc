@@ -52,7 +52,7 @@ TEST_F(FaultReportTest, StatusIsNotHealthyWhileEtcdRefusesWrites) {
   run_for(10 * kSecond);
   const std::string health = fetch_health();
   host.crash_process(CrashKind::kKill);
-  EXPECT_KNOWN_BUG(EXPECT_NE(health, "healthy"));
+  EXPECT_NE(health, "healthy");
 }
 
 TEST_F(FaultReportTest, StatusIsNotHealthyAfterInterruptedRestart) {
@@ -62,7 +62,9 @@ TEST_F(FaultReportTest, StatusIsNotHealthyAfterInterruptedRestart) {
   ASSERT_TRUE(run_until([&] { return !is_primary(); }));
   run_for(BlockingClient::kProgressTimeoutNs + 10 * kSecond);
   const std::string health = fetch_health();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_primary() || health != "healthy"));
+  EXPECT_TRUE(is_primary() || health != "healthy");
+  undrain_server(client, kShardA);
+  EXPECT_EQ(fetch_health(), "healthy");
 }
 
 TEST_F(FaultReportTest, BlockedRequestNamesOnlyUnreachableShard) {

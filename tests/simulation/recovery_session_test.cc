@@ -95,8 +95,26 @@ TEST_F(RecoverySessionTest, SalvageWaitsForTheLongestLeaseInTheSessionTable) {
 }
 
 TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
-  const bool is_granted = is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
+  create_file("/b/file");
+  const Handle file = fetch_handle("/b/file");
+  const DiskCopies copies = copy_disks();
+  const auto mount = start_mount();
+  fuse::Session session(*mount, mount->get_clock(), 3 * kTimeoutNs, data.get_id());
+  ASSERT_EQ(session.renew_session(*mount).error, 0);
+  const SessionId holder = session.get_status().session;
+  ASSERT_TRUE(try_lock(file, holder));
+  ASSERT_TRUE(session.has_lease(holder));
+  salvage_from_disks(copies);
+  EXPECT_TRUE(try_lock(file, renew_session()));
+  EXPECT_FALSE(session.has_lease(holder));
+}
+
+TEST_F(RecoverySessionTest, LostSessionTableRefusesAnotherDataDirectory) {
+  renew_session();
+  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  const RenewSession call{0, 0, kDefaultSessionTimeoutMs, data.get_id() + 1};
+  const auto status = decode<SessionStatus>(execute_call(get_session_table_handle(), call).value);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status.session, 0));
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRepeatsNoId) {

@@ -2,6 +2,7 @@
 #include "client/admin/backup.h"
 #include "client/admin/fsck.h"
 #include "client/admin/repair.h"
+#include "replication/membership.h"
 #include "simulation/link_checks.h"
 #include "simulation/operator_fixture.h"
 #include "support/temporary_directory.h"
@@ -114,6 +115,24 @@ TEST_F(RepairFreezeTest, FreezeOfSalvageOutlastsRebuild) {
   rebuild_map();
   rebuild_map();
   expect_freeze_until_repair();
+}
+
+TEST_F(RepairFreezeTest, RepairThatStartsDuringRebuildAssumesSalvage) {
+  lose_backup_disks();
+  call_controller(*client, SalvageShards{{}, true});
+  rebuild_map();
+  // The controller gets the request in one turn with the reports of the unfinished repair.
+  SimulatedHost& controller = cluster->get_host(make_controller_node(0));
+  controller.set_paused(true);
+  cluster->run_for(kSecond / 2);
+  ASSERT_FALSE(get_entry().is_frozen);
+  cluster->get_client().send_controller_request(
+      SetFrozen{true, cluster->get_cluster_map().version});
+  cluster->run_for(10 * kMillisecond);
+  controller.set_paused(false);
+  wait_until([&] { return get_entry().is_frozen; });
+  EXPECT_TRUE(has_unrepaired_salvage(cluster->get_cluster_map()));
+  repair_cluster(*client);
 }
 
 TEST_F(RepairFreezeTest, FreezeOfInterruptedRepairOutlastsRebuild) {

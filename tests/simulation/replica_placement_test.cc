@@ -1,7 +1,6 @@
 // Member changes with slow links, nearly full servers and unequal failure domains.
 #include "replication/membership.h"
 #include "simulation/operator_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -58,8 +57,31 @@ TEST_F(ReplicaPlacementTest, ReplacesJoiningServerWithoutControllers) {
   cluster->get_network().block_link(make_server_node(3), make_controller_node(0));
   cluster->get_network().block_link(make_controller_node(0), make_server_node(3));
   cluster->run_for(60 * kSecond);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(contains_server(get_entry().members, 2)));
+  EXPECT_FALSE(contains_server(get_entry().members, 2));
   heal_partitions();
+}
+
+TEST_F(ReplicaPlacementTest, KeepsCaughtUpJoiningServerDuringOutageOfEtcd) {
+  start_with_client(6);
+  start_replacing_server_2();
+  set_etcd_down(true);
+  cluster->run_for(10 * kSecond);
+  set_etcd_down(false);
+  wait_until([&] { return !get_entry().change; });
+  EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
+}
+
+TEST_F(ReplicaPlacementTest, RepeatedSnapshotsToHungDiskAreStalled) {
+  options.server.replication.retained_log_bytes = 10'000;
+  start_with_client(6);
+  start_writers(1, 20 * kMillisecond);
+  cluster->run_for(2 * kSecond);
+  cluster->set_disk_stalled(3, true);
+  start_replacing_server_2();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return !contains_server(get_entry().members, 2); }, 15 * kSecond));
+  EXPECT_GT(count_trace_points("replication.drop_lagging_backup"), 1);
+  cluster->set_disk_stalled(3, false);
 }
 
 TEST_F(ReplicaPlacementTest, RestartDetectsIdleHungDisk) {
@@ -73,7 +95,7 @@ TEST_F(ReplicaPlacementTest, RestartDetectsIdleHungDisk) {
     throw std::logic_error("stopped");
   };
   EXPECT_ANY_THROW(restart_server(*client, 1, stop_server));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_stopped));
+  EXPECT_FALSE(is_stopped);
   cluster->set_disk_stalled(2, false);
   cluster->crash_server(1);
   cluster->restart_server(1);

@@ -3,7 +3,6 @@
 #include "controller/placement.h"
 #include "replication/membership.h"
 #include "simulation/operator_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -101,6 +100,10 @@ TEST_P(StalledJoinTest, KeepsTheOnlyPossibleServer) {
   start_with_client(4);
   create_files(5);
   stall_server(3);
+  // Otherwise a member that reaches server 3 would become the primary.
+  if (!GetParam()) {
+    for (const ServerId member : {1, 2}) break_link(member, 3);
+  }
   start_drain(2);
   wait_until([&] { return get_entry().change.has_value(); });
   EXPECT_FALSE(cluster->run_until([&] { return !get_entry().change; }, 20 * kSecond));
@@ -115,7 +118,7 @@ TEST_F(ReplicaRecoveryTest, OnlyPossibleServerJoinsDespiteBrokenLink) {
   break_link(0, 3);
   start_drain(2);
   cluster->run_for(60 * kSecond);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 3)));
+  EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 3));
   heal_partitions();
 }
 
@@ -125,8 +128,19 @@ TEST_F(ReplicaRecoveryTest, MemberDiscardsDiskFromBeforeSalvage) {
   restart_with_disk(1, {});
   wait_until_restored();
   restart_with_disk(1, old_disk);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(cluster->run_until([&] { return cluster->is_healthy(); }, kSecond)));
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->is_healthy(); }, kSecond));
+}
+
+TEST_F(ReplicaRecoveryTest, MemberDiscardsDiskFromBeforeSalvageAfterRestartOfCluster) {
+  salvage_without_server_1();
+  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(1).take_snapshot();
   restart_with_disk(1, {});
+  wait_until_restored();
+  for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
+  restart_with_disk(1, old_disk);
+  for (const ServerId server : {0, 2}) cluster->restart_server(server);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), testing::ElementsAre("file-0"));
 }
 
 TEST_F(ReplicaRecoveryTest, AbsentServerDiscardsLongerLogAfterSalvage) {

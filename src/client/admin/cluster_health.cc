@@ -60,6 +60,16 @@ void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& status
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
   if (primary != nullptr && primary->state == ReplicaState::kServing)
     return assess_enforced_capacity(*primary, entry, statuses, findings);
+  if (is_suspended(entry)) {
+    findings.push_back(
+        {Health::kUnavailable,
+         fmt::format("shard {} does not serve: it shares servers with a shard that has refused "
+                     "their data directories as old copies",
+                     shard),
+         "start the servers of that shard with their current data directories, or see `canopy "
+         "shard salvage`"});
+    return;
+  }
   const std::string cause = primary != nullptr && !primary->problem.empty()
                                 ? primary->problem
                                 : fmt::format("its primary, server {}, is {}", entry.primary,
@@ -198,6 +208,12 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
   if (!status->problem.empty()) add_finding("is blocked: " + status->problem, "read its log");
   if (!entry.is_up) {
     add_finding("answers, but the controllers do not hear it", "check its network to them");
+  }
+  if (entry.mode == ServerMode::kRestarting) {
+    add_finding("is marked for a restart, so other servers run its shards",
+                fmt::format("wait for `canopy server restart`; if it was interrupted, restart the "
+                            "server or run `canopy server undrain {}`",
+                            server));
   }
   if (entry.is_slow) {
     add_finding("is slow or has failed repeatedly, so other servers run its shards",

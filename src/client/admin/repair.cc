@@ -9,6 +9,7 @@
 #include "client/admin/restore_attempt.h"
 #include "client/admin/tree_repair.h"
 #include "model/mount_messages.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -20,8 +21,9 @@ constexpr uint64_t kSkippedSequenceCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 32;
 // Expires the forwarding records, and exceeds the time of every request that has executed.
 constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
-// For which a kernel can still cache a sealed tree after the lease of its mount has ended.
-constexpr Nanoseconds kKernelTimeoutNs = 2 * kSecond;
+// For which a kernel can still cache a sealed tree, or a write under a lock can still begin, after
+// the lease of its mount has ended.
+constexpr Nanoseconds kLeaseMarginNs = 4 * kSecond;
 constexpr Nanoseconds kStatusTimeoutNs = kSecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
@@ -44,9 +46,9 @@ class ClusterRepair {
       counters.allocated_inode_count =
           std::max(counters.allocated_inode_count, stored.allocated_inode_count);
     }
-    // A lease lasts for the first half of a session's timeout.
+    // A lease of release 0.2 lasts for half of its session's timeout; later ones are no longer.
     const Nanoseconds lease_end_ns =
-        client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kKernelTimeoutNs;
+        client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kLeaseMarginNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     const uint64_t inode_count = reset_protocols(counters);
@@ -76,11 +78,7 @@ class ClusterRepair {
     MutationBatch batch;
   };
 
-  // Since the last repair that has finished.
-  bool is_any_shard_salvaged() {
-    return absl::c_any_of(client_.wait_for_cluster_map().shards,
-                          [](const ShardEntry& entry) { return entry.salvaged_epoch != 0; });
-  }
+  bool is_any_shard_salvaged() { return has_unrepaired_salvage(client_.wait_for_cluster_map()); }
 
   RepairStatus send_request(ShardId shard, const std::optional<RepairCounters>& reset = {}) {
     ShardWriter& writer = shards_[shard];

@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include <map>
+
 #include "client/admin/cluster_health.h"
 #include "client/admin/replica_checker.h"
 
@@ -30,13 +32,14 @@ uint64_t sum_catch_up_bytes(const Statuses& statuses) {
   return byte_count;
 }
 
-void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard) {
+void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard,
+                     const ServerStatusRequest& request = {}) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   Nanoseconds progress_ns = start_ns;
   size_t least_pending_count = SIZE_MAX;
   uint64_t most_catch_up_mib = 0;
   while (true) {
-    const Statuses statuses = client.fetch_server_statuses(kStatusTimeoutNs);
+    const Statuses statuses = client.fetch_server_statuses(kStatusTimeoutNs, request);
     const ClusterMap& map = client.wait_for_cluster_map();
     std::vector<std::string> pending;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
@@ -75,6 +78,24 @@ std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statu
   return {};
 }
 
+// Also requires a sync after its first call from each other member of the shards of `server`,
+// because the hung disk of an idle server causes no problem report. Needs `requests_sync`.
+ShardCheck make_stop_check(ServerId server) {
+  return [server, first_sync_counts = std::map<ServerId, uint64_t>()](
+             ShardId shard, const ShardEntry& entry, const Statuses& statuses) mutable {
+    std::string cause = check_redundancy(shard, entry, statuses);
+    if (!cause.empty() || !absl::c_linear_search(entry.members, server)) return cause;
+    for (const ServerId member : entry.members) {
+      const std::optional<ServerStatus>& status = statuses[member];
+      if (member == server || !status || !status->is_sync_requested) continue;
+      if (first_sync_counts.try_emplace(member, status->sync_count).first->second ==
+          status->sync_count)
+        cause = fmt::format("server {} has not completed a sync", member);
+    }
+    return cause;
+  };
+}
+
 ShardCheck make_return_check(ServerId server) {
   return [server](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
     if (!absl::c_linear_search(entry.members, server)) {
@@ -90,13 +111,17 @@ ShardCheck make_return_check(ServerId server) {
 }
 
 // Returns false, without waiting further, if `server` is drained.
-bool wait_unless_drained(BlockingClient& client, ServerId server, const ShardCheck& check_shard) {
+bool wait_unless_drained(BlockingClient& client, ServerId server, const ShardCheck& check_shard,
+                         const ServerStatusRequest& request = {}) {
   const auto is_drained = [&] {
     return client.wait_for_cluster_map().servers.at(server).is_drained();
   };
-  wait_for_shards(client, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
-    return is_drained() ? "" : check_shard(shard, entry, statuses);
-  });
+  wait_for_shards(
+      client,
+      [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+        return is_drained() ? "" : check_shard(shard, entry, statuses);
+      },
+      request);
   return !is_drained();
 }
 
@@ -161,7 +186,8 @@ void undrain_server(BlockingClient& client, ServerId server) {
 
 bool restart_server(BlockingClient& client, ServerId server,
                     const std::function<void()>& restart_process) {
-  if (!wait_unless_drained(client, server, check_redundancy)) return false;
+  if (!wait_unless_drained(client, server, make_stop_check(server), {.requests_sync = true}))
+    return false;
   const ClusterMap& map = client.wait_for_cluster_map();
   const uint64_t old_incarnation = map.servers.at(server).incarnation;
   try {

@@ -578,6 +578,13 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0d00000000000000000200000001", ReplicaStatus{.has_unfinished_restore = true});
   expect_bytes("0f000000000000000000000000000001", ReplicaReport{.needs_freeze = true});
   expect_bytes("0c000000000000000000000001", ServerReport{.has_used_directory = true});
+  expect_bytes("0d00000000000000000000000001", ServerReport{.has_damaged_directory = true});
+  expect_bytes("03000001", RebuildMap{.accepts_loss = true});
+  expect_bytes("0101", ServerStatusRequest{.requests_sync = true});
+  expect_bytes(
+      "450000000000001200000000000000000000000000000000000000002000ffffffffffffffffff0100ffffffffff"
+      "ffffffff01ffffffffffffffffff01000000000000000001",
+      ServerStatus{.is_sync_requested = true});
 }
 
 TEST(GoldenBytesTest, ServerLayer) {

@@ -1,0 +1,14 @@
+# Recent copies of all disks go undetected after a restart of the controllers (open)
+
+Found by the developers of the commit record.
+
+**Symptom.** All of a shard's disks are replaced by copies under a minute old, and the controllers restart. The shard serves without the later writes.
+
+**Cause.** Only the controllers' memory had the later position.
+
+**Partial fix.** A controller now records the position as soon as the primary is down. That covers servers that stop or fail before the controllers do, for one more write to etcd.
+
+**No complete fix exists.** If all processes end at once, the copies and etcd equal those after a power failure at the time of the copy, after which the shard must serve. Only a write to etcd
+before each reply would distinguish the two, and shards must commit without etcd. A shorter interval narrows the window, but each record is a whole map in etcd's history.
+
+**Tests.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfControllerOutlivesServers`. `RefusesRecentDiskCopiesAfterControllerRestart` is expected to fail.

@@ -10,8 +10,7 @@ the writer saw no error at all.
 **Fix.** The mount keeps it like a failed sync of the object, so each `fsync` and `close` fails until the last close. The release of an exclusive lock,
 which promises that the stores are written, unlocks and then reports it. There is no cost.
 
-**What remains.** By its source, the kernel sends no `FLUSH` for the one `close` that reports the error itself. That process's fcntl locks then stay until its next
-close of the file, or the last close of the description.
+The kernel sends no `FLUSH` for a `close` that reports its own record of an error (`fuse_flush`), so that process kept its fcntl locks. The mount therefore no longer passes the error
+to the kernel, unless the file is lost. An error that no call has reported by the last close, as after an `munmap`, goes to the next open.
 
-**Tests.** `MountWritebackTest.FailedWritebackFailsUnlockAndEachSyncAndClose`, `FileContentsTest.FailedWritebackFailsEverySync`.
-`MountWritebackTest.CloseThatReportsFailedWritebackRemovesFcntlLock` is expected to fail.
+**Tests.** `MountWritebackTest.*`, `FileContentsTest.FailedWritebackFailsEverySync`.

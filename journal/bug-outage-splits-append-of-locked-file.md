@@ -1,10 +1,11 @@
-# An outage splits a large append to a locked file
+# An outage split a large append to a locked file
 
 Found by a model that tested the mount. A partition outlasted the lease by over 10 s during appends of 16 MiB to a file with a lock. Another mount's byte landed
-inside a record, as in 0.2.
+inside a record, and both calls succeeded, as in 0.2.
 
-**Cause.** By the code, each part waits for the lease in `check_locks`, and the retained `AppendLock` expires after 10 s.
+**Cause.** Each part of such an append waits for the lease, and the retained `AppendLock` expires after 10 s. Keeping it would [block the other mounts](bug-partitioned-mount-keeps-append-lock.md).
 
-**Open.** No fix was tried. A part that finds its retention expired and the size changed could end the call with a short count.
+**Fix.** A part that finds the lock expired continues only if the object still ends where the previous part did. Otherwise the system call returns a short count, so no call's bytes are split.
+That costs one `stat` of the object per MiB. It needs the length of the call, so it does not cover [an untraceable caller](bug-untraceable-append-is-split.md).
 
-**Test.** None.
+**Test.** `FileContentsTest.AppendEndsIfAnotherMountAppendsAfterItsLockExpired`.

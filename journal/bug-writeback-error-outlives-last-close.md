@@ -1,10 +1,11 @@
-# A failed write-back can outlive the last close
+# A failed write-back outlived the last close
 
 Found by a model that tested the mount. Without passthrough, a program closed a file after a failed `msync` and reopened it at once. `fsync` and `close`
-returned the old ENOSPC in 9 and 16 of 150 rounds. This is a regression of bug-failed-mapping-writeback-forgotten.md.
+returned the old ENOSPC in 9 and 16 of 150 rounds. This was a regression of [another fix](bug-failed-mapping-writeback-forgotten.md).
 
-**Cause.** By the code, `RELEASE` is asynchronous, so the new open can join the old `OpenFile` with its error.
+**Cause.** `RELEASE` is asynchronous, so the new open could join the old `OpenFile` with its error.
 
-**Open.** Clearing the error when the release begins would only narrow the race, because `OPEN` can overtake `RELEASE`.
+**Fix.** The mount counts a release when it reads the request. An open that finds a reported error waits until the earlier requests have been read, and clears the error if no description remains.
+Each read of a request takes two more uncontended locks.
 
-**Test.** None: no test controls that order.
+**Test.** `MountWritebackTest.ReportedErrorEndsWithTheLastClose`.

@@ -85,7 +85,7 @@ NFS has two more traps, both from its source. It omits a truncation to its cache
 
 A request holds 256 pages, and says neither that another part follows nor that the call had `RWF_APPEND`. The mount reads both from `/proc/PID/syscall`, and
 keeps the object's lock between the parts. Reserving the whole length at the first part would have exposed zeros. A timeout alone, after each full request,
-would let a stream of 1 MiB appends starve other mounts; it remains as the fallback.
+would let a stream of 1 MiB appends starve other mounts. Without `/proc`, the mount [waits for the inode's lock](bug-untraceable-append-is-split.md).
 
 ## Races that the model test found
 

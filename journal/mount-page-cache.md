@@ -84,7 +84,7 @@ Small reads are the price of a right answer. There is no option for the faster d
 
 - The path for older kernels was tested on 7.3 with the feature disabled, not on such a kernel.
 - Kernels that write back from a temporary copy, such as 6.12, do not make an invalidation wait for a periodic write-back that has already begun.
-  By the source, one that overlaps a write or an unlock can escape rules 1 to 3.
+  [The mount waits itself](bug-unlock-overtakes-writeback.md).
 - A data directory on NFS was not tested. A short read and a `stat` of an open file each revalidate the object's size there.
 - The Snakemake and mdtest figures were not measured again.
 

@@ -13,26 +13,32 @@ class AppendLock {
  public:
   class Guard {
    public:
-    Guard(AppendLock& lock, std::unique_lock<std::mutex> thread_lock)
-        : lock_(&lock), thread_lock_(std::move(thread_lock)) {}
+    Guard(AppendLock& lock, std::unique_lock<std::mutex> thread_lock, bool was_retained)
+        : lock_(&lock), thread_lock_(std::move(thread_lock)), was_retained_(was_retained) {}
     Guard(Guard&&) = default;
     ~Guard() { release_lock(); }
 
+    // Whether the object has been locked without a gap since a retain_lock.
+    bool was_retained() const { return was_retained_; }
     void release_lock();
-    // Leaves an exclusive lock to the next acquire_lock. Returns the id for expire_retention.
+    // Leaves an exclusive lock to the next acquire_lock. Returns the retention id.
     uint64_t retain_lock();
 
    private:
     AppendLock* lock_;
     std::unique_lock<std::mutex> thread_lock_;
+    bool was_retained_;
   };
 
   explicit AppendLock(const FileObject& object) : object_(object) {}
 
   // Requires a writable object. Calls `check` between attempts, and fails if that does.
   Result<Guard> acquire_lock(bool is_exclusive, absl::FunctionRef<Status()> check);
-  // Waits for the next acquire_lock, and releases the retained lock if none comes within `timeout`.
-  void expire_retention(uint64_t retention_id, std::chrono::milliseconds timeout);
+  // Returns whether the retention ends within `timeout`, as by the next acquire_lock. A pause of
+  // this process counts as at most a tenth of that.
+  bool wait_for_retention_end(uint64_t retention_id, std::chrono::milliseconds timeout);
+  // Releases a retained lock, unless it has another `retention_id`.
+  void end_retention(std::optional<uint64_t> retention_id = std::nullopt);
 
  private:
   Status set_object_lock(int16_t type) const;
@@ -42,6 +48,8 @@ class AppendLock {
   std::condition_variable retention_ended_;
   uint64_t last_retention_id_ = 0;
   bool is_retained_ = false;
+  std::chrono::steady_clock::time_point lock_time_;
+  std::chrono::steady_clock::time_point next_lock_time_;  // The earliest.
 };
 
 }  // namespace canopy::fuse

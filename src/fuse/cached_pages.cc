@@ -120,13 +120,16 @@ Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
   return {};
 }
 
-Result<size_t> CachedPages::read_pages(uint64_t offset, size_t size,
+Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> buffer,
                                        absl::FunctionRef<Result<size_t>()> read) {
+  const size_t size = buffer.size();
   const std::shared_lock cache_lock(cache_mutex_);
   may_have_pages_ = true;
   if (const std::lock_guard lock(version_mutex_); pending_overwrite_)
     pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
   ASSIGN_OR_RETURN(read_size, read());
+  baselines_.record_read({buffer.data(), read_size}, offset, size,
+                         registration_.list_boundary_pages());
   // The kernel lowers its size to the end of a short read.
   const std::lock_guard lock(version_mutex_);
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
@@ -137,25 +140,31 @@ Status CachedPages::write_pages(std::string_view bytes, uint64_t offset) {
   const std::lock_guard lock(cache_mutex_);
   ASSIGN_OR_RETURN(object, read_object_state(object_.get_descriptor()));
   const uint64_t end_offset = is_raising_size_ ? std::min(object.size, cached_size_) : object.size;
-  bytes = bytes.substr(0, std::max(end_offset, offset) - offset);
+  const std::string_view pages = bytes.substr(0, std::max(end_offset, offset) - offset);
+  bytes = pages;
   std::string patched_bytes;
   if (pending_overwrite_) {
-    pending_overwrite_->patch_pages(patched_bytes = bytes, offset);
+    pending_overwrite_->patch_pages(patched_bytes = pages, offset);
     bytes = patched_bytes;
   }
-  // The kernel does not continue a short write-back.
-  for (size_t written_size = 0; written_size < bytes.size();) {
-    ASSIGN_OR_RETURN(size, object_.write_bytes(bytes.substr(written_size), offset + written_size));
-    written_size += size;
+  for (PageBaselines::Range change :
+       baselines_.find_changes(pages, offset, registration_.list_boundary_pages())) {
+    while (change.size > 0) {  // The kernel does not continue a short write-back.
+      ASSIGN_OR_RETURN(size, object_.write_bytes(bytes.substr(change.offset - offset, change.size),
+                                                 change.offset));
+      change = {change.offset + size, change.size - size};
+    }
   }
+  baselines_.record_write(pages, offset);
   return {};
 }
 
-Result<size_t> CachedPages::write_cached_bytes(uint64_t offset,
+Result<size_t> CachedPages::write_cached_bytes(std::string_view bytes, uint64_t offset,
                                                absl::FunctionRef<Result<size_t>()> write) {
   const std::lock_guard lock(cache_mutex_);
   ASSIGN_OR_RETURN(size, write());
   cached_size_ = std::max(cached_size_, offset + size);
+  baselines_.record_write(bytes.substr(0, size), offset);
   return size;
 }
 
@@ -184,6 +193,7 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {
   const std::lock_guard lock(cache_mutex_);
   RETURN_IF_ERROR(change());
+  baselines_.discard_range(size);
   ++truncation_count_;
   ++shrink_count_;  // The reply can still be an error.
   is_growth_unconfirmed_ = false;

@@ -20,8 +20,10 @@ namespace canopy::fuse {
 // Thread-safe. Each `change` and `write` argument performs the call on the object.
 class CachedPages {
  public:
-  CachedPages(FileObject& object, uint64_t inode_number, uint64_t size)
+  CachedPages(FileObject& object, FileRegistration& registration, uint64_t inode_number,
+              uint64_t size)
       : object_(object),
+        registration_(registration),
         inode_number_(inode_number),
         cached_size_(size),
         is_growth_unconfirmed_(size > 0) {}
@@ -29,6 +31,7 @@ class CachedPages {
   // Precedes the reply to an open whose description can dirty pages. raise_size must follow: after
   // the reply, the byte that confirms a growth could undo a store to a mapping.
   void expect_pages();
+  bool may_have_pages() const { return may_have_pages_; }
   // Drops the pages, unless the last call had the same arguments. `content_version` is std::nullopt
   // while another mount may be writing.
   void revalidate_pages(PageCache& cache, uint64_t node, std::optional<uint64_t> content_version);
@@ -47,15 +50,21 @@ class CachedPages {
   // Returns false if it is too large.
   bool confirm_shrinks(uint64_t shrink_count, uint64_t kernel_size);
 
-  // A read of pages that the kernel will cache.
-  Result<size_t> read_pages(uint64_t offset, size_t size, absl::FunctionRef<Result<size_t>()> read);
+  // A read into `buffer` of pages that the kernel will cache.
+  Result<size_t> read_pages(uint64_t offset, std::span<const char> buffer,
+                            absl::FunctionRef<Result<size_t>()> read);
   // The write-back of pages that are dirty in a shared mapping. Never extends the object.
   Status write_pages(std::string_view bytes, uint64_t offset);
   // A write(2) that the kernel has also stored in its pages, at `offset`.
-  Result<size_t> write_cached_bytes(uint64_t offset, absl::FunctionRef<Result<size_t>()> write);
+  Result<size_t> write_cached_bytes(std::string_view bytes, uint64_t offset,
+                                    absl::FunctionRef<Result<size_t>()> write);
   // A write(2) that has bypassed them. `offset` of an append is the kernel's size.
   Result<size_t> write_uncached_bytes(PageCache& cache, std::string_view bytes, uint64_t offset,
                                       bool is_append, absl::FunctionRef<Result<size_t>()> write);
+  // An fallocate(2), after which the kernel zeroes the range in its pages.
+  void record_zeroing(uint64_t offset, uint64_t length) {
+    baselines_.discard_range(offset, offset + length - 1);
+  }
   // A truncation. Waits for no PageCache call, because the kernel suspends write-backs meanwhile.
   Status set_size(uint64_t size, absl::FunctionRef<Status()> change);
 
@@ -84,6 +93,8 @@ class CachedPages {
   Status raise_cached_size(PageCache& cache, const Growth& growth);
 
   FileObject& object_;
+  FileRegistration& registration_;
+  PageBaselines baselines_;
   const uint64_t inode_number_;
   std::atomic<bool> may_have_pages_ = false;
 

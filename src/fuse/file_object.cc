@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 
+#include "fuse/descriptor_expiry.h"
 #include "fuse/nfs_append.h"
 #include "io/tls_network.h"
 
@@ -43,6 +44,14 @@ Status FileObject::store_descriptor(Result<FileDescriptor> object, bool is_writa
   }
   if (is_writable) is_writable_ = true;
   return {};
+}
+
+void FileObject::make_read_only() {
+  const std::lock_guard lock(open_mutex_);
+  if (!is_writable_) return;
+  Result<FileDescriptor> object = data_.open_object(inode_number_);
+  if (object.get_status().is_ok() && dup3(object.get_value().get(), object_.get(), O_CLOEXEC) >= 0)
+    is_writable_ = false;
 }
 
 // The kernel refuses a read lease on a file that is open for writing.
@@ -98,26 +107,53 @@ Result<uint64_t> FileObject::seek_extent(uint64_t offset, int whence) const {
   return result;
 }
 
+// The lease ends half of the session timeout before the locks can, and the duplicate expires at
+// most an eighth of that timeout after the lease.
+Status FileObject::run_change(absl::FunctionRef<Status(int)> change) {
+  const SessionId locking_session = registration_.get_locking_session();
+  if (locking_session == 0) return change(descriptor_);
+  const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  RETURN_IF_ERROR(get_call_status(duplicate));
+  const auto change_before_expiry = [&]() -> Status {
+    DescriptorExpiry expiry;
+    RETURN_IF_ERROR(expiry.start_timer(duplicate, session_.get_renewal_interval_ns()));
+    if (!session_.has_lease(locking_session)) return {ERESTART};
+    const Status status = change(duplicate);
+    return status.error == EBADF && DescriptorExpiry::has_expired() ? Status{ERESTART} : status;
+  };
+  const Status status = change_before_expiry();
+  RETURN_IF_ERROR(record_writeback(get_call_status(close(duplicate))));
+  return status;
+}
+
 Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uint64_t> offset) {
+  ssize_t size = -1;
   if (!offset && data_.get_storage_kind() == StorageKind::kNfs) {
     predicted_size_ = kUnknownSize;
     ASSIGN_OR_RETURN(cached_size, read_cached_size());
-    ASSIGN_OR_RETURN(size, confirm_size(descriptor_, cached_size));
-    return write_retaining_lock(descriptor_, bytes, size);
+    ASSIGN_OR_RETURN(end_offset, confirm_size(descriptor_, cached_size));
+    RETURN_IF_ERROR(run_change([&](int descriptor) {
+      ASSIGN_OR_RETURN(written_size, write_retaining_lock(descriptor, bytes, end_offset));
+      size = written_size;
+      return Status{};
+    }));
+    return size;
   }
   if (!offset && data_.get_storage_kind() == StorageKind::kOther) {
     ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
     offset = state.size;
   }
   const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
-  const ssize_t size =
-      pwritev2(descriptor_, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
+  const Status result = run_change([&](int descriptor) {
+    size = pwritev2(descriptor, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
+    return get_call_status(size);
+  });
   uint64_t expected_size = offset.value_or(0);
-  if (size < 0 || !offset ||
+  if (!result.is_ok() || !offset ||
       !predicted_size_.compare_exchange_strong(expected_size, *offset + size)) {
     predicted_size_ = kUnknownSize;
   }
-  RETURN_IF_ERROR(get_call_status(size));
+  RETURN_IF_ERROR(result);
   return size;
 }
 
@@ -125,7 +161,7 @@ Status FileObject::set_size(uint64_t size) {
   predicted_size_ = kUnknownSize;
   // NFS omits a truncation to its cached size.
   if (data_.get_storage_kind() != StorageKind::kLocal) RETURN_IF_ERROR(read_state().get_status());
-  return get_call_status(ftruncate(descriptor_, size));
+  return run_change([&](int descriptor) { return get_call_status(ftruncate(descriptor, size)); });
 }
 
 Status FileObject::set_mtime(Nanoseconds time_ns) const {
@@ -136,7 +172,8 @@ Status FileObject::set_mtime(Nanoseconds time_ns) const {
 
 Status FileObject::allocate_range(int mode, uint64_t offset, uint64_t length) {
   predicted_size_ = kUnknownSize;
-  return get_call_status(fallocate(descriptor_, mode, offset, length));
+  return run_change(
+      [&](int descriptor) { return get_call_status(fallocate(descriptor, mode, offset, length)); });
 }
 
 Status FileObject::flush_writes() {
@@ -148,7 +185,7 @@ Status FileObject::flush_writes() {
 
 Status FileObject::sync_contents() {
   const std::lock_guard lock(sync_mutex_);
-  RETURN_IF_ERROR(record_writeback(get_call_status(fdatasync(descriptor_))));
+  std::ignore = record_writeback(get_call_status(fdatasync(descriptor_)));
   RETURN_IF_ERROR(get_writeback_status());
   if (!is_name_durable_) RETURN_IF_ERROR(data_.sync_object_name(inode_number_));
   is_name_durable_ = true;
@@ -158,8 +195,32 @@ Status FileObject::sync_contents() {
 // Linux reports a write-back error once per file description, and all local users of the file share
 // one.
 Status FileObject::record_writeback(Status status) {
-  if (!status.is_ok()) writeback_error_ = status.error;
+  if (status.is_ok()) return status;
+  const std::lock_guard lock(error_mutex_);
+  writeback_error_ = status.error;
+  is_error_reported_ = false;
   return status;
+}
+
+Status FileObject::get_writeback_status() {
+  const std::lock_guard lock(error_mutex_);
+  is_error_reported_ = true;
+  return {writeback_error_};
+}
+
+Status FileObject::get_unreported_status() {
+  const std::lock_guard lock(error_mutex_);
+  return {is_error_reported_ ? 0 : writeback_error_};
+}
+
+bool FileObject::has_reported_error() {
+  const std::lock_guard lock(error_mutex_);
+  return is_error_reported_ && writeback_error_ != 0;
+}
+
+void FileObject::clear_reported_error() {
+  const std::lock_guard lock(error_mutex_);
+  if (is_error_reported_) writeback_error_ = 0;
 }
 
 }  // namespace canopy::fuse

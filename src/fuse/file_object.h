@@ -6,15 +6,22 @@
 #include <span>
 
 #include "fuse/data_directory.h"
+#include "fuse/file_registration.h"
 
 namespace canopy::fuse {
 
 // Thread-safe. The calls that change the object require is_writable(), and the others is_open()
-// unless their comment says otherwise.
+// unless their comment says otherwise. While the file has locks, a change of the contents fails
+// with ERESTART unless it can begin under their lease. Repeat it after
+// FileRegistration::check_locks.
 class FileObject {
  public:
-  FileObject(const DataDirectory& data, uint64_t inode_number)
-      : data_(data), inode_number_(inode_number) {}
+  FileObject(const MountServices& services, const FileRegistration& registration,
+             uint64_t inode_number)
+      : data_(services.data),
+        session_(services.session),
+        registration_(registration),
+        inode_number_(inode_number) {}
 
   bool is_open() const { return descriptor_ >= 0; }
   bool is_writable() const { return is_writable_; }
@@ -23,6 +30,8 @@ class FileObject {
   Status open_object(bool is_writable);
   // See DataDirectory::create_object.
   Status create_object(uint64_t size);
+  // Keeps a writable descriptor if that fails. Must not overlap a change.
+  void make_read_only();
   // Whether any process on this host has the object open for writing, which includes the kernel for
   // a passthrough mapping. Makes this descriptor read-only.
   bool is_writable_elsewhere();
@@ -52,20 +61,31 @@ class FileObject {
   Status sync_contents();
   // Returns `status`, the result of a write-back. Also for an object that is not open.
   Status record_writeback(Status status);
-  // Fails for good once a write-back has failed in one of the three previous calls.
-  Status get_writeback_status() const { return {writeback_error_}; }
+  // Fails once a write-back has failed in one of the three previous calls. For a reply.
+  Status get_writeback_status();
+  // The error that no get_writeback_status has returned yet, if any.
+  Status get_unreported_status();
+  bool has_reported_error();
+  void clear_reported_error();
 
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
   Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
+  // Calls `change` with a descriptor of the object.
+  Status run_change(absl::FunctionRef<Status(int)> change);
 
   const DataDirectory& data_;
+  const Session& session_;
+  const FileRegistration& registration_;
   const uint64_t inode_number_;
   std::atomic<int> descriptor_ = -1;  // Never changes its number.
   std::atomic<bool> is_writable_ = false;
   std::atomic<uint64_t> predicted_size_ = kUnknownSize;
-  std::atomic<int> writeback_error_ = 0;
+
+  std::mutex error_mutex_;  // Guards the next two members.
+  int writeback_error_ = 0;
+  bool is_error_reported_ = false;
 
   std::mutex open_mutex_;
   FileDescriptor object_;

@@ -179,6 +179,17 @@ bool FileRegistration::may_have_exclusive_lock(const LockOwner& owner) {
   return entry != lock_owners_.end() && entry->second.has_requested_exclusive;
 }
 
+PageBaselines::PageIndexes FileRegistration::list_boundary_pages() {
+  PageBaselines::PageIndexes pages;
+  const std::lock_guard lock(owner_mutex_);
+  for (const auto& [owner, state] : lock_owners_) {
+    for (const auto& [description, ranges] : state.ranges) {
+      for (const FileLock& range : ranges) pages.merge(find_boundary_pages(range));
+    }
+  }
+  return pages;
+}
+
 Status FileRegistration::check_locks(Caller& caller) {
   if (calls_.is_lost()) return {EIO};
   const SessionId locking_session = locking_session_;

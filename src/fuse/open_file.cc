@@ -7,8 +7,8 @@ namespace canopy::fuse {
 OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint64_t open_id)
     : calls(services, inode),
       registration(calls, inode.linked_sequence, open_id),
-      object(services.data, inode.attributes.inode_number),
-      pages(object, inode.attributes.inode_number, inode.attributes.size),
+      object(services, registration, inode.attributes.inode_number),
+      pages(object, registration, inode.attributes.inode_number, inode.attributes.size),
       writer(calls, object, pages, open_id) {}
 
 // The sizes differ after a restore, or after a host has lost writes that were not synced.
@@ -53,6 +53,15 @@ Status OpenFile::open_writable_object(Caller& caller, bool replaces_contents) {
   return object.create_object(attributes.size);
 }
 
+void OpenFile::close_writable_object() {
+  if (calls.services.data.get_storage_kind() != StorageKind::kLocal) return;
+  const std::lock_guard lock(writable_mutex_);
+  // In this order, because an open counts its description before it ends its use.
+  if (writable_use_count_ > 0 || writable_description_count > 0) return;
+  append_lock.end_retention();
+  object.make_read_only();
+}
+
 Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset,
                                     bool fills_pages) {
   RETURN_IF_ERROR(registration.check_locks(caller));
@@ -63,7 +72,7 @@ Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint
     std::fill_n(buffer.begin(), size, 0);
     return size;
   };
-  return fills_pages ? pages.read_pages(offset, buffer.size(), read) : read();
+  return fills_pages ? pages.read_pages(offset, buffer, read) : read();
 }
 
 Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int whence) {
@@ -80,9 +89,12 @@ Status OpenFile::change_contents(Caller& caller, const Credentials* user,
   RETURN_IF_ERROR(registration.check_locks(caller));
   const auto open_and_change = [&] {
     RETURN_IF_ERROR(open_writable_object(caller, replaces_contents));
-    RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
-    return change();
+    while (true) {
+      RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
+      if (const Status status = change(); status.error != ERESTART) return status;
+    }
   };
+  const auto writable_use = retain_writable_object();
   return writer.change_object(caller, user, open_and_change, part);
 }
 
@@ -96,6 +108,22 @@ Result<AppendLock::Guard> OpenFile::acquire_append_lock(Caller& caller, bool is_
   });
 }
 
+// The retained lock expires while a part waits for the lease of the file's locks.
+Status OpenFile::check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard) {
+  if (write.part.is_first || guard.was_retained()) return {};
+  ASSIGN_OR_RETURN(state, read_object_state(object.get_descriptor()));
+  return {state.size == part_end_offset_ ? 0 : EINTR};
+}
+
+Result<size_t> OpenFile::append_bytes(const KernelWrite& write) {
+  ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, std::nullopt));
+  RETURN_IF_ERROR(object.flush_writes());
+  if (write.part.is_last) return size;
+  Result<ObjectState> state = read_object_state(object.get_descriptor());
+  part_end_offset_ = state.get_status().is_ok() ? state.get_value().size : UINT64_MAX;
+  return size;
+}
+
 Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& user,
                                            const KernelWrite& write, PageCache* cache) {
   WriteOutcome outcome{write.bytes.size()};
@@ -107,7 +135,7 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   }
   const auto write_through_pages = [&](absl::FunctionRef<Result<size_t>()> write_object) {
     ASSIGN_OR_RETURN(size, write.path == WritePath::kCached
-                               ? pages.write_cached_bytes(write.offset, write_object)
+                               ? pages.write_cached_bytes(write.bytes, write.offset, write_object)
                                : pages.write_uncached_bytes(*cache, write.bytes, write.offset,
                                                             write.is_append, write_object));
     outcome.size = size;
@@ -116,10 +144,11 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   const auto write_object = [&] {
     if (!write.is_append)
       return write_through_pages([&] { return object.write_bytes(write.bytes, write.offset); });
-    ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, write.is_continued));
+    ASSIGN_OR_RETURN(guard,
+                     acquire_append_lock(caller, write.is_continued || !write.part.is_first));
+    RETURN_IF_ERROR(check_append_continuity(write, guard));
     return write_through_pages([&]() -> Result<size_t> {
-      ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, std::nullopt));
-      RETURN_IF_ERROR(object.flush_writes());
+      ASSIGN_OR_RETURN(size, append_bytes(write));
       // A last part then waits for the lease, during which a retained lock could not expire.
       const Session& session = calls.services.session;
       if (write.is_continued && size == write.bytes.size() &&
@@ -137,7 +166,6 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
 Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size) {
   const auto truncate_object = [&] {
     if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    RETURN_IF_ERROR(registration.check_locks(caller));
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
@@ -148,7 +176,8 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
                                 uint64_t length) {
   return change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    RETURN_IF_ERROR(registration.check_locks(caller));
+    if ((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0)
+      pages.record_zeroing(offset, length);
     return object.allocate_range(mode, offset, length);
   });
 }

@@ -1,10 +1,13 @@
 // A regular file that is open on this mount: the operations that involve several of its parts.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fuse/append_lock.h"
 #include "fuse/file_registration.h"
 #include "fuse/file_writer.h"
 #include "fuse/quota_guard.h"
+#include "fuse/writeback_tracker.h"
 
 namespace canopy::fuse {
 
@@ -25,7 +28,8 @@ struct KernelWrite {
 
 struct WriteOutcome {
   size_t size = 0;
-  std::optional<uint64_t> retention_id;  // If set, AppendLock::expire_retention must follow.
+  std::optional<uint64_t>
+      retention_id;  // If set, the caller must end that retention of the AppendLock.
 };
 
 // Shared by all opens of one inode. Thread-safe. Once the file is lost, every call that accesses
@@ -46,13 +50,23 @@ class OpenFile {
   // Opens the object for writing, and creates it if the file was never written. Follows
   // prepare_writing. If `replaces_contents`, an object that has been lost starts anew.
   Status open_writable_object(Caller& caller, bool replaces_contents = false);
+  // Until the result is destroyed, close_writable_object has no effect.
+  [[nodiscard]] auto retain_writable_object() {
+    const std::lock_guard lock(writable_mutex_);
+    ++writable_use_count_;
+    return absl::Cleanup([this] { --writable_use_count_; });
+  }
+  // Makes the descriptor of a local object read-only, unless a writable description or a change
+  // needs it. Other mounts of this host cannot tell a writable one from a mapping.
+  void close_writable_object();
 
   // Without an object, the size is that in the InodeTable.
   Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset,
                             bool fills_pages = false);
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
-  // `cache` is required for WritePath::kUncached.
+  // `cache` is required for WritePath::kUncached. Fails with EINTR for a part of an append that can
+  // no longer follow the previous one, which makes the system call return a short count.
   Result<WriteOutcome> write_bytes(Caller& caller, const Credentials& user,
                                    const KernelWrite& write, PageCache* cache = nullptr);
   Status set_size(Caller& caller, const Credentials& user, uint64_t size);
@@ -82,7 +96,9 @@ class OpenFile {
   CachedPages pages;
   FileWriter writer;
   QuotaGuard quota;
+  WritebackTracker writebacks;
   std::atomic<size_t> writable_description_count = 0;
+  std::atomic<size_t> description_count = 0;  // Of those whose RELEASE has not been received.
 
  private:
   Attributes get_attributes() const {
@@ -96,6 +112,13 @@ class OpenFile {
                          absl::FunctionRef<Status()> change, bool replaces_contents = false,
                          CallPart part = {});
   Result<AppendLock::Guard> acquire_append_lock(Caller& caller, bool is_exclusive);
+  // These two require the AppendLock.
+  Status check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard);
+  Result<size_t> append_bytes(const KernelWrite& write);
+
+  std::atomic<uint64_t> part_end_offset_ = 0;  // Of the last part of an append that has a next one.
+  std::mutex writable_mutex_;  // Orders retain_writable_object and close_writable_object.
+  std::atomic<size_t> writable_use_count_ = 0;
 };
 
 }  // namespace canopy::fuse

@@ -76,6 +76,8 @@ std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode) {
   if (entry == nullptr) {
     if (inode.linked_sequence < min_linked_sequence_) return nullptr;
     auto file = std::make_shared<OpenFile>(services_, inode, allocate_open_id());
+    if (const auto error = unreported_errors_.extract(inode.attributes.inode_number))
+      std::ignore = file->object.record_writeback(error.mapped());
     entry = &entries_.emplace(inode.attributes.inode_number, Entry{std::move(file)})->second;
   }
   ++entry->open_count;
@@ -87,9 +89,15 @@ Status OpenFileTable::close_file(Caller& caller, const std::shared_ptr<OpenFile>
   auto entry = entries_.lower_bound(file->get_inode_number());
   while (entry->second.file != file) ++entry;
   const bool is_last = --entry->second.open_count == 0;
-  if (is_last) entries_.erase(entry);
+  if (is_last) {
+    entries_.erase(entry);
+    const Status writeback = file->object.get_unreported_status();
+    if (!writeback.is_ok() && !file->is_lost())
+      unreported_errors_[file->get_inode_number()] = writeback;
+  }
   lock.unlock();
   if (is_last) return release_file(caller, file, kReleaseProbeCount);
+  file->close_writable_object();
   if (file->writable_description_count > 0 || file->writer.is_mappable()) return {};
   return file->writer.settle_writes(caller, WriterRelease::kAlways);
 }

@@ -92,6 +92,8 @@ class OpenFileTable {
   std::map<Registration, PendingResponse> abandoned_creations_;
   std::set<std::shared_ptr<OpenFile>> unreleased_files_;  // For resume_releases.
   std::map<uint64_t, WrittenFile> written_files_;
+  // Of write-backs that failed after the last close of a descriptor. The next open takes them over.
+  std::map<uint64_t, Status> unreported_errors_;
   uint64_t min_linked_sequence_ = 0;  // Of a new entry.
 };
 

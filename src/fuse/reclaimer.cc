@@ -16,23 +16,20 @@ constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a
 Result<bool> Reclaimer::scan_page(Caller& caller) {
   const Status writability = services_.data.check_writable();
   const bool has_declined = services_.session.set_declines_reclamation(!writability.is_ok());
-  if (!writability.is_ok()) {
-    if (!has_declined) {
-      spdlog::warn("{}: {}; only other mounts can delete the objects of removed files",
-                   services_.data.get_path().native(), std::strerror(writability.error));
-    }
-    return false;
+  if (!writability.is_ok() && !has_declined) {
+    spdlog::warn("{}: {}; only other mounts can delete the objects of removed files",
+                 services_.data.get_path().native(), std::strerror(writability.error));
   }
   if (const SessionStatus session = services_.session.get_status();
       session.is_oldest && session.sequence != inspected_sequence_) {
-    ASSIGN_OR_RETURN(may_start, inspect_partitions(caller, session));
+    ASSIGN_OR_RETURN(may_start, inspect_partitions(caller, session, writability.is_ok()));
     inspected_sequence_ = session.sequence;
     if (may_start && cursor_.empty()) cursor_ = get_first_orphan_cursor();
   }
   if (cursor_.empty()) return false;
   ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
   auto page = decode<OrphanPage>(response.value);
-  RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
+  if (writability.is_ok()) RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
   WriterEviction eviction(services_.metadata, services_.data);
   for (const WrittenFile& file : page.written_files) {
     if (eviction.settle_file(caller, file).error == EINTR) return Status{EINTR};
@@ -49,7 +46,8 @@ Result<PartitionStatus> Reclaimer::inspect_partition(Caller& caller, uint32_t pa
   return decode<PartitionStatus>(response.value);
 }
 
-Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& session) {
+Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& session,
+                                           bool can_delete) {
   const uint32_t own_partition = get_session_partition(session.session);
   bool is_acknowledged = session.min_acknowledged_sequence > scan_end_sequences_[own_partition];
   if (!session.has_other_partitions) return is_acknowledged;
@@ -57,7 +55,8 @@ Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& 
     if (partition == own_partition) continue;
     ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
     if (!status.min_acknowledged_sequence) continue;
-    if (partition < own_partition && !status.declines_reclamation) return false;
+    const bool can_other_delete = !status.declines_reclamation;
+    if (can_other_delete == can_delete ? partition < own_partition : can_other_delete) return false;
     is_acknowledged &= *status.min_acknowledged_sequence > scan_end_sequences_[partition];
   }
   return is_acknowledged;

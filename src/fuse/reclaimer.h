@@ -11,9 +11,10 @@
 namespace canopy::fuse {
 
 // Of the mounts that can write the data directory, only that with the oldest session of the first
-// partition scans, but concurrent scans are safe too. A scan reclaims the unregistered orphans that
-// the previous scan found as well. Between the two, every session has acknowledged a new sequence
-// number of its partition (see open_file_table.h). Not thread-safe.
+// partition scans, but concurrent scans are safe too. If none can, the oldest of all scans, and
+// only settles. A scan reclaims the unregistered orphans that the previous scan found as well.
+// Between the two, every session has acknowledged a new sequence number of its partition (see
+// open_file_table.h). Not thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}
@@ -25,7 +26,7 @@ class Reclaimer {
   Result<PartitionStatus> inspect_partition(Caller& caller, uint32_t partition);
   // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
   // in which no mount renews.
-  Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session);
+  Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session, bool can_delete);
   Status finish_scan(Caller& caller);
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
 

@@ -69,7 +69,7 @@ struct SessionStatus {
   uint64_t data_directory_id = 0;
   uint64_t sequence = 0;  // Every renewal raises it.
   uint64_t min_acknowledged_sequence = 0;
-  bool is_oldest = false;   // In its partition, of those that do not decline reclamation.
+  bool is_oldest = false;   // In its partition; those that decline reclamation come last.
   Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
   bool has_other_partitions = false;
   uint32_t key_tag = 0;  // The caller's, for make_open_id.

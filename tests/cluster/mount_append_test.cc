@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cluster/mount_fixture.h"
-#include "support/known_bug.h"
+#include "cluster/shared_mapping.h"
 
 namespace canopy {
 namespace {
@@ -36,6 +36,30 @@ class MountAppendTest : public MountTest {
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always trace the caller";
     MountTest::SetUp();
+  }
+
+  // Calls `pause` between two parts of an append through `mount`, and then appends on another
+  // mount. The last buffer maps a file of a stopped mount.
+  void check_stalled_append(const std::filesystem::path& mount,
+                            const std::function<void()>& pause) {
+    write_text(first / "source", "z");
+    const std::filesystem::path source = add_mount("source", {"--passthrough", "off"});
+    const SharedMapping mapping(source / "source", 1);
+    std::string text(3 << 19, 'a');
+    const std::array buffers{iovec{text.data(), text.size()}, iovec{mapping.get_address(), 1}};
+    const FileDescriptor file = open_file(mount / "log", O_WRONLY | O_CREAT | O_APPEND);
+    const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
+    signal_mount(source, SIGSTOP);
+    auto size = std::async(std::launch::async,
+                           [&] { return writev(file.get(), buffers.data(), buffers.size()); });
+    EXPECT_TRUE(wait_until([&] { return read_attributes(second / "log").st_size > 0; }));
+    pause();
+    auto other = std::async(std::launch::async, [&] { write_text(remote, "b"); });
+    other.wait_for(std::chrono::milliseconds(500));
+    signal_mount(source, SIGCONT);
+    EXPECT_EQ(size.get(), text.size() + 1);
+    other.get();
+    EXPECT_EQ(read_small_file(second / "log", SIZE_MAX).find('b'), text.size() + 1);
   }
 };
 
@@ -66,8 +90,9 @@ iocb make_write(const FileDescriptor& file, std::string_view text, int flags) {
   return request;
 }
 
-void submit_writes(iocb first_write, iocb second_write) {
-  std::array requests{&first_write, &second_write};
+void submit_writes(iocb first_write, iocb second_write, size_t first_write_count = 1) {
+  std::vector requests(first_write_count, &first_write);
+  requests.push_back(&second_write);
   aio_context_t context = 0;
   ASSERT_EQ(syscall(SYS_io_setup, requests.size(), &context), 0);
   EXPECT_EQ(syscall(SYS_io_submit, context, requests.size(), requests.data()), requests.size());
@@ -87,7 +112,24 @@ TEST_F(MountAppendTest, AsynchronousAppendInsideRangeOfAnotherRequestIsAppended)
   const FileDescriptor other_file = open_file(first / "other", O_WRONLY | O_CREAT);
   write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
   submit_writes(make_write(other_file, "a;", 0), make_write(file, "a;", RWF_APPEND));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(read_small_file(second / "log"), "b;a;"));
+  EXPECT_EQ(read_small_file(second / "log"), "b;a;");
+}
+
+TEST_F(MountAppendTest, AsynchronousAppendPrecedesOverwriteOfItsOffset) {
+  for (const std::string_view text : {"a;", "c;"}) {
+    const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_TRUNC);
+    write_text(open_file(second / "log", O_WRONLY | O_APPEND), "bbb;");
+    submit_writes(make_write(file, "a;", RWF_APPEND), make_write(file, text, 0));
+    EXPECT_EQ(read_small_file(second / "log"), std::string(text) + "b;a;");
+  }
+}
+
+TEST_F(MountAppendTest, AsynchronousAppendAfterManyRequestsIsAppended) {
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  const FileDescriptor sink = open_file("/dev/null", O_WRONLY);
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
+  submit_writes(make_write(sink, "a;", 0), make_write(file, "a;", RWF_APPEND), 1500);
+  EXPECT_EQ(read_small_file(second / "log"), "b;a;");
 }
 
 TEST_F(MountAppendTest, AsynchronousWriteWithNoAppendFlagKeepsItsOffset) {
@@ -96,7 +138,7 @@ TEST_F(MountAppendTest, AsynchronousWriteWithNoAppendFlagKeepsItsOffset) {
   const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
   write_text(file, "0123");
   submit_writes(make_write(file, "X", kNoAppend), make_write(file, "X", kNoAppend));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(read_small_file(second / "log"), "X123"));
+  EXPECT_EQ(read_small_file(second / "log"), "X123");
 }
 
 TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {
@@ -114,6 +156,21 @@ TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {
     const std::string log = read_small_file(first / "log", SIZE_MAX);
     ASSERT_EQ(log.rfind('a') + 1 - log.find('a'), kAppendSize);
   }
+}
+
+TEST_F(MountAppendTest, StalledUntraceableAppendIsAtomic) {
+  check_stalled_append(add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}),
+                       [] {});
+}
+
+TEST_F(MountAppendTest, LongPauseOfTheMountDoesNotSplitAppend) {
+  const std::filesystem::path paused = add_mount("paused", {"--session-timeout", "60"});
+  check_stalled_append(paused, [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the first part finish.
+    signal_mount(paused, SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::seconds(10));  // The timeout for the next part.
+    signal_mount(paused, SIGCONT);
+  });
 }
 
 // The incomplete append leaves its lock to a next part that never comes.

@@ -58,7 +58,7 @@ TEST_F(MountCachedSizeTest, UntraceableAppendOfManyBuffersIsAtomic) {
     const std::string contents = read_small_file(first / "file", SIZE_MAX);
     return contents.rfind(byte) - contents.find(byte) >= buffers.size();
   };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_append_split)));
+  for (int round = 0; round < 100; ++round) ASSERT_FALSE(is_append_split()) << round;
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
@@ -70,6 +70,39 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
   const std::string contents = read_small_file(second / "file");
   ASSERT_THAT(contents, AnyOf("ABaa", "Aaaa"));
   EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "ABaa"));
+}
+
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
+  const auto set_lock = [](int descriptor, int16_t type, off_t offset) {
+    const struct flock lock { .l_type = type, .l_start = offset, .l_len = 1 };
+    check_system_call(fcntl(descriptor, F_OFD_SETLKW, &lock), "F_OFD_SETLKW");
+  };
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(remote.get(), F_WRLCK, 1);
+  for (const std::string expected : {"ABaa", "aCaa", "ADaa"}) {
+    mapping.store_byte('x');
+    ASSERT_EQ(pwrite(remote.get(), &expected[1], 1, 1), 1);
+    mapping.store_byte(expected[0]);
+    ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+    EXPECT_EQ(read_small_file(second / "file"), expected);
+  }
+  ASSERT_EQ(pwrite(mapping.get_descriptor(), "y", 1, 0), 1);
+  mapping.store_byte('A');
+  set_lock(mapping.get_descriptor(), F_UNLCK, 0);
+  EXPECT_EQ(read_small_file(second / "file"), "ADaa");
+}
+
+// The mount cannot read where such a call ends, but must not keep its lock for the whole stream.
+TEST_F(MountCachedSizeTest, UntraceableAppendsDoNotStarveAnotherMount) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
+  const std::jthread appender([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) write_text(file, std::string(256, 'c'));
+  });
+  run_script(second, "timeout 60 bash -c 'for index in {1..20}; do printf b >> file; done'");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedStoreBeyondCachedSizeIsWrittenBack) {

@@ -92,7 +92,32 @@ TEST_F(MountLockScopeTest, PausedWriteDoesNotOverwriteTheNextHolder) {
     EXPECT_EQ(fsync(contender.get()), 0);
     signal_mount(paused, SIGCONT);
   }
-  EXPECT_KNOWN_BUG(EXPECT_NE(read_small_file(first / "file"), "old"));
+  EXPECT_EQ(read_small_file(first / "file"), "new");
+}
+
+// Before Linux 6.16, an invalidation does not wait for a write-back that has already begun.
+TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
+  const fs::path pause_path = get_scratch().get_path() / "pause";
+  const fs::path paused = add_mount("paused", {"--passthrough", "off"},
+                                    {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                                     "CANOPY_PAUSE_BEFORE_WRITE_FILE=" + pause_path.native()});
+  write_text(first / "file", "aaaa");
+  const SharedMapping mapping(paused / "file");
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
+  std::future<std::string> contents;
+  {
+    const FileDescriptor pause_file = open_file(pause_path, O_CREAT | O_WRONLY);
+    ASSERT_EQ(flock(pause_file.get(), LOCK_EX), 0);
+    mapping.store_byte('X');
+    ASSERT_EQ(sync_file_range(mapping.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+    ASSERT_TRUE(wait_until([&] { return fs::file_size(pause_path) > 0; }));
+    contents = std::async(std::launch::async, [&] {
+      check_system_call(flock(mapping.get_descriptor(), LOCK_UN), "flock");
+      return read_small_file(first / "file");
+    });
+    contents.wait_for(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(contents.get(), "Xaaa");
 }
 
 TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {

@@ -75,7 +75,8 @@ TEST_F(MountOpenFileTest, LibraryTruncatesUnwrittenFileAfterUnlinkWhileOpen) {
     const FileDescriptor file = open_file(first / "file", O_RDONLY);
     fs::remove(first / "link");
   }
-  EXPECT_KNOWN_BUG(EXPECT_NO_THROW(check_canopy({"fs", "truncate", "--size", "5", "/file"})));
+  check_canopy({"fs", "truncate", "--size", "5", "/file"});
+  EXPECT_EQ(read_small_file(first / "file"), std::string(5, 0));
 }
 
 TEST_F(MountOpenFileTest, StopSignalDoesNotFailWriteThatWaitsForTheLease) {

@@ -1,6 +1,8 @@
 // Mounts that lack descriptors or writable storage.
 #include <sys/mount.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cluster/mount_fixture.h"
 
 namespace canopy {
@@ -37,6 +39,26 @@ TEST_F(MountTest, CommittedCreateSucceedsAtDescriptorLimit) {
   files.clear();
   ASSERT_TRUE(wait_until([&] { return pwrite(last_file.get(), "text", 4, 0) == 4; }));
   EXPECT_EQ(read_small_file(second / "199"), "text");
+}
+
+TEST_F(MountTest, MountWithReadOnlyStorageSettlesFileOfCrashedMount) {
+  common_options = {"--session-timeout", "4"};
+  const fs::path crashing = add_mount("crashing");
+  const fs::path data = get_data_directory();
+  if (mount(data.c_str(), data.c_str(), nullptr, MS_BIND, nullptr) < 0)
+    GTEST_SKIP() << "cannot create a bind mount";
+  EXPECT_EQ(mount(nullptr, data.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
+  add_mount("read-only", {"-o", "ro"});
+  ASSERT_EQ(umount2(data.c_str(), MNT_DETACH), 0);  // That mount keeps its descriptor.
+  remove_mount(first);
+  remove_mount(second);
+  const FileDescriptor file = open_file(crashing / "file", O_WRONLY | O_CREAT);
+  ASSERT_EQ(lockf(file.get(), F_LOCK, 0), 0);  // The scan finds only registered files.
+  write_text(file, "text");
+  signal_mount(crashing, SIGKILL);
+  EXPECT_TRUE(wait_until([&] {
+    return nlohmann::json::parse(check_canopy({"fs", "stat", "--json", "/file"}))["size"] == 4;
+  }));
 }
 
 TEST_F(MountTest, ReclaimsAlthoughOldestMountHasReadOnlyStorage) {

@@ -1,9 +1,10 @@
 // A data directory that refuses the write-back of a shared mapping.
 #include <sys/file.h>
 
+#include <thread>
+
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -13,14 +14,15 @@ constexpr size_t kSize = 2 << 20;
 class MountWritebackTest : public MountTest {
  protected:
   // The write-back of its second half fails with EFBIG.
-  SharedMapping map_limited_file() {
+  std::filesystem::path add_limited_file() {
     write_text(first / "file", "");
     std::filesystem::resize_file(first / "file", kSize);
     const std::filesystem::path limited =
         add_mount("limited", {"--passthrough", "off"},
                   {"prlimit", fmt::format("--fsize={}", kSize / 2), "env", "--ignore-signal=XFSZ"});
-    return SharedMapping(limited / "file", kSize);
+    return limited / "file";
   }
+  SharedMapping map_limited_file() { return SharedMapping(add_limited_file(), kSize); }
 };
 
 TEST_F(MountWritebackTest, FailedWritebackFailsUnlockAndEachSyncAndClose) {
@@ -38,14 +40,40 @@ TEST_F(MountWritebackTest, FailedWritebackFailsUnlockAndEachSyncAndClose) {
   }
 }
 
-// The kernel sends no flush for this close.
 TEST_F(MountWritebackTest, CloseThatReportsFailedWritebackRemovesFcntlLock) {
   const SharedMapping mapping = map_limited_file();
   const FileDescriptor contender = open_file(first / "file", O_RDWR);
   ASSERT_EQ(lockf(mapping.get_descriptor(), F_TLOCK, 0), 0);
   mapping.store_byte('x', kSize - 1);
   ASSERT_EQ(close(dup(mapping.get_descriptor())), -1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(lockf(contender.get(), F_TLOCK, 0), 0));
+  EXPECT_EQ(lockf(contender.get(), F_TLOCK, 0), 0);
+}
+
+// The open can be served before the release that precedes it.
+TEST_F(MountWritebackTest, ReportedErrorEndsWithTheLastClose) {
+  const std::filesystem::path path = add_limited_file();
+  for (int round = 0; round < 100; ++round) {
+    {
+      const SharedMapping mapping(path, kSize);
+      ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_SH), 0);  // Delays the release.
+      mapping.store_byte('x', kSize - 1);
+      ASSERT_EQ(get_errno(msync(mapping.get_address(), kSize, MS_SYNC)), EFBIG);
+      ASSERT_EQ(get_errno(fsync(open_file(path, O_RDONLY).get())), EFBIG);
+    }
+    ASSERT_EQ(get_errno(fsync(open_file(path, O_RDWR).get())), 0) << round;
+  }
+}
+
+TEST_F(MountWritebackTest, ErrorAfterTheLastCloseFailsTheNextSync) {
+  const std::filesystem::path path = add_limited_file();
+  {
+    SharedMapping mapping(path, kSize);
+    mapping.close_file();
+    mapping.store_byte('x', kSize - 1);
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the release finish.
+  EXPECT_EQ(get_errno(fsync(open_file(path, O_RDWR).get())), EFBIG);
+  EXPECT_EQ(get_errno(fsync(open_file(path, O_RDWR).get())), 0);
 }
 
 }  // namespace

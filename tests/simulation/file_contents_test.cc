@@ -67,5 +67,22 @@ TEST_F(FileContentsTest, OnlyFirstPartOfAnAppendWaitsForTheLease) {
   EXPECT_EQ(append_part({}), EINTR);
 }
 
+TEST_F(FileContentsTest, AppendEndsIfAnotherMountAppendsAfterItsLockExpired) {
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  const auto remote = require_value(second.open_file(make_stat("/a/f")));
+  const auto append_part_and_expire = [&](fuse::CallPart part) {
+    const fuse::KernelWrite write{
+        .bytes = "x", .is_append = true, .is_continued = true, .part = part};
+    Result<fuse::WriteOutcome> result = file->write_bytes(first, {}, write);
+    file->append_lock.end_retention();
+    return result.get_status().error;
+  };
+  ASSERT_EQ(append_part_and_expire({.is_last = false}), 0);
+  ASSERT_EQ(append_part_and_expire({.is_first = false, .is_last = false}), 0);
+  require_value(remote->write_bytes(second, {}, {.bytes = "y", .is_append = true}));
+  EXPECT_EQ(append_part_and_expire({.is_first = false, .is_last = false}), EINTR);
+  EXPECT_EQ(require_value(second.stat_file("/a/f")).size, 3);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -15,7 +15,12 @@ TEST_F(FileStateTest, LibraryTruncatesFileThatAMountHasOnlyRead) {
   run_mounts({&first, &second});
   ASSERT_EQ(first.files.close_file(first, file).error, 0);
   run_mounts({&first, &second});
-  EXPECT_KNOWN_BUG(EXPECT_NE(get_error(truncate), EOPNOTSUPP));
+  EXPECT_EQ(get_error(truncate), 0);
+  const auto written = require_value(first.open_file(make_stat("/a/f")));
+  ASSERT_EQ(written->prepare_writing(first).error, 0);
+  EXPECT_EQ(get_error(truncate), EOPNOTSUPP);
+  ASSERT_EQ(first.files.close_file(first, written).error, 0);
+  EXPECT_EQ(get_error(truncate), EOPNOTSUPP);
 }
 
 TEST_F(FileStateTest, RemoteSettlementKeepsSetIdBitAfterWriteOfRoot) {

@@ -1,6 +1,5 @@
 // How a mount tells a passthrough mapping from the descriptors of other mounts on its host.
 #include "simulation/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -14,7 +13,8 @@ TEST_F(MappingDetectionTest, ReaderThatOutlivesWriterIsNoMapping) {
   ASSERT_TRUE(require_value(first.verify_contents(*reader)));
   const auto remote = require_value(second.open_file(make_stat("/a/f")));
   ASSERT_EQ(remote->open_writable_object(second).error, 0);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(remote->object.is_writable_elsewhere()));
+  EXPECT_FALSE(remote->object.is_writable_elsewhere());
+  EXPECT_EQ(first.write_text(*reader, "x").error, 0);
 }
 
 }  // namespace

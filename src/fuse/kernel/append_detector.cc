@@ -5,23 +5,25 @@
 namespace canopy::fuse {
 namespace {
 
-constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 constexpr size_t kMinPageSize = 4096;
 // A request holds 256 pages, and each buffer occupies at least one.
 constexpr size_t kMaxRequestPageCount = 256;
-// The next part follows at once, unless its thread is preempted or its buffer is swapped out.
-constexpr std::chrono::milliseconds kKnownPartTimeout{10'000};
-constexpr std::chrono::milliseconds kPossiblePartTimeout{100};
+// Another part is likely to follow a full request, and each check would occupy threads until the
+// call ends.
+constexpr std::chrono::milliseconds kFullRequestCheckDelay{100};
 
 }  // namespace
 
-std::chrono::milliseconds AppendDetector::classify_write(pid_t thread, KernelWrite& write) {
+std::optional<std::chrono::milliseconds> AppendDetector::classify_write(pid_t thread,
+                                                                        const FileId& file,
+                                                                        KernelWrite& write) {
   const size_t size = write.bytes.size();
   const bool is_cached = write.path == WritePath::kCached;
   const bool may_be_part =
       is_cached ? (write.offset + size) % kMinPageSize == 0 : size >= kMaxRequestPageCount;
   const std::lock_guard lock(mutex_);
-  const std::optional<WriteCall> call = read_write_call(thread, write.offset, size);
+  const std::optional<WriteCall> call =
+      read_write_call(thread, {file, write.bytes, write.offset, write.is_append});
   // A signal or an unreadable buffer ends a call without a request.
   if (call != std::exchange(last_call_, call)) appended_size_ = 0;
   if (call && (call->flags & RWF_APPEND) != 0) write.is_append = true;
@@ -30,10 +32,11 @@ std::chrono::milliseconds AppendDetector::classify_write(pid_t thread, KernelWri
   const bool is_full = is_cached || size > (kMaxRequestPageCount - 1) * kMinPageSize;
   const std::optional<uint64_t> call_size = call ? call->size : std::nullopt;
   write.is_continued =
-      write.is_append && may_be_part && (call_size ? appended_size_ + size < *call_size : is_full);
+      write.is_append && may_be_part && (!call_size || appended_size_ + size < *call_size);
   write.part = {.is_first = appended_size_ == 0, .is_last = !write.is_continued || !call_size};
   appended_size_ = write.part.is_last ? 0 : appended_size_ + size;
-  return call_size ? kKnownPartTimeout : kPossiblePartTimeout;
+  if (call_size) return std::nullopt;
+  return is_full ? kFullRequestCheckDelay : std::chrono::milliseconds::zero();
 }
 
 void AppendDetector::abort_call() {

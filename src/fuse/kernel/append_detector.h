@@ -13,8 +13,10 @@ namespace canopy::fuse {
 class AppendDetector {
  public:
   // Corrects `write.is_append`, which reflects O_APPEND, and sets `write.is_continued` and
-  // `write.part`. Returns how long to wait for the next part.
-  std::chrono::milliseconds classify_write(pid_t thread, KernelWrite& write);
+  // `write.part`. Returns how long to wait for the next part before asking the kernel whether the
+  // call has ended, or std::nullopt if that part is certain to follow.
+  std::optional<std::chrono::milliseconds> classify_write(pid_t thread, const FileId& file,
+                                                          KernelWrite& write);
   // The system call has failed, so no further part follows.
   void abort_call();
 

@@ -5,6 +5,7 @@
 #include <linux/aio_abi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <map>
+#include <set>
 #include <thread>
 
 namespace canopy::fuse {
@@ -156,36 +159,117 @@ std::vector<Element> read_array(pid_t thread, uint64_t address, size_t count) {
   return elements;
 }
 
-std::optional<uint64_t> read_vector_size(pid_t thread, uint64_t address, uint64_t count) {
-  if (count > IOV_MAX) return std::nullopt;
+std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) {
+  return count > IOV_MAX ? std::vector<iovec>{} : read_array<iovec>(thread, address, count);
+}
+
+std::optional<uint64_t> get_total_size(const std::vector<iovec>& buffers) {
   std::optional<uint64_t> size;
-  for (const iovec& buffer : read_array<iovec>(thread, address, count))
-    size = size.value_or(0) + buffer.iov_len;
+  for (const iovec& buffer : buffers) size = size.value_or(0) + buffer.iov_len;
   return size;
 }
 
-// Whether the io_submit `call` has a request with RWF_APPEND, and none without it that would write
-// `size` bytes at `offset`.
-bool is_submitted_append(pid_t thread, const SystemCall& call, uint64_t offset, uint64_t size) {
-  constexpr uint64_t kMaxRequestCount = 1024;
+// Whether `buffers` of `thread` hold `bytes` at `position`.
+bool has_bytes(pid_t thread, const std::vector<iovec>& buffers, uint64_t position,
+               std::string_view bytes) {
+  for (const iovec& buffer : buffers) {
+    const uint64_t skipped_size = std::min<uint64_t>(position, buffer.iov_len);
+    const size_t size = std::min(buffer.iov_len - skipped_size, bytes.size());
+    const uint64_t address = reinterpret_cast<uintptr_t>(buffer.iov_base) + skipped_size;
+    if (size > 0 && read_memory(thread, address, size) != bytes.substr(0, size)) return false;
+    position -= skipped_size;
+    bytes.remove_prefix(size);
+  }
+  return bytes.empty();
+}
+
+// The writes of the io_submit `call`, in order. Like the kernel, stops at an unreadable request.
+std::vector<iocb> read_submitted_writes(pid_t thread, const SystemCall& call) {
+  std::vector<iocb> writes;
+  for (uint64_t index = 0; index < call.arguments[1]; index += IOV_MAX) {
+    const size_t count = std::min<uint64_t>(call.arguments[1] - index, IOV_MAX);
+    std::vector<void*> addresses(count);
+    const std::string bytes =
+        read_memory(thread, call.arguments[2] + index * sizeof(void*), count * sizeof(void*));
+    std::memcpy(addresses.data(), bytes.data(), bytes.size());
+    std::vector<iovec> remote(count);
+    std::ranges::transform(addresses, remote.begin(), [](void* address) {
+      return iovec{address, sizeof(iocb)};
+    });
+    std::vector<iocb> requests(count);
+    const iovec local{requests.data(), count * sizeof(iocb)};
+    const ssize_t size = process_vm_readv(thread, &local, 1, remote.data(), count, 0);
+    requests.resize(std::max<ssize_t>(size, 0) / sizeof(iocb));
+    std::ranges::copy_if(requests, std::back_inserter(writes), [](const iocb& request) {
+      return request.aio_lio_opcode == IOCB_CMD_PWRITE ||
+             request.aio_lio_opcode == IOCB_CMD_PWRITEV;
+    });
+    if (requests.size() < count) break;
+  }
+  return writes;
+}
+
+std::vector<iovec> read_buffers(pid_t thread, const iocb& write) {
+  if (write.aio_lio_opcode == IOCB_CMD_PWRITEV)
+    return read_buffers(thread, write.aio_buf, write.aio_nbytes);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return {{reinterpret_cast<void*>(write.aio_buf), write.aio_nbytes}};
+}
+
+// The kernel's cached size of `file`, or std::nullopt if `descriptor` of `thread` is another file.
+// A descriptor that has been closed since may have been `file`.
+std::optional<uint64_t> find_cached_size(pid_t thread, uint32_t descriptor, const FileId& file) {
+  struct statx state {};
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &state) < 0)
+    return UINT64_MAX;
+  const bool is_same = makedev(state.stx_dev_major, state.stx_dev_minor) == file.device &&
+                       state.stx_ino == file.inode_number;
+  return is_same ? std::optional<uint64_t>(state.stx_size) : std::nullopt;
+}
+
+// Sets the flags and the size of `call` to those of the one of `writes` that has sent `request`.
+//
+// The kernel executes them in order, and the offset of an append is at least the end of each
+// earlier write. So the first write at an offset that matches `request` has sent it, unless an
+// earlier append has the same bytes and would get that offset.
+void describe_submitted_write(const std::vector<iocb>& writes, const WriteRequest& request,
+                              WriteCall& call) {
+  const auto is_append = [&](const iocb& write) {
+    return (write.aio_rw_flags & RWF_APPEND) != 0 ||
+           (request.has_append_mode && (write.aio_rw_flags & kNoAppendFlag) == 0);
+  };
+  if (std::ranges::none_of(writes, is_append)) {
+    call.flags = writes.empty() ? 0 : kNoAppendFlag;
+    return;
+  }
+  std::map<uint32_t, std::optional<uint64_t>> cached_sizes;  // By descriptor.
+  std::set<uint64_t> append_sizes;
   bool has_append = false;
-  for (const uint64_t address : read_array<uint64_t>(
-           thread, call.arguments[2], std::min(call.arguments[1], kMaxRequestCount))) {
-    for (const iocb& request : read_array<iocb>(thread, address, 1)) {
-      const bool is_vector = request.aio_lio_opcode == IOCB_CMD_PWRITEV;
-      if (!is_vector && request.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
-      const uint64_t request_size =
-          is_vector ? read_vector_size(thread, request.aio_buf, request.aio_nbytes).value_or(0)
-                    : request.aio_nbytes;
-      const auto request_offset = static_cast<uint64_t>(request.aio_offset);
-      if ((request.aio_rw_flags & RWF_APPEND) != 0) {
-        has_append = true;
-      } else if (request_offset <= offset && offset + size <= request_offset + request_size) {
-        return false;
-      }
+  bool has_matching_append = false;
+  for (const iocb& write : writes) {
+    const auto [entry, is_new] = cached_sizes.try_emplace(write.aio_fildes);
+    if (is_new) entry->second = find_cached_size(call.thread, write.aio_fildes, request.file);
+    if (!entry->second) continue;
+    const std::vector<iovec> buffers = read_buffers(call.thread, write);
+    const uint64_t size = get_total_size(buffers).value_or(0);
+    if (is_append(write)) append_sizes.insert(size);
+    if (size < request.bytes.size()) continue;
+    const auto offset = static_cast<uint64_t>(write.aio_offset);
+    if (is_append(write)) {
+      has_append = true;
+      has_matching_append =
+          has_matching_append ||
+          (entry->second == request.offset && has_bytes(call.thread, buffers, 0, request.bytes));
+    } else if (!has_matching_append && offset <= request.offset &&
+               request.offset - offset <= size - request.bytes.size() &&
+               has_bytes(call.thread, buffers, request.offset - offset, request.bytes)) {
+      call.flags = kNoAppendFlag;
+      return;
     }
   }
-  return has_append && call.arguments[1] <= kMaxRequestCount;
+  if (has_append) call.flags = RWF_APPEND;
+  if (append_sizes.size() == 1) call.size = *append_sizes.begin();
 }
 
 }  // namespace
@@ -264,7 +348,7 @@ bool is_in_chown_call(pid_t thread) {
   return call->number == SYS_fchown || call->number == SYS_fchownat;
 }
 
-std::optional<WriteCall> read_write_call(pid_t thread, uint64_t offset, uint64_t size) {
+std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
   if (!call) return std::nullopt;
@@ -274,10 +358,10 @@ std::optional<WriteCall> read_write_call(pid_t thread, uint64_t offset, uint64_t
     write.size = count;
   } else if (call->number == SYS_writev || call->number == SYS_pwritev ||
              call->number == SYS_pwritev2) {
-    write.size = read_vector_size(thread, address, count);
+    write.size = get_total_size(read_buffers(thread, address, count));
     if (call->number == SYS_pwritev2) write.flags = static_cast<int>(flags);
-  } else if (call->number == SYS_io_submit && is_submitted_append(thread, *call, offset, size)) {
-    write.flags = RWF_APPEND;
+  } else if (call->number == SYS_io_submit) {
+    describe_submitted_write(read_submitted_writes(thread, *call), request, write);
   } else {
     return std::nullopt;
   }

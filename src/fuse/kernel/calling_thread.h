@@ -50,6 +50,20 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 // False if `thread` cannot be read.
 bool is_in_chown_call(pid_t thread);
 
+inline constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+
+struct FileId {
+  dev_t device = 0;
+  uint64_t inode_number = 0;
+};
+
+struct WriteRequest {
+  FileId file;
+  std::string_view bytes;
+  uint64_t offset = 0;
+  bool has_append_mode = false;  // O_APPEND.
+};
+
 struct WriteCall {
   std::optional<uint64_t> size;  // Of all buffers.
   int flags = 0;                 // Of pwritev2(2).
@@ -59,10 +73,9 @@ struct WriteCall {
   bool operator==(const WriteCall&) const = default;
 };
 
-// The call that has sent a write of `size` bytes at `offset`. Returns std::nullopt if `thread`
-// cannot be read, or is neither in a variant of write(2) nor submitting an append with
-// io_submit(2).
-std::optional<WriteCall> read_write_call(pid_t thread, uint64_t offset, uint64_t size);
+// The call that has sent `request`. Returns std::nullopt if `thread` cannot be read, or is neither
+// in a variant of write(2) nor in io_submit(2).
+std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request);
 // Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
 std::optional<int> read_seek_descriptor(pid_t thread);
 

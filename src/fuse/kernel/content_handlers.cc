@@ -1,9 +1,15 @@
 // Reads and writes open regular files.
+#include <thread>
+
 #include "fuse/kernel/file_descriptions.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
 namespace {
+
+// The next part of an append follows at once, unless its thread is preempted or its buffer is
+// swapped out.
+constexpr std::chrono::milliseconds kPartTimeout{10'000};
 
 // The kernel sends no getattr before an uncached read.
 Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
@@ -41,25 +47,52 @@ void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_
   std::ignore = file.pages.raise_size(request);
 }
 
+// Follows the reply to a part of an append. Also returns once the system call has ended, unless
+// `check_delay` is std::nullopt.
+void wait_for_next_part(fuse_session* session, KernelNodeId node, AppendLock& lock,
+                        uint64_t retention_id,
+                        std::optional<std::chrono::milliseconds> check_delay) {
+  if (lock.wait_for_retention_end(retention_id, check_delay.value_or(kPartTimeout)) || !check_delay)
+    return;
+  std::jthread timeout;  // Another call can hold the inode's lock while it waits for the cluster.
+  try {
+    timeout = std::jthread([&] {
+      lock.wait_for_retention_end(retention_id, kPartTimeout);
+      lock.end_retention(retention_id);
+    });
+  } catch (const std::system_error&) {
+    lock.wait_for_retention_end(retention_id, kPartTimeout);
+    return;
+  }
+  // A write holds the inode's lock across its parts. This takes that lock, and then fails with
+  // ENOTDIR.
+  fuse_lowlevel_notify_inval_entry(session, node, "-", 1);
+  lock.end_retention(retention_id);
+}
+
 Status check_byte_quota(KernelRequest& request, OpenFile& file) {
   return file.quota.check_write(request, request.file_system, file.get_inode_number(),
                                 file.writer.is_file_new());
 }
 
-Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const char* bytes,
-                    size_t size, off_t offset, fuse_file_info* info) {
+Status handle_write(KernelRequest& request, uint64_t inode_number, const char* bytes, size_t size,
+                    off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
   request.begin_change();
   KernelWrite write{{bytes, size}, static_cast<uint64_t>(offset), WritePath::kWriteback};
   if (info->writepage) {
-    RETURN_IF_ERROR(file->write_bytes(request, description.user, write).get_status());
+    // The close that reports the kernel's own record of an error sends no flush, and so would keep
+    // its locks. But the kernel also writes back through a lost file for other descriptions.
+    const Status result = file->write_bytes(request, description.user, write).get_status();
+    file->writebacks.remove_writeback(offset);
+    if (file->is_lost()) RETURN_IF_ERROR(result);
     return send_reply(request, fuse_reply_write, size);
   }
   write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
   write.is_append = (info->flags & O_APPEND) != 0;
-  const std::chrono::milliseconds part_timeout =
-      description.appends->classify_write(request.get_thread(), write);
+  const std::optional<std::chrono::milliseconds> check_delay = description.appends->classify_write(
+      request.get_thread(), {get_connection(request.native).device, inode_number}, write);
   if (const Status refusal = write.part.is_first ? check_byte_quota(request, *file) : Status{};
       !refusal.is_ok()) {
     description.appends->abort_call();
@@ -72,14 +105,22 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
   // O_SYNC includes this bit. The kernel follows only a cached write with an fsync.
   if (status.is_ok() && (info->flags & O_DSYNC) != 0 && description.bypasses_cache)
     status = file->object.sync_contents();
-  if (status.is_ok() && (info->flags & O_DSYNC) != 0 && !outcome.retention_id)
+  if (status.is_ok() && (info->flags & O_DSYNC) != 0 && write.part.is_last) {
+    // The lock must not stay retained during a wait for the lease.
+    const Session& session = request.file_system.session;
+    if (outcome.retention_id && !session.has_lease(session.get_status().session))
+      file->append_lock.end_retention(outcome.retention_id);
     status = file->registration.check_locks(request);
+  }
   if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
 
+  fuse_session* session = get_connection(request.native).session;
   if (status.is_ok()) std::ignore = send_reply(request, fuse_reply_write, outcome.size);
   if (outcome.retention_id) {
-    file->append_lock.expire_retention(*outcome.retention_id,
-                                       status.is_ok() ? part_timeout : part_timeout.zero());
+    if (status.is_ok())
+      wait_for_next_part(session, request.node, file->append_lock, *outcome.retention_id,
+                         check_delay);
+    file->append_lock.end_retention(outcome.retention_id);
   }
   if (status.is_ok() && write.is_append && write.path == WritePath::kCached)
     correct_cached_append(request, *file, write.offset + outcome.size);

@@ -113,6 +113,14 @@ Status prepare_sealed_reading(KernelRequest& request, OpenFile& file, const Seal
   return {};
 }
 
+// A write-back error ends with the last close. The kernel queues its RELEASE before a later OPEN,
+// but another thread may still be receiving it.
+void clear_error_after_last_close(KernelConnection& connection, OpenFile& file) {
+  if (!file.object.has_reported_error()) return;
+  connection.receiver.wait_for_queued_requests(connection.session);
+  if (file.description_count == 0) file.object.clear_reported_error();
+}
+
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
 // It is reset once the file has adopted it.
 Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
@@ -130,7 +138,7 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
     description.appends = std::make_shared<AppendDetector>();
   }
   const std::optional<SealedCache::Hit> sealed = find_sealed_inode(request, inode_number);
-  const auto prepare = [&](OpenFile& file) {
+  const auto prepare_description = [&](OpenFile& file) {
     if (sealed && !wants_passthrough) {
       RETURN_IF_ERROR(prepare_sealed_reading(request, file, *sealed));
       description.backing_id =
@@ -143,8 +151,19 @@ Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number
     RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
     return select_data_path(request, file, flags, is_new, wants_passthrough, description);
   };
+  const auto prepare_and_count = [&](OpenFile& file) {
+    clear_error_after_last_close(connection, file);
+    RETURN_IF_ERROR(prepare_description(file));
+    ++file.description_count;
+    file.writable_description_count += description.is_writable;
+    return Status{};
+  };
+  const auto prepare = [&](OpenFile& file) {
+    if (!description.is_writable) return prepare_and_count(file);
+    const auto writable_use = file.retain_writable_object();
+    return prepare_and_count(file);
+  };
   ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
-  file->writable_description_count += description.is_writable;
   description.file = std::move(file);
 
   OpenReply reply{.backing_id = description.backing_id};

@@ -65,7 +65,8 @@ KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
       node(target),
       file_system(get_connection(request).file_system),
       nodes(get_connection(request).nodes),
-      session_(get_connection(request).session) {}
+      session_(get_connection(request).session),
+      receiver_(get_connection(request).receiver) {}
 
 bool KernelRequest::has_signal() const {
   return fuse_session_exited(session_) != 0 || fuse_req_interrupted(native) != 0;
@@ -80,6 +81,11 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
 
 void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
   fuse_lowlevel_notify_inval_inode(session_, nodes.find_file_node(inode_number), offset, length);
+  // Before Linux 6.16, that does not wait for a write-back that had already begun.
+  const std::shared_ptr<OpenFile> file = file_system.files.find_file(inode_number);
+  if (!file || file->writable_description_count == 0 || !file->pages.may_have_pages()) return;
+  receiver_.wait_for_queued_requests(session_);
+  file->writebacks.wait_for_writebacks(offset, length);
 }
 
 void KernelRequest::raise_size(uint64_t inode_number, uint64_t size, char last_byte) {

@@ -9,6 +9,7 @@
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/kernel/path_prefetch.h"
+#include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
 #include "io/system_clock.h"
@@ -25,6 +26,7 @@ struct KernelConnection {
   NodeTable nodes{has_left_system_call};
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;
+  RequestReceiver receiver;
   BackingTable backings;
   AclCache acls;
   std::atomic<bool> has_warned_of_acl = false;
@@ -110,6 +112,7 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
+  RequestReceiver& receiver_;
   bool is_change_ = false;
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<ThreadCredentials> credentials_;

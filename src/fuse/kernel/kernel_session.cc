@@ -75,7 +75,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device);
   on_mounted();
-  run_worker_pool(session, watchdog, options.allows_polling);
+  run_worker_pool(session, connection.receiver, watchdog, options.allows_polling);
 }
 
 }  // namespace canopy::fuse

@@ -38,8 +38,9 @@ bool is_connected(int device) {
 
 class WorkerPool {
  public:
-  WorkerPool(fuse_session* session, bool allows_polling)
+  WorkerPool(fuse_session* session, RequestReceiver& receiver, bool allows_polling)
       : session_(session),
+        receiver_(receiver),
         waiter_(fuse_session_fd(session)),
         pollers_(allows_polling ? get_poller_count() : 0, BusyPoller(clock_, kBusyPollTimeoutNs)) {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
@@ -143,7 +144,7 @@ class WorkerPool {
   }
 
   bool read_request(fuse_buf& buffer) {
-    const int result = fuse_session_receive_buf(session_, &buffer);
+    const int result = receiver_.receive_request(session_, buffer);
     if (result < 0 && result != -EAGAIN && result != -EINTR) {
       // A read that races with the unmount fails with ECONNABORTED instead of ENODEV.
       if (result != -ECONNABORTED) error_ = -result;
@@ -153,6 +154,7 @@ class WorkerPool {
   }
 
   fuse_session* const session_;
+  RequestReceiver& receiver_;
   const SystemClock clock_;
   InputWaiter waiter_;
   std::atomic<int> error_ = 0;
@@ -170,10 +172,10 @@ class WorkerPool {
 
 }  // namespace
 
-void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog,
-                     bool allows_polling) {
+void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
+                     const ConnectionWatchdog& watchdog, bool allows_polling) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session, allows_polling).serve_until_exit(watchdog);
+  WorkerPool(session, receiver, allows_polling).serve_until_exit(watchdog);
 }
 
 }  // namespace canopy::fuse

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fuse/kernel/connection_watchdog.h"
+#include "fuse/kernel/request_receiver.h"
 
 struct fuse_session;
 
@@ -12,7 +13,7 @@ namespace canopy::fuse {
 // Unlike in fuse_session_loop_mt, with `allows_polling` a thread that has replied polls for the
 // next request, and the kernel wakes no other thread meanwhile. So one thread serves all requests
 // of a system call.
-void run_worker_pool(fuse_session* session, const ConnectionWatchdog& watchdog,
-                     bool allows_polling);
+void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
+                     const ConnectionWatchdog& watchdog, bool allows_polling);
 
 }  // namespace canopy::fuse

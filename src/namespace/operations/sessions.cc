@@ -163,6 +163,12 @@ SessionId find_reclaiming_session(const Header& header, const std::vector<Sessio
   return oldest;
 }
 
+// A session that declines reclamation can still evict writers. `sessions` is not empty.
+SessionId find_scanning_session(const Header& header, const std::vector<Session>& sessions) {
+  const SessionId reclaiming = find_reclaiming_session(header, sessions);
+  return reclaiming != 0 ? reclaiming : std::ranges::min(sessions, {}, &Session::id).id;
+}
+
 // Adds `added`, and removes the keys of all but the open `sessions`.
 Status store_session_key(Partition& partition, const SessionKey& added,
                          std::vector<Session> sessions) {
@@ -296,7 +302,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                            .sequence = header.sequence,
                            .min_acknowledged_sequence =
                                std::min(header.sequence, find_min_acknowledged_sequence(sessions)),
-                           .is_oldest = find_reclaiming_session(header, sessions) == renewed.id,
+                           .is_oldest = find_scanning_session(header, sessions) == renewed.id,
                            .time_ns = execution.get_time_ns(),
                            .has_other_partitions = header.has_other_partitions,
                            .key_tag = key_tag});

@@ -11,7 +11,9 @@ bool is_open_for_writing(const OperationContext& context, const Inode& inode) {
 Status check_size(const OperationContext& context, const Inode& inode) {
   if (inode.is_directory()) return {EISDIR};
   if (!S_ISREG(inode.attributes.mode)) return {EINVAL};
-  if (inode.file_state) return {EOPNOTSUPP};  // Only a mount can resize the object too.
+  // Only a mount can resize the object too. It registers as a writer before it creates one.
+  if (inode.attributes.content_version > 0 || inode.attributes.writer_count > 0)
+    return {EOPNOTSUPP};
   return is_open_for_writing(context, inode) ? Status{} : check_access(context.user, inode, W_OK);
 }
 

@@ -1,0 +1,18 @@
+# `copy_file_range`, `sendfile` and `splice` use the cached size (open)
+
+Found by an independent check of the mount. After another mount's write to a file that is already open here, they end early, and the last two can return old bytes.
+
+**Cause.** `generic_copy_file_checks` cuts the length at the cached size, and `vfs_copy_file_range` returns 0 for an empty range before it calls the file system. `filemap_splice_read` does the same, and serves cached pages.
+A call at the cached end therefore sends no request, so the mount can neither answer nor fail it. Linux 6.12.124 makes `fuse_splice_read` honor `direct_io`; 7.3 does not.
+
+**Options, judged from the source.**
+
+| Option | Obstacle |
+| --- | --- |
+| Raise the size in the request for the last bytes | It misses an append after that request. A notification would also wait for the page that the request has locked. |
+| Keep the cached size too large | It is also the offset of an append, and the end of a mapping. |
+| Recall the cached size from all readers before each write returns | Each open for reading would need a commit, and a crashed reader would block the writers. |
+
+An `open`, `stat` or lock raises the size, so close-to-open consistency holds.
+
+**Tests.** `MountCachedSizeTest.CopyFileRangeIncludesRemoteAppend` and `SendfileIncludesRemoteAppend` are expected to fail.

@@ -1,0 +1,13 @@
+# `syncfs` does not reach the mount (open)
+
+Found by an independent check of the mount. `sync` and `syncfs` succeed while the mount is stopped.
+
+**Cause.** `fuse_sync_fs` returns 0 without a request unless `fc->sync_fs` is set. In Linux 6.12 only virtiofs sets it, and from 6.18 on also `fuseblk`. So the mount cannot even return an error.
+A later protocol version adds `FUSE_HAS_SYNCFS` for root's mounts. The newest kernel at hand, 7.3 with protocol 7.46, does not offer it in its INIT request, so support for it could not be tested.
+
+**Options.** `fuseblk` needs root and a block device per mount, and helps only from 6.18 on. Syncing every write would make each one wait for the disk.
+
+**Exposure.** On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. That leaves `syncfs` on local storage, both calls on other
+network file systems, and stores to a mapping without passthrough.
+
+**Test.** `MountUnforwardedCallTest.SyncfsWaitsForTheMount` is expected to fail.

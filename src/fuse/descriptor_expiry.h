@@ -1,0 +1,29 @@
+// Keeps a paused thread from starting a system call too late. See
+// journal/bug-paused-write-outlasts-lock.md.
+#pragma once
+
+#include <ctime>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace canopy::fuse {
+
+// While an instance exists, a descriptor becomes unusable after a timeout: each system call that
+// the creating thread starts on it from then on fails with EBADF. At most one instance per thread.
+class DescriptorExpiry {
+ public:
+  DescriptorExpiry() = default;
+  DescriptorExpiry(const DescriptorExpiry&) = delete;
+  DescriptorExpiry& operator=(const DescriptorExpiry&) = delete;
+  ~DescriptorExpiry();
+
+  // Call it once. `descriptor` must outlive this instance. Fails with ENOLCK without a timer.
+  Status start_timer(int descriptor, Nanoseconds timeout_ns);
+  static bool has_expired();
+
+ private:
+  std::optional<timer_t> timer_;
+};
+
+}  // namespace canopy::fuse

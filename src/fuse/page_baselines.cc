@@ -1,0 +1,76 @@
+#include "fuse/page_baselines.h"
+
+#include <unistd.h>
+
+namespace canopy::fuse {
+
+uint64_t get_page_size() { return sysconf(_SC_PAGESIZE); }
+
+PageBaselines::PageIndexes find_boundary_pages(const FileLock& range) {
+  PageBaselines::PageIndexes pages;
+  for (const uint64_t boundary : {range.first_offset, range.last_offset + 1}) {
+    if (boundary % get_page_size() != 0) pages.insert(boundary / get_page_size());
+  }
+  return pages;
+}
+
+void PageBaselines::record_read(std::string_view bytes, uint64_t offset, uint64_t size,
+                                const PageIndexes& boundary_pages) {
+  const uint64_t page_size = get_page_size();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(baselines_,
+                [&](const auto& entry) { return !boundary_pages.contains(entry.first); });
+  for (uint64_t position = 0; position < size; position += page_size) {
+    const uint64_t index = (offset + position) / page_size;
+    if (!boundary_pages.contains(index)) continue;
+    std::string& baseline = baselines_[index];
+    baseline = bytes.substr(std::min<uint64_t>(position, bytes.size()), page_size);
+    baseline.resize(page_size);
+  }
+}
+
+std::vector<PageBaselines::Range> PageBaselines::find_changes(std::string_view bytes,
+                                                              uint64_t offset,
+                                                              const PageIndexes& boundary_pages) {
+  const uint64_t page_size = get_page_size();
+  std::vector<Range> changes;
+  const auto add_change = [&](uint64_t position, uint64_t size) {
+    if (changes.empty() || changes.back().offset + changes.back().size != offset + position)
+      changes.push_back({offset + position});
+    changes.back().size += size;
+  };
+  const std::lock_guard lock(mutex_);
+  for (uint64_t position = 0; position < bytes.size(); position += page_size) {
+    const std::string_view page = bytes.substr(position, page_size);
+    const auto baseline = baselines_.find((offset + position) / page_size);
+    if (baseline == baselines_.end() || !boundary_pages.contains(baseline->first)) {
+      add_change(position, page.size());
+      continue;
+    }
+    for (size_t index = 0; index < page.size(); ++index) {
+      if (page[index] != baseline->second[index]) add_change(position + index, 1);
+    }
+  }
+  return changes;
+}
+
+void PageBaselines::record_write(std::string_view bytes, uint64_t offset) {
+  const uint64_t page_size = get_page_size();
+  const std::lock_guard lock(mutex_);
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, page_size - offset % page_size);
+    const auto baseline = baselines_.find(offset / page_size);
+    if (baseline != baselines_.end())
+      baseline->second.replace(offset % page_size, part.size(), part);
+    bytes.remove_prefix(part.size());
+    offset += part.size();
+  }
+}
+
+void PageBaselines::discard_range(uint64_t offset, uint64_t end_offset) {
+  const std::lock_guard lock(mutex_);
+  baselines_.erase(baselines_.lower_bound(offset / get_page_size()),
+                   baselines_.upper_bound(end_offset / get_page_size()));
+}
+
+}  // namespace canopy::fuse

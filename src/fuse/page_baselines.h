@@ -1,0 +1,47 @@
+// Reduces the write-back of a page that contains the boundary of a byte-range lock to the bytes
+// that have changed, because another mount may hold the rest. See
+// journal/bug-dirty-page-undoes-remote-write.md.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "model/file_state.h"
+
+namespace canopy::fuse {
+
+uint64_t get_page_size();
+
+// A page's baseline is its content when the kernel last read it or wrote it. Thread-safe.
+class PageBaselines {
+ public:
+  using PageIndexes = std::set<uint64_t>;
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+
+  // `bytes` begin a read of `size` bytes, whose rest the kernel fills with zeros. Keeps baselines
+  // only for `boundary_pages`.
+  void record_read(std::string_view bytes, uint64_t offset, uint64_t size,
+                   const PageIndexes& boundary_pages);
+  // The parts of a write-back that must be written, in order.
+  std::vector<Range> find_changes(std::string_view bytes, uint64_t offset,
+                                  const PageIndexes& boundary_pages);
+  // `bytes` have been written to the object, and are in the kernel's pages.
+  void record_write(std::string_view bytes, uint64_t offset);
+  // For a request after which the kernel changes its pages from `offset` to `end_offset` itself.
+  void discard_range(uint64_t offset, uint64_t end_offset = UINT64_MAX);
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, std::string> baselines_;  // By page index.
+};
+
+// The pages of which `range` covers only a part.
+PageBaselines::PageIndexes find_boundary_pages(const FileLock& range);
+
+}  // namespace canopy::fuse

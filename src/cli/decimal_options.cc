@@ -11,9 +11,15 @@ void make_integer_options_decimal(CLI::App& command) {
   const auto remove_leading_zeros = [](const std::string& text) {
     return std::regex_replace(text, leading_zeros, "$1");
   };
+  const auto require_nonempty_value = [](const std::string& text) {
+    if (text.empty()) throw CLI::ValidationError("the value is empty");
+    return text;
+  };
   for (CLI::Option* option : command.get_options()) {
-    if (std::regex_match(option->get_type_name(), integer_type))
-      option->transform(remove_leading_zeros);
+    const bool is_integer = std::regex_match(option->get_type_name(), integer_type);
+    if (is_integer) option->transform(remove_leading_zeros);
+    if (is_integer || (option->get_expected_min() > 0 && !option->get_lnames().empty()))
+      option->transform(require_nonempty_value);
   }
   for (CLI::App* subcommand : command.get_subcommands({}))
     make_integer_options_decimal(*subcommand);

@@ -109,6 +109,7 @@ std::string resolve_directory_path(ClientSession& session, const std::string& pa
       continue;
     }
     const std::string child = join_path(resolved, name);
+    if (child.size() >= kMaxPathSize) break;
     if (pending_names.empty()) return child == normalize_path(path) ? path : child;
     const Response target = session.execute_request({Operation::kReadlink, {{}, child}});
     if (target.error == EINVAL) {

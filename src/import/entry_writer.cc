@@ -85,9 +85,20 @@ void EntryWriter::keep_or_replace_entry(ImportItem& item, const Response& existi
   }
   item.destination = {existing.attributes.inode_number, existing.handle};
   item.is_from_earlier_run = true;
-  // A link or an unlink of the earlier run may have changed a directory's mtime.
-  if (S_ISDIR(item.source.mode)) set_attributes(item);
-  replace_xattrs(item);
+  if (!S_ISDIR(item.source.mode)) return replace_xattrs(item);
+  const auto handle_mark = [this, &item](const Response& mark) {
+    if (mark.error == 0) return;  // A nested import opens its destination when it finishes.
+    if (mark.error != ENODATA) {
+      return context_.report_problem(
+          {item.get_source_path(), "cannot read the existing xattrs", mark.error});
+    }
+    set_attributes(item);  // A link or an unlink of the earlier run may have changed the mtime.
+    replace_xattrs(item);
+  };
+  pipeline_.add_request({.operation = Operation::kGetXattr,
+                         .location = item.get_location(),
+                         .name = kImportXattrName},
+                        handle_mark);
 }
 
 void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {

@@ -60,6 +60,15 @@ TEST_F(CommandLineTest, UpReportsMissingEtcd) {
   EXPECT_THAT(up.wait_for_exit(), fails_with(1, "cannot run etcd: No such file"));
 }
 
+TEST_F(CommandLineTest, RefusesEmptyValues) {
+  for (const Arguments& arguments : {Arguments{"server", "drain", ""},
+                                     {"backup", "create", "file", "--skip-shards", ""},
+                                     {"shard", "salvage", "--absent", ""},
+                                     {"fsck", "--data-directory", "", "--settle"}}) {
+    EXPECT_THAT(run_canopy(arguments), fails_with(2, "the value is empty"));
+  }
+}
+
 TEST_F(CommandLineTest, ReadsNumbersWithLeadingZerosAsDecimal) {
   // As octal numbers, these would be in range.
   EXPECT_THAT(run_canopy({"trash", "enable", "/d", "--days", "04000"}),

@@ -124,6 +124,17 @@ TEST_F(FsCommandsTest, RemovesTreeThatItsPathPassesThrough) {
   }
 }
 
+TEST_F(FsCommandsTest, RemovesTreeWhoseResolvedPathIsTooLong) {
+  const std::string name(250, 'n');
+  std::string parent = "/a";
+  for (int depth = 0; depth < 16; ++depth) parent += "/" + name;
+  check_canopy({"fs", "mkdir", "-p", parent});
+  check_canopy({"fs", "ln", "-s", parent, "/link"});
+  for (const char* suffix : {"", "/inner"}) check_canopy({"fs", "mkdir", "/link/" + name + suffix});
+  check_canopy({"fs", "rm", "-r", "/link/" + name});
+  EXPECT_EQ(check_canopy({"fs", "ls", parent}), "");
+}
+
 TEST_F(FsCommandsTest, ReportsEachFailureAndContinues) {
   const CommandResult result = run_canopy({"fs", "create", "/absent/file", "/a/file", "/a/file"});
   EXPECT_EQ(result.exit_code, 1);

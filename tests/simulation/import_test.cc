@@ -368,7 +368,10 @@ TEST_F(ImportTest, ResumptionKeepsFilesOfNestedImport) {
   nested.source = source / "../nested";
   nested.destination = "/imported/volume";
   importer::ImportCounters nested_counters;
-  run_after_creation("/imported/volume/directory/file", [&] { EXPECT_TRUE(run_import()); });
+  run_after_creation("/imported/volume/directory/file", [&] {
+    EXPECT_TRUE(run_import());
+    EXPECT_EQ(cluster.require_success(make_stat("/imported/volume")).attributes.mode & 0777, 0700);
+  });
   EXPECT_TRUE(importer::import_tree(nested, data, nested_counters));
   EXPECT_THAT(cluster.list_directory("/imported/volume/directory"), testing::ElementsAre("file"));
 }

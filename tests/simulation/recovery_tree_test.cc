@@ -134,6 +134,18 @@ TEST_F(RecoveryTreeTest, RemovalsOutlastTheLossOfTheirDirectory) {
   EXPECT_EQ(restore_from_trash(trash, "/").restored_count, 2);
 }
 
+TEST_F(RecoveryTreeTest, RemovalsOutlastTheLossOfTheTrashEntryOfTheirDirectory) {
+  set_trash_policy(trash, "/", 3600);
+  for (const char* path : {"/run", "/run/sub"}) cluster->require_success(make_mkdir(path));
+  create_file("/run/sub/removed");
+  cluster->require_success(make_rename("/run", "/b/run"));
+  cluster->require_success(make_unlink("/b/run/sub/removed"));
+  for (const char* path : {"/b/run/sub", "/b/run"}) cluster->require_success(make_rmdir(path));
+  salvage_empty_shard(3);
+  EXPECT_EQ(restore_from_trash(trash, "/").restored_count, 2);
+  EXPECT_THAT(cluster->list_directory(find_recovered_path() + "/sub"), ElementsAre("removed"));
+}
+
 TEST_F(RecoveryTreeTest, QuotaStaysRegisteredAfterLossOfARename) {
   cluster->require_success(make_mkdir("/b/old"));
   set_inode_limit("/b/old");

@@ -22,7 +22,8 @@ TEST_F(UnsealOrderTest, QuotaAppliesInUnsealedTree) {
   set_quota(client, "/b", {.inode_limit = 1});
   ASSERT_TRUE(unseal_tree(client, root, "/b/tree"));
   ASSERT_EQ(get_error(make_create("/b/new")), EDQUOT);
-  EXPECT_KNOWN_BUG(EXPECT_NE(get_error(make_create("/b/tree/inner/new")), 0));
+  for (const char* path : {"/b/tree/new", "/b/tree/inner/new"})
+    EXPECT_EQ(get_error(make_create(path)), EDQUOT);
 }
 
 TEST_F(UnsealOrderTest, UnsealCancelsSealThatIsCheckingTheTree) {

@@ -192,7 +192,7 @@ class TreeRepairPlanner {
 
   // Takes the inode at `key` out of the trash, if it is there. Only one of its shard and that of a
   // name has a removal or a restore. Without a Retention, a mount may be deleting its object.
-  void relink_retained_inode(const std::string& key) {
+  void relink_retained_inode(const std::string& key, std::string_view cause = "has a name") {
     if (const auto removed = removed_inodes_.find(key); removed != removed_inodes_.end()) {
       if (removed->second.is_directory() && directories_.contains(removed->second.placement))
         return;
@@ -203,7 +203,7 @@ class TreeRepairPlanner {
     Node& node = found->second;
     if (node.inode.attributes.link_count > 0 || !node.inode.retention) return;
     report_problem(ProblemKind::kWrongLinkCount,
-                   fmt::format("inode {} has a name: took it out of the trash", node.get_number()));
+                   fmt::format("inode {} {}: took it out of the trash", node.get_number(), cause));
     node.inode.attributes.link_count = 1;
     node.is_added = true;
     if (node.inode.is_directory()) {
@@ -222,12 +222,20 @@ class TreeRepairPlanner {
   }
 
   void collect_trash_placements() {
+    std::set<uint64_t> listed_numbers;
     for (const auto& [key, entry] : trash_entries_) {
       if (has_retained_inode(entry)) trash_placements_.emplace(get_placement(key));
+      listed_numbers.insert(entry.address.inode_number);
     }
+    // A removed directory without a trash entry would hide the removals in it.
+    std::vector<std::string> unlisted_keys;
     for (const auto& [key, inode] : removed_inodes_) {
-      if (inode.is_directory()) trash_placements_.erase(inode.placement);
+      if (inode.is_directory() && trash_placements_.erase(inode.placement) > 0 &&
+          !listed_numbers.contains(inode.attributes.inode_number)) {
+        unlisted_keys.push_back(key);
+      }
     }
+    for (const std::string& key : unlisted_keys) relink_retained_inode(key, "holds removals");
     for (const std::string& placement : trash_placements_) entry_counts_.try_emplace(placement);
   }
 

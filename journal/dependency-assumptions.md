@@ -60,8 +60,6 @@ device for that one call, and the mount adds the flags that the kernel has offer
 
 ## Left as it is
 
-- Asio resolves names on one thread, without a timeout of its own (`resolver_service_base.ipp`). A DNS outage delays every new connection
-  to a host name; established connections and IP addresses are unaffected. The one-second connect timeout covers all addresses of a name.
 - libfuse reads supplementary groups from `/proc`. If that fails, the caller has none.
 - etcd 3.4 logs one warning for each request through the gateway.
 - On a file system without `O_DIRECT`, a failed sync leaves cached pages that never reached the disk. A restart

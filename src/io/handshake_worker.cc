@@ -15,6 +15,7 @@
 
 #include "io/address.h"
 #include "io/cpu_affinity.h"
+#include "io/name_resolver.h"
 #include "io/tcp_options.h"
 
 namespace canopy {
@@ -22,13 +23,12 @@ namespace {
 
 using asio::ip::tcp;
 
-// A new attempt replaces the kernel's exponential SYN backoff, so a healed partition is noticed.
+// Per address. A new attempt replaces the kernel's exponential SYN backoff, so a healed partition
+// is noticed.
 constexpr Nanoseconds kConnectTimeoutNs = kSecond;
 // The kernel resets a connection whose data stays unacknowledged, or unread with a full receive
 // buffer, for this long.
 constexpr int kUserTimeoutMs = 5000;
-// Keepalive only frees the idle connections of dead hosts.
-constexpr int kMinKeepaliveIdleSeconds = 300;
 // With more, the event loop would spend over a third of its time on adding the connections.
 constexpr uint32_t kMaxPoolThreadCount = 4;
 constexpr std::chrono::milliseconds kAcceptRetryInterval(5);
@@ -51,10 +51,7 @@ void configure_socket(tcp::socket& socket) {
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   lower_retransmit_timeout(descriptor);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
-  // The offset spreads the probes of connections that were opened together.
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE,
-             kMinKeepaliveIdleSeconds + descriptor % kMinKeepaliveIdleSeconds);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  enable_handshake_keepalive(descriptor);
 }
 
 }  // namespace
@@ -68,6 +65,7 @@ struct HandshakeWorker::State {
   EventLoop& loop;
   const TlsContext context;
   const Nanoseconds handshake_timeout_ns;
+  const AddressLookup lookup;
   // Expires on destruction, which cancels the callbacks that were already posted to `loop`.
   const std::shared_ptr<void> lifetime = std::make_shared<bool>();
 
@@ -76,7 +74,7 @@ struct HandshakeWorker::State {
   Callback accept_callback{};
 
   asio::io_context io{1};
-  tcp::resolver resolver{io};
+  NameResolver resolver{io, lookup};
   tcp::acceptor acceptor{io};
   asio::steady_timer accept_timer{io};
   // Clients' handshakes compute in `pool`, so that one between servers never waits behind thousands
@@ -104,12 +102,15 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   void start_initiator() {
     run_step([this] {
       const Address address = parse_address(peer_address_);
+      const auto connect_to_addresses =
+          [this, port = address.port](const NameResolver::Addresses& ip_addresses) {
+            for (const auto& ip_address : ip_addresses) endpoints_.emplace_back(ip_address, port);
+            connect_to_next_endpoint();
+          };
       std::error_code error;
       const auto ip_address = asio::ip::make_address(address.host, error);
-      if (!error) return connect_to(std::vector{tcp::endpoint(ip_address, address.port)});
-      state_.resolver.async_resolve(
-          address.host, std::to_string(address.port),
-          make_handler([this](const auto& endpoints) { this->connect_to(endpoints); }));
+      if (!error) return connect_to_addresses({ip_address});
+      state_.resolver.resolve_name(address.host, make_handler(connect_to_addresses));
     });
   }
 
@@ -191,19 +192,16 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
     timer_.expires_after(std::chrono::nanoseconds(timeout_ns));
     timer_.async_wait([this, self = shared_from_this(), cause](const std::error_code& error) {
       if (error || timer_.expiry() > std::chrono::steady_clock::now()) return;
-      run_step([&] { report_failure(cause, FailureKind::kTransient); });
+      run_step([&] {
+        if (!session_ && !endpoints_.empty()) return connect_to_next_endpoint();
+        report_failure(cause, FailureKind::kTransient);
+      });
     });
-  }
-
-  template <typename Endpoints>
-  void connect_to(const Endpoints& endpoints) {
-    set_timeout(kConnectTimeoutNs, "connect timed out");
-    endpoints_.assign(endpoints.begin(), endpoints.end());
-    connect_to_next_endpoint();
   }
 
   // asio::async_connect would leave no time to set an option before the connect call.
   void connect_to_next_endpoint() {
+    set_timeout(kConnectTimeoutNs, "connect timed out");
     const tcp::endpoint endpoint = endpoints_.front();
     endpoints_.erase(endpoints_.begin());
     std::error_code open_error;
@@ -212,13 +210,16 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
     if (!socket_.open(endpoint.protocol(), open_error))
       select_congestion_control(socket_.native_handle());
     socket_.async_connect(
-        endpoint, [this, self = shared_from_this(), endpoint](const std::error_code& error) {
+        endpoint, [this, self = shared_from_this(), endpoint,
+                   remaining_count = endpoints_.size()](const std::error_code& error) {
+          if (remaining_count != endpoints_.size()) return;  // This address has timed out.
           run_step([&] {
             if (error && !endpoints_.empty()) return connect_to_next_endpoint();
             if (error) throw ConnectionError(error.message());
             // TCP connects a socket to itself if the kernel picks the unused target port as the
             // source.
             if (socket_.local_endpoint() == endpoint) throw ConnectionError("Connection refused");
+            state_.resolver.prefer_address(parse_address(peer_address_).host, endpoint.address());
             begin_session(TlsSession::Side::kInitiator);
             process_input();
           });
@@ -331,8 +332,8 @@ void HandshakeWorker::State::retry_accept() {
 }
 
 HandshakeWorker::HandshakeWorker(EventLoop& loop, const TlsContext& context,
-                                 Nanoseconds handshake_timeout_ns)
-    : state_(new State{loop, context, handshake_timeout_ns}) {
+                                 Nanoseconds handshake_timeout_ns, AddressLookup lookup)
+    : state_(new State{loop, context, handshake_timeout_ns, std::move(lookup)}) {
   state_->thread = std::jthread(&State::run_handlers, state_.get());
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "io/connection_error.h"
 #include "io/event_loop.h"
@@ -25,12 +26,18 @@ struct SecureSocket {
 
 using HandshakeResult = std::variant<SecureSocket, ConnectionError>;
 
+// Returns the IP addresses of a host name. May block, and is called concurrently. Throws
+// std::system_error.
+using AddressLookup = std::function<std::vector<std::string>(const std::string&)>;
+
 // Call it from the loop's thread. Callbacks run there in a later turn, never after destruction.
 class HandshakeWorker {
  public:
   using Callback = std::function<void(HandshakeResult)>;
 
-  HandshakeWorker(EventLoop& loop, const TlsContext& context, Nanoseconds handshake_timeout_ns);
+  // A null `lookup` selects the system's resolver.
+  HandshakeWorker(EventLoop& loop, const TlsContext& context, Nanoseconds handshake_timeout_ns,
+                  AddressLookup lookup = nullptr);
   ~HandshakeWorker();
 
   // Calls `callback` for each incoming connection. Connections beyond `max_handshake_count`

@@ -12,6 +12,17 @@ constexpr int kMinRetransmitTimeoutOption = 45;  // TCP_RTO_MIN_US, which older 
 constexpr int kMinRetransmitTimeoutUs = 50'000;  // Above the 40 ms of a delayed acknowledgement.
 constexpr Nanoseconds kMaxKernelTickNs = 10 * kMillisecond;
 constexpr int kReceiveWindowBytes = 1 << 20;
+constexpr int kMinKeepaliveIdleSeconds = 300;
+constexpr int kKeepaliveIntervalSeconds = 75;  // The kernel's default.
+
+void enable_keepalive(int descriptor, int idle_seconds, int interval_seconds) {
+  const auto set_option = [&](int level, int name, int value) {
+    check_system_call(setsockopt(descriptor, level, name, &value, sizeof value), "setsockopt");
+  };
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, interval_seconds);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+}
 
 tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
@@ -38,6 +49,14 @@ void lower_retransmit_timeout(int descriptor) {
   const int result = setsockopt(descriptor, IPPROTO_TCP, kMinRetransmitTimeoutOption,
                                 &kMinRetransmitTimeoutUs, sizeof kMinRetransmitTimeoutUs);
   if (result < 0 && errno != ENOPROTOOPT) check_system_call(result, "setsockopt");
+}
+
+void enable_handshake_keepalive(int descriptor) { enable_keepalive(descriptor, 1, 1); }
+
+// The offset spreads the probes of connections that were opened together.
+void enable_idle_keepalive(int descriptor) {
+  enable_keepalive(descriptor, kMinKeepaliveIdleSeconds + descriptor % kMinKeepaliveIdleSeconds,
+                   kKeepaliveIntervalSeconds);
 }
 
 // The kernel grows the buffer to hold the low-water mark, and does not shrink it afterwards.

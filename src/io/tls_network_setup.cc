@@ -142,6 +142,7 @@ void TlsNetwork::establish_link(TlsConnection& connection, const Hello& hello) {
   ++link_counts_by_key_[connection.peer.key_id];
   backoffs_.erase(link);
   const int descriptor = connection.stream.get_descriptor();
+  enable_idle_keepalive(descriptor);
   if (self_.kind == NodeKind::kClient) {
     connection.min_round_trip_ns = read_min_round_trip_ns(descriptor);
   } else if (self_.kind == NodeKind::kServer && hello.source.kind == NodeKind::kServer) {

@@ -37,5 +37,19 @@ TEST_F(NetworkTest, UsesRenoAtListenerAndBothEnds) {
   EXPECT_GE(std::ranges::count(names, "reno"), 3) << testing::PrintToString(names);
 }
 
+TEST_F(NetworkTest, EstablishedLinkDoesNotKeepHandshakeKeepalive) {
+  const auto client = connect_node(Role::kClient);
+  size_t socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int seconds = 0;
+    socklen_t size = sizeof seconds;
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, &size) != 0) continue;
+    ++socket_count;
+    EXPECT_GT(seconds, 1);
+  }
+  EXPECT_GE(socket_count, 3);
+}
+
 }  // namespace
 }  // namespace canopy

@@ -1,0 +1,81 @@
+#include "io/name_resolver.h"
+
+#include <algorithm>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+
+namespace canopy {
+namespace {
+
+constexpr std::chrono::milliseconds kLookupTimeout(100);  // If there is a previous result.
+constexpr size_t kThreadCount = 4;
+
+std::vector<std::string> look_up_system_addresses(const std::string& host) {
+  asio::io_context io;
+  std::vector<std::string> addresses;
+  for (const auto& entry : asio::ip::tcp::resolver(io).resolve(host, "0"))
+    addresses.push_back(entry.endpoint().address().to_string());
+  return addresses;
+}
+
+}  // namespace
+
+NameResolver::NameResolver(asio::io_context& io, AddressLookup lookup)
+    : io_(io), lookup_(lookup ? std::move(lookup) : look_up_system_addresses) {}
+
+void NameResolver::resolve_name(const std::string& host, Callback callback) {
+  Name& name = names_[host];
+  const auto request =
+      std::make_shared<Request>(Request{std::move(callback), asio::steady_timer(io_)});
+  const auto position = name.requests.insert(name.requests.end(), request);
+  if (!std::exchange(name.is_lookup_running, true)) start_lookup(host);
+  if (name.addresses.empty()) return;
+  request->timer.expires_after(kLookupTimeout);
+  request->timer.async_wait([&name, request, position](const std::error_code&) {
+    if (!request->callback) return;
+    name.requests.erase(position);
+    answer_request(name, *request, asio::error::timed_out);
+  });
+}
+
+void NameResolver::prefer_address(const std::string& host, const asio::ip::address& address) {
+  if (const auto name = names_.find(host); name != names_.end())
+    name->second.preferred_address = address;
+}
+
+void NameResolver::start_lookup(const std::string& host) {
+  if (!pool_) pool_.emplace(kThreadCount);
+  asio::post(*pool_, [this, host] {
+    std::error_code error = asio::error::host_not_found;  // Applies if `addresses` is empty.
+    Addresses addresses;
+    try {
+      for (const std::string& text : lookup_(host))
+        addresses.push_back(asio::ip::make_address(text));
+    } catch (const std::system_error& failure) {
+      error = failure.code();
+    }
+    asio::post(
+        io_, [this, host, error, addresses] { finish_lookup(names_.at(host), error, addresses); });
+  });
+}
+
+void NameResolver::finish_lookup(Name& name, const std::error_code& error,
+                                 const Addresses& addresses) {
+  name.is_lookup_running = false;
+  if (!addresses.empty() || error == asio::error::host_not_found) name.addresses = addresses;
+  for (const auto& request : std::exchange(name.requests, {}))
+    answer_request(name, *request, error);
+}
+
+void NameResolver::answer_request(const Name& name, Request& request,
+                                  const std::error_code& error) {
+  request.timer.cancel();
+  Addresses addresses = name.addresses;
+  std::stable_partition(addresses.begin(), addresses.end(), [&](const asio::ip::address& address) {
+    return address == name.preferred_address;
+  });
+  std::exchange(request.callback, nullptr)(addresses.empty() ? error : std::error_code(),
+                                           addresses);
+}
+
+}  // namespace canopy

@@ -1,0 +1,54 @@
+// Resolves the host names of peers, so that an outage of DNS does not prevent reconnections.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/address.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "io/handshake_worker.h"
+
+namespace canopy {
+
+// Every request gets a current result, unless the lookup is slow or fails temporarily. The name's
+// previous result then applies, if there is one. Use it only on the thread that runs `io`.
+class NameResolver {
+ public:
+  using Addresses = std::vector<asio::ip::address>;
+  // The addresses are not empty unless there is an error.
+  using Callback = std::function<void(const std::error_code&, const Addresses&)>;
+
+  // A null `lookup` selects the system's resolver. The destructor waits for running lookups.
+  NameResolver(asio::io_context& io, AddressLookup lookup);
+
+  // Calls `callback` once, in a later handler.
+  void resolve_name(const std::string& host, Callback callback);
+  // Makes `address` the first of later results for `host`.
+  void prefer_address(const std::string& host, const asio::ip::address& address);
+
+ private:
+  struct Request {
+    Callback callback;
+    asio::steady_timer timer;
+  };
+  struct Name {
+    Addresses addresses;  // Of the last successful lookup.
+    asio::ip::address preferred_address;
+    bool is_lookup_running = false;
+    std::list<std::shared_ptr<Request>> requests;
+  };
+
+  void start_lookup(const std::string& host);
+  static void finish_lookup(Name& name, const std::error_code& error, const Addresses& addresses);
+  static void answer_request(const Name& name, Request& request, const std::error_code& error);
+
+  asio::io_context& io_;
+  const AddressLookup lookup_;
+  std::map<std::string, Name> names_;
+  std::optional<asio::thread_pool> pool_;  // Started by the first request.
+};
+
+}  // namespace canopy

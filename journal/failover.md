@@ -93,4 +93,4 @@ were extended until each removal failed one.
 ## Early failover and slow servers
 
 Detection took 400 ms, and a slow server kept its shards. [The manual](../docs/replication.md#early-failover) describes the chosen rules, and [the series on 64 servers](wide-split-series.md) has their
-effect on a paused owner and their false failovers. The alternatives and the simulator runs behind the thresholds were not recorded. [A later series](fault-series.md) compares both mechanisms with none. Most tests of real clusters turn both mechanisms off.
+effect on a paused owner and their false failovers. The alternatives and the simulator runs behind the thresholds were not recorded. [A later series](fault-series.md) compares both mechanisms with none.

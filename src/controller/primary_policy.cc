@@ -14,6 +14,13 @@ namespace {
 constexpr Nanoseconds kEarlyFailoverIntervalNs = 3 * kSecond;
 // What an early failover saves, by default.
 constexpr Nanoseconds kFalseFailoverWindowNs = 300 * kMillisecond;
+// If the old primary answers this soon after an early failover, its stall was below 300 ms. A
+// SilenceDetector cannot adapt to such stalls, because each failover ends its epoch, so the
+// controllers suspend early failovers.
+constexpr Nanoseconds kShortStallWindowNs = 200 * kMillisecond;
+constexpr Nanoseconds kEarlyFailoverSuspensionNs = 600 * kSecond;
+// Failovers of one server's shards that are closer together have one cause.
+constexpr Nanoseconds kMinFaultIntervalNs = 500 * kMillisecond;
 
 constexpr double kSlowLatencyRatio = 2.5;
 constexpr Nanoseconds kMinSlowExcessNs = 10 * kMillisecond;
@@ -23,6 +30,9 @@ constexpr uint64_t kMinInputRate = 20;
 constexpr uint64_t kOverloadBusyPercent = 75;
 constexpr uint64_t kOverloadInputRate = 10'000;
 constexpr int64_t kMaxBackoffFactor = 32;
+// A slow server must have had a normal latency for this long. Any busy machine has transient
+// latency, which would keep it slow indefinitely if that restarted the whole backoff.
+constexpr Nanoseconds kNormalLatencyDurationNs = 5 * kSecond;
 
 // Smaller differences between two servers are noise.
 constexpr Nanoseconds kCostLatencySlackNs = 2 * kMillisecond;
@@ -50,7 +60,8 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
                                                         Nanoseconds now_ns) {
   now_ns_ = now_ns;
   for (const ReplicaReport& replica : report.replicas) {
-    for (const ServerId backup : replica.silent_backups) extend_backoff(backup);
+    for (const ServerId backup : replica.silent_backups)
+      extend_backoff(backup, get_record(backup).backoff_ns);
   }
   ServerRecord& record = records_[server];
   record.load = report.load.value_or(ServerLoad{});
@@ -58,9 +69,10 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
     return std::nullopt;
   record.failover_version = 0;
   const Nanoseconds delay_ns = now_ns - record.failover_ns;
-  return report.incarnation == record.incarnation && delay_ns < kFalseFailoverWindowNs
-             ? std::optional(delay_ns)
-             : std::nullopt;
+  if (report.incarnation != record.incarnation || delay_ns >= kFalseFailoverWindowNs)
+    return std::nullopt;
+  if (delay_ns < kShortStallWindowNs) suspension_end_ns_ = now_ns + kEarlyFailoverSuspensionNs;
+  return delay_ns;
 }
 
 void PrimaryPolicy::record_failover(ServerId server, uint64_t version) {
@@ -68,22 +80,29 @@ void PrimaryPolicy::record_failover(ServerId server, uint64_t version) {
   if (record.failover_version > 0) return;  // Another of its shards.
   record.failover_version = version;
   const Nanoseconds interval_ns = now_ns_ - std::exchange(record.failover_ns, now_ns_);
-  if (interval_ns > 2 * std::max(record.backoff_ns, settings_.slow_backoff_ns)) return;
+  if (interval_ns < kMinFaultIntervalNs ||
+      interval_ns > 2 * std::max(record.backoff_ns, settings_.slow_backoff_ns))
+    return;
   record.fault = fmt::format("it has failed twice within {} ms", interval_ns / kMillisecond);
 }
 
 void PrimaryPolicy::start_backoff(ServerRecord& record) const {
   const Nanoseconds max_backoff_ns = kMaxBackoffFactor * settings_.slow_backoff_ns;
-  const bool is_relapse = now_ns_ - record.backoff_start_ns < record.backoff_ns + max_backoff_ns;
+  // Lasting latency shows as soon as the server has its shards back, but pauses can be far apart.
+  const Nanoseconds relapse_window_ns =
+      record.failover_ns > record.backoff_start_ns ? max_backoff_ns : record.backoff_ns;
+  const bool is_relapse = now_ns_ - record.backoff_start_ns < record.backoff_ns + relapse_window_ns;
   record.backoff_ns =
       is_relapse ? std::min(2 * record.backoff_ns, max_backoff_ns) : settings_.slow_backoff_ns;
   record.backoff_start_ns = now_ns_;
 }
 
-void PrimaryPolicy::extend_backoff(ServerId server) {
+void PrimaryPolicy::extend_backoff(ServerId server, Nanoseconds duration_ns) {
   const ServerRecord& record = get_record(server);
-  if (now_ns_ < record.backoff_start_ns + record.backoff_ns)
-    records_[server].backoff_start_ns = now_ns_;
+  const Nanoseconds remaining_ns = record.backoff_start_ns + record.backoff_ns - now_ns_;
+  const Nanoseconds min_remaining_ns = std::min(duration_ns, record.backoff_ns);
+  if (remaining_ns > 0 && remaining_ns < min_remaining_ns)
+    records_[server].backoff_start_ns += min_remaining_ns - remaining_ns;
 }
 
 void PrimaryPolicy::record_map(const ClusterMap& previous, const ClusterMap& next,
@@ -137,7 +156,7 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
   for (auto& [server, record] : records_) {
     record.latency_ns = min_latencies_ns[server];
     const bool is_outpaced = outpaced_servers.contains(server);
-    if (is_outpaced) extend_backoff(server);
+    if (is_outpaced) extend_backoff(server, kNormalLatencyDurationNs);
     record.fault.reset();
     if (record.load.input_rate < kMinInputRate || is_overloaded(record.load, median_input_rate_))
       continue;
@@ -154,7 +173,8 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
 }
 
 bool PrimaryPolicy::allows_early_failover(ServerId server) const {
-  return settings_.is_failover_adaptive && absl::c_all_of(records_, [&](const auto& entry) {
+  return settings_.is_failover_adaptive && now_ns_ >= suspension_end_ns_ &&
+         absl::c_all_of(records_, [&](const auto& entry) {
            return entry.first == server ||
                   now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;
          });

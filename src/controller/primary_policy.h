@@ -25,7 +25,7 @@ class PrimaryPolicy {
   void assess_servers(const std::map<ServerId, ServerReport>& reports, Nanoseconds now_ns);
 
   // Whether ReplicaReport::is_primary_overdue justifies a failover from `server`. It does not soon
-  // after a failover from another server, whose load may be the cause.
+  // after a failover from another server, whose load may be the cause, or after a false failover.
   bool allows_early_failover(ServerId server) const;
   // Whether `server` has lost a shard in a failover, and has not reported that it knows.
   bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
@@ -33,7 +33,7 @@ class PrimaryPolicy {
   const std::optional<std::string>& find_fault(ServerId server) const {
     return get_record(server).fault;
   }
-  // Whether a server that is marked as slow has had no fault for its backoff.
+  // Whether a server that is marked as slow has no fault, and its backoff has ended.
   bool has_recovered(ServerId server) const;
   // Rises with the load and the latency of `server`.
   double estimate_cost(ServerId server) const;
@@ -57,11 +57,12 @@ class PrimaryPolicy {
   const ServerRecord& get_record(ServerId server) const;
   void record_failover(ServerId server, uint64_t version);
   void start_backoff(ServerRecord& record) const;
-  // Restarts a backoff that is running.
-  void extend_backoff(ServerId server);
+  // Lets a backoff that is running last at least `duration_ns` more, but no more than its length.
+  void extend_backoff(ServerId server, Nanoseconds duration_ns);
 
   const ControllerSettings& settings_;
   Nanoseconds now_ns_ = 0;
+  Nanoseconds suspension_end_ns_ = 0;  // Of early failovers.
   std::map<ServerId, ServerRecord> records_;
   Nanoseconds median_latency_ns_ = 0;
   uint64_t median_input_rate_ = 0;

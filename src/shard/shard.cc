@@ -129,6 +129,8 @@ class Shard::Components : public BalancerHost {
   void handle_disconnect(ShardId shard) {
     transport_.channels.handle_disconnect(shard);
     transport_.gossip.handle_disconnect(shard);
+    grant_cache_.handle_disconnect(shard);
+    gatherer_.handle_disconnect(shard);
     grant_issuer_.handle_disconnect(shard);
   }
 

@@ -98,6 +98,21 @@ void Gatherer::handle_epoch_change() {
   next_deadline_ns_ = 0;
 }
 
+// A repeated request replaces its task, and then waits for the next gather of the query.
+bool Gatherer::is_awaited(const std::shared_ptr<Gather>& gather) const {
+  return gather.use_count() > 1 ||
+         (!gather->reader && shared_queries_.at(gather->query).next_gather.use_count() > 1);
+}
+
+// Other gathers keep their backoff, so that they expire while `shard` refuses connections.
+void Gatherer::handle_disconnect(ShardId shard) {
+  for (auto& [ticket, gather] : sent_gathers_) {
+    if (std::ranges::count(gather->destinations, shard) == 0 || !is_awaited(gather)) continue;
+    gather->timer.restart_backoff(transport_.context);
+    next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
+  }
+}
+
 Nanoseconds Gatherer::finish_turn(Nanoseconds now_ns) {
   if (next_deadline_ns_ <= now_ns) retransmit_probes(now_ns);
   for (const auto& gather : unsent_gathers_) {
@@ -134,6 +149,7 @@ void Gatherer::retransmit_probes(Nanoseconds now_ns) {
 // All transmissions share `ticket`, so a round trip that exceeds the timeout still completes.
 void Gatherer::send_probes(const Ticket& ticket, Gather& gather, bool is_retransmission) {
   if (!is_retransmission) ++gather.withhold_token;
+  gather.destinations.clear();
   gather.timer.record_send(transport_.context);
   next_deadline_ns_ = std::min(next_deadline_ns_, gather.timer.deadline_ns);
 
@@ -144,21 +160,24 @@ void Gatherer::send_probes(const Ticket& ticket, Gather& gather, bool is_retrans
   // Segments that have arrived are kept, so that a gather progresses despite steady message loss.
   uint64_t first_hash = query.first_hash;
   for (const Segment& segment : gather.segments) {
-    if (first_hash < segment.first_hash) probe_hashes(probe, first_hash, segment.first_hash - 1);
+    if (first_hash < segment.first_hash)
+      probe_hashes(gather, probe, first_hash, segment.first_hash - 1);
     if (segment.last_hash == UINT64_MAX) return;
     first_hash = segment.last_hash + 1;
   }
-  probe_hashes(probe, first_hash, UINT64_MAX);
+  probe_hashes(gather, probe, first_hash, UINT64_MAX);
 }
 
-void Gatherer::probe_hashes(Probe& probe, uint64_t first_hash, uint64_t last_hash) {
+void Gatherer::probe_hashes(Gather& gather, Probe& probe, uint64_t first_hash, uint64_t last_hash) {
   do {
     probe.first_hash = first_hash;
     probe.last_hash =
         probe.query.needs_all_segments()
             ? transport_.ownership.find_segment_last_hash(probe.query.key, first_hash, last_hash)
             : last_hash;
-    transport_.router.send_to_key(probe.make_key(), probe);
+    const std::string key = probe.make_key();
+    gather.destinations.push_back(transport_.ownership.get_map().find_owner(key).shard);
+    transport_.router.send_to_key(key, probe);
     first_hash = probe.last_hash + 1;
   } while (probe.last_hash < last_hash);
 }

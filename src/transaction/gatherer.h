@@ -20,6 +20,7 @@ struct Gather {
   std::vector<Segment> segments;    // Sorted once complete.
   uint64_t covered_hash_count = 0;  // Wraps to 0 when `segments` cover the directory.
   RetransmitTimer timer;
+  std::vector<ShardId> destinations;  // Of the last transmission.
   RemoteWait wait;
   uint32_t withhold_token = 0;  // For its retransmissions.
 };
@@ -35,6 +36,8 @@ class Gatherer {
 
   void handle_reply(ProbeReply reply);
   void handle_epoch_change();
+  // Messages to or from `shard` may have been lost.
+  void handle_disconnect(ShardId shard);
   // Sends new and overdue probes, and drops the overdue gathers that no task holds any longer.
   // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
@@ -49,12 +52,13 @@ class Gatherer {
   std::shared_ptr<Gather> join_next_gather(const Query& query);
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);
+  bool is_awaited(const std::shared_ptr<Gather>& gather) const;
   void retransmit_probes(Nanoseconds now_ns);
   void handle_withheld_segment(const Ticket& ticket, Gather& gather,
                                const WithheldSegment& withheld);
   void send_probes(const Ticket& ticket, Gather& gather, bool is_retransmission = false);
   // Sends `probe` to each owner of the name hashes [first_hash, last_hash].
-  void probe_hashes(Probe& probe, uint64_t first_hash, uint64_t last_hash);
+  void probe_hashes(Gather& gather, Probe& probe, uint64_t first_hash, uint64_t last_hash);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

@@ -118,6 +118,16 @@ void GrantCache::handle_epoch_change() {
   next_deadline_ns_ = 0;
 }
 
+// A fetch without waiters keeps its backoff, so that it expires while `shard` refuses connections.
+void GrantCache::handle_disconnect(ShardId shard) {
+  for (auto& [key, fetch] : fetches_) {
+    if (!fetch.wait.has_waiters() || transport_.ownership.get_map().find_owner(key).shard != shard)
+      continue;
+    fetch.timer.restart_backoff(transport_.context);
+    next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
+  }
+}
+
 Nanoseconds GrantCache::finish_turn(Nanoseconds now_ns, bool has_deferred_tasks) {
   const size_t capacity =
       capacity_ + (fetches_.empty() && !has_deferred_tasks ? 0 : kFetchReserveCount);

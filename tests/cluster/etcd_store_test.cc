@@ -5,11 +5,14 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/tcp.hpp>
+#include <thread>
 
 #include "cli/cluster/ports.h"
 #include "cli/cluster/private_etcd.h"
 #include "cluster/cluster_fixture.h"
+#include "io/files.h"
 #include "support/key_validity.h"
+#include "support/known_bug.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -102,6 +105,20 @@ TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
   EXPECT_FALSE(try_read());
   start_etcd();
   EXPECT_EQ(try_read().value().value, "durable");
+}
+
+TEST_F(EtcdStoreTest, ReadsFromEtcdThatTakesTwoSecondsPerRequest) {
+  const pid_t pid = std::stoi(read_small_file(etcd_.get_directory() / "pid"));
+  bool has_result = false;
+  for (int count = 0; count < 2; ++count) {
+    check_system_call(kill(pid, SIGSTOP), "kill");
+    const std::jthread resumer([pid] {
+      std::this_thread::sleep_for(std::chrono::seconds(2));
+      kill(pid, SIGCONT);
+    });
+    has_result = try_read().has_value();
+  }
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_result));
 }
 
 TEST_F(EtcdStoreTest, StopsUsingConnectionWhenKeyExpires) {

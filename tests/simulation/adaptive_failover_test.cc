@@ -193,6 +193,59 @@ TEST_F(AdaptiveFailoverTest, BackoffDoublesWithEachRelapseAndEndsWithRestart) {
   EXPECT_LT(measure_wait_ns([&] { return get_entry().primary == 0 && !is_slow(0); }), 2 * kSecond);
 }
 
+class SlowBackoffTest : public AdaptiveFailoverTest {
+ protected:
+  void slow_down_network(Nanoseconds duration_ns) {
+    const auto repair_fault = inject_server_fault(*cluster, 0, ServerFault::kSlowNetwork);
+    cluster->run_for(duration_ns);
+    repair_fault();
+  }
+  void start_light_load() {
+    start_cluster();
+    start_writers(3, 30 * kMillisecond);
+    cluster->run_for(2 * kSecond);
+  }
+};
+
+TEST_F(SlowBackoffTest, TransientLatencyDoesNotRestartBackoff) {
+  start_light_load();
+  slow_down_network(2 * kSecond);
+  cluster->run_for(18 * kSecond);
+  slow_down_network(2 * kSecond);
+  ASSERT_TRUE(is_slow(0));
+  EXPECT_LT(measure_wait_ns([&] { return !is_slow(0); }), 12 * kSecond);
+}
+
+TEST_F(SlowBackoffTest, LastingLatencyExtendsBackoff) {
+  start_light_load();
+  slow_down_network(45 * kSecond);
+  EXPECT_TRUE(is_slow(0));
+  EXPECT_EQ(count_trace_points("controller.mark_slow_server"), 1);
+}
+
+TEST_F(SlowBackoffTest, LatencyLongAfterBackoffIsNoRelapse) {
+  options.controller.slow_backoff_ns = 3 * kSecond;
+  start_light_load();
+  for (int count = 0; count < 3; ++count) {
+    slow_down_network(2 * kSecond);
+    ASSERT_TRUE(is_slow(0));
+    EXPECT_LT(measure_wait_ns([&] { return !is_slow(0); }), 5 * kSecond);
+    cluster->run_for(10 * kSecond);
+  }
+}
+
+TEST_F(SlowBackoffTest, FailoversLongAfterBackoffAreRelapse) {
+  options.controller.slow_backoff_ns = 3 * kSecond;
+  start_cluster();
+  for (const Nanoseconds backoff_ns : {3 * kSecond, 6 * kSecond}) {
+    pause_servers({0}, kSecond);
+    cluster->run_for(2 * kSecond);
+    pause_servers({0}, kSecond);
+    EXPECT_GT(measure_wait_ns([&] { return !is_slow(0); }), backoff_ns - kSecond);
+    cluster->run_for(20 * kSecond);
+  }
+}
+
 TEST_F(AdaptiveFailoverTest, AtMostOneServerInEightIsSlow) {
   options.server_count = 8;
   options.controller.slow_backoff_ns = 5 * kSecond;

@@ -71,30 +71,79 @@ TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
   EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
-using RetransmissionLatencyTest = ScriptedTest;
+class RetransmissionLatencyTest : public ScriptedTest {
+ protected:
+  // Drops the messages from kShardA to `destination`, which block the request that `make_request`
+  // returns. Returns the time from a later connection reset to the response.
+  Nanoseconds measure_recovery_ns(ShardId destination, int min_outage_seconds,
+                                  const std::function<Request(int)>& make_request) {
+    Nanoseconds max_delay_ns = 0;
+    // A retransmission can follow the end of one outage by coincidence, but not of both.
+    for (const int outage_seconds : {min_outage_seconds, min_outage_seconds + 1}) {
+      const Request request = make_request(outage_seconds);
+      filter_shard_messages(FilterAction::kDrop, kShardA, destination);
+      const Future<Response> response = start_request(request);
+      run_for(outage_seconds * kSecond);
+      EXPECT_TRUE(is_blocked(response));
+      release_messages();
+      get_host(make_server_node(kShardA)).get_network().reset_connections([=](NodeId peer) {
+        return peer == make_server_node(destination);
+      });
+      const Nanoseconds start_ns = get_now_ns();
+      EXPECT_EQ(wait_for_error(response), 0);
+      max_delay_ns = std::max(max_delay_ns, get_now_ns() - start_ns);
+    }
+    return max_delay_ns;
+  }
+};
 
 TEST_F(RetransmissionLatencyTest, ConnectionResetRestartsBackoffOfGrantRequest) {
-  Nanoseconds max_delay_ns = 0;
-  // A retransmission can follow the end of one outage by coincidence, but not of both.
-  for (const int outage_seconds : {20, 21}) {
+  const auto make_request = [&](int outage_seconds) {
     require_success(make_chmod("/a", 0700 + outage_seconds));  // Revokes the grant of kShardA.
-    filter_shard_messages(FilterAction::kDrop, kShardA, kRootShard);
-    const Future<Response> create =
-        start_request(make_create(fmt::format("/a/{}", outage_seconds)));
-    run_for(outage_seconds * kSecond);
-    ASSERT_TRUE(is_blocked(create));
-    release_messages();
-    get_host(make_server_node(kShardA)).get_network().reset_connections([](NodeId peer) {
-      return peer == make_server_node(kRootShard);
-    });
-    const Nanoseconds start_ns = get_now_ns();
-    ASSERT_EQ(wait_for_error(create), 0);
-    max_delay_ns = std::max(max_delay_ns, get_now_ns() - start_ns);
-  }
-  EXPECT_KNOWN_BUG(EXPECT_LT(max_delay_ns, kMaxWriteLatencyNs));
+    return make_create(fmt::format("/a/{}", outage_seconds));
+  };
+  EXPECT_LT(measure_recovery_ns(kRootShard, 20, make_request), kMaxWriteLatencyNs);
 }
 
-using FalseFailoverTest = ReplicationFixture;
+TEST_F(RetransmissionLatencyTest, ConnectionResetRestartsBackoffOfProbe) {
+  require_success(make_mkdir("/a/divided"));
+  split_directory("/a/divided", {kShardA, kShardB});
+  refresh_hints("/a/divided");
+  EXPECT_LT(measure_recovery_ns(kShardB, 6, [](int) { return make_stat("/a/divided"); }),
+            kMaxWriteLatencyNs);
+}
+
+using PathMtuTest = ScriptedTest;
+
+// TCP delivers nothing behind a lost packet, and resets the connection after 5 s. The client's own
+// packets are still acknowledged.
+TEST_F(PathMtuTest, ClientAvoidsPathThatLosesLargeReplies) {
+  create_files("/a/" + std::string(100, 'x'), 30);
+  const NodeId server = make_server_node(kShardA);
+  const NodeId client = get_subject_client().get_node();
+  const auto is_stalled = std::make_shared<bool>(false);
+  filter_messages(FilterAction::kHold, [=](const MessageView& message) {
+    return message.sender == server && message.destination == client &&
+           (*is_stalled |= message.bytes.size() > 2000);
+  });
+  const Future<Response> listing = start_request(make_request(Operation::kReaddir, "/a"));
+  ASSERT_TRUE(run_until([&] { return *is_stalled; }));
+  const Future<Response> create = start_request(make_create("/a/f"));
+  run_for(kMaxWriteLatencyNs);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(create->has_value()));
+  release_messages();
+  EXPECT_EQ(wait_for_error(listing), 0);
+  EXPECT_EQ(wait_for_error(create), 0);
+}
+
+class FalseFailoverTest : public ReplicationFixture {
+ protected:
+  void pause_primary(Nanoseconds duration_ns) {
+    set_paused(0, true);
+    cluster->run_for(duration_ns);
+    set_paused(0, false);
+  }
+};
 
 TEST_F(FalseFailoverTest, RepeatedShortPausesCauseAtMostOneFailover) {
   start_cluster();
@@ -102,13 +151,32 @@ TEST_F(FalseFailoverTest, RepeatedShortPausesCauseAtMostOneFailover) {
     wait_until_restored();
     start_writers(4);
     cluster->run_for(2 * kSecond);
-    set_paused(0, true);
-    cluster->run_for(options.server.replication.failure_timeout_ns / 2);
-    set_paused(0, false);
+    pause_primary(options.server.replication.failure_timeout_ns / 2);
     stop_writers();
     cluster->run_for(50 * kSecond);
   }
-  EXPECT_KNOWN_BUG(EXPECT_LE(get_entry().failover_count, 1));
+  EXPECT_LE(get_entry().failover_count, 1);
+}
+
+TEST_F(FalseFailoverTest, RepeatedShortPausesDoNotMarkServerAsSlow) {
+  start_cluster();
+  start_writers(4);
+  for (int count = 0; count < 3; ++count) {
+    cluster->run_for(3 * kSecond);
+    pause_primary(200 * kMillisecond);
+  }
+  EXPECT_LT(stop_writers(), kMaxWriteLatencyNs);
+  EXPECT_EQ(count_trace_points("controller.mark_slow_server"), 0);
+}
+
+TEST_F(FalseFailoverTest, PausesAboveTheLatencyBoundCauseEarlyFailovers) {
+  start_cluster();
+  start_writers(4);
+  for (int count = 0; count < 2; ++count) {
+    cluster->run_for(3 * kSecond);
+    pause_primary(350 * kMillisecond);
+  }
+  EXPECT_LT(stop_writers(), kMaxWriteLatencyNs);
 }
 
 }  // namespace

@@ -12,10 +12,10 @@ target_link_options(canopy_shared PRIVATE LINKER:--no-undefined
 target_compile_features(canopy_shared INTERFACE cxx_std_20)
 set_target_properties(
   canopy_shared PROPERTIES OUTPUT_NAME canopy EXPORT_NAME canopy VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  SOVERSION 0.2) # The release that last changed the ABI.
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(CanopyConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(CanopyConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 configure_file(canopy.pc.in canopy.pc @ONLY)
 
 install(TARGETS canopy DESTINATION bin)

@@ -80,7 +80,7 @@ void EntryWriter::handle_existing_entry(ImportItem& item) {
 
 void EntryWriter::keep_or_replace_entry(ImportItem& item, const Response& existing, bool is_kept) {
   if (!is_kept) {
-    return remove_entry(item, existing.attributes.mode,
+    return remove_entry(item, existing.attributes,
                         [this, &item] { create_entries(std::array{&item}); });
   }
   item.destination = {existing.attributes.inode_number, existing.handle};
@@ -105,7 +105,7 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
   record_changed_directory(item);
   const auto handle_existing_link = [this, &item, &target](const Response& existing) {
     if (existing.attributes.inode_number != target.inode_number)
-      return remove_entry(item, existing.attributes.mode,
+      return remove_entry(item, existing.attributes,
                           [this, &item, &target] { create_link(item, target); });
     item.destination.inode_number = target.inode_number;
     item.is_from_earlier_run = true;
@@ -121,11 +121,12 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
       });
 }
 
-void EntryWriter::remove_entry(const ImportItem& item, uint32_t existing_mode,
+void EntryWriter::remove_entry(const ImportItem& item, const Attributes& existing,
                                std::function<void()> on_success) {
   record_changed_directory(item);
+  if (S_ISREG(existing.mode)) context_.data.remove_staged_object(existing.inode_number);
   add_request(item,
-              {.operation = S_ISDIR(existing_mode) ? Operation::kRmdir : Operation::kUnlink,
+              {.operation = S_ISDIR(existing.mode) ? Operation::kRmdir : Operation::kUnlink,
                .flags = kBypassTrash},
               "cannot remove the outdated entry",
               [on_success = std::move(on_success)](const Response&) {

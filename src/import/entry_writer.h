@@ -19,7 +19,7 @@ class EntryWriter {
   // Sets the `destination` of `item`.
   void create_link(ImportItem& item, const LinkTarget& target);
   // Fails for a directory that is not empty. Runs `on_success` unless it is null.
-  void remove_entry(const ImportItem& item, uint32_t existing_mode,
+  void remove_entry(const ImportItem& item, const Attributes& existing,
                     std::function<void()> on_success = {});
   // The owner, the mode and the times.
   void set_attributes(const ImportItem& item);

@@ -111,7 +111,7 @@ void remove_incomplete_files(ImportContext& context,
     files = exclude_nested_imports(context, find_missing_objects(context, files));
     if (files.empty()) continue;
     for (const ImportItem* file : find_missing_objects(context, files))
-      writer.remove_entry(*file, S_IFREG);
+      writer.remove_entry(*file, {.inode_number = file->destination.inode_number, .mode = S_IFREG});
     writer.flush_requests();
   }
 }

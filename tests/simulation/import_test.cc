@@ -341,6 +341,18 @@ TEST_F(ImportTest, ResumptionReplacesChangedFiles) {
   verify_import();
 }
 
+TEST_F(ImportTest, ResumptionRemovesPartialCopies) {
+  write_file("file", "contents");
+  run_after_creation("/imported/file", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  const Attributes file = cluster.require_success(make_stat("/imported/file")).attributes;
+  ASSERT_TRUE(data.create_staged_object(file.inode_number).get_status().is_ok());
+  write_file("file", "other contents");
+  EXPECT_TRUE(run_import());
+  for (const fs::path& path : fs::recursive_directory_iterator(data.get_path()))
+    EXPECT_NE(path.extension(), ".import") << path;
+}
+
 TEST_F(ImportTest, ResumptionRemovesLeftoverFilesWithoutContents) {
   write_file("copied", "contents");
   fs::create_directories(source / "a/b");

@@ -1,5 +1,6 @@
 // The trash works with the records, transactions and probe replies of release 0.2.
 #include "simulation/trash_fixture.h"
+#include "support/known_bug.h"
 #include "transaction/segment.h"
 
 namespace canopy::simulation {
@@ -36,6 +37,33 @@ TEST_F(TrashUpgradeTest, DirectoryWithOutdatedPolicyLastsAsLongAsItsEntry) {
   }
   run_for(3 * kSweepIntervalNs);
   EXPECT_EQ(restore_from_trash(root, "/a/top").restored_count, policies.size());
+}
+
+TEST_F(TrashUpgradeTest, RepeatedRestoreByIdOfOldReleaseCompletesTheTree) {
+  struct CommandCrash {};
+  constexpr uint64_t kOldId = 2;  // Says nothing about the inode number.
+  execute_as_owner({make_mkdir("/a/top/run"), make_create("/a/top/run/file")});
+  remove_as_owner("/a/top/run");
+  const std::string entry_key = make_entry_key(fetch_placement("/a/top"), "run");
+  const std::string key = make_inode_key(entry_key, list_trash(root, "/a/top/run").at(0).get_id());
+  wait_until_quiescent(*this);
+  for (ServerId server = 0; server < get_server_count(); ++server) {
+    auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
+    if (state == nullptr) continue;
+    const std::string value(state->find_value(Table::kInode, key).value());
+    state->erase_record(Table::kInode, key);
+    state->put_record(Table::kInode, make_inode_key(entry_key, kOldId), value);
+  }
+  client.set_progress_observer([&](std::string_view) {
+    if (get_error(make_stat("/a/top/run")) == 0) throw CommandCrash{};
+  });
+  EXPECT_THROW(restore_from_trash(owner, "/a/top/run", {.id = kOldId}), CommandCrash);
+  client.set_progress_observer({});
+  const RestoreCounts counts = restore_from_trash(owner, "/a/top/run", {.id = kOldId});
+  take_errors();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(counts.restored_count, 1));
+  restore_from_trash(owner, "/a/top/run");
+  EXPECT_THAT(list_directory("/a/top/run"), ElementsAre("file"));
 }
 
 TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {

@@ -63,6 +63,9 @@ struct Balancer::State {
     context.loads.raise_shard_count(shard_context.shard_count);
     context.meter.add_reading(context.take_reading(now_ns));
     heat_policy.handle_reading();
+    // A burst has no time to ask whether its importers serve, and a handoff cannot be recalled.
+    for (const ShardId peer : context.loads.take_silent_peers(now_ns))
+      gossip.send_message(peer, {gossip.make_report(context.find_report_window()), LoadQuery{}});
     deadline_ns = gossip.send_reports(now_ns);
     for (OfferRound& round : rounds)
       deadline_ns = std::min(deadline_ns, round.advance_round(now_ns));
@@ -133,6 +136,7 @@ void Balancer::handle_message(ShardId sender, std::string_view payload) {
   const auto message = decode<BalancerMessage>(payload);
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();
   state_->context.loads.record_report(sender, message.load);
+  state_->context.loads.record_message(sender, now_ns);
   if (message.load.pause_version > state_->context.pause_version) {
     set_pause_version(message.load.pause_version);
     state_->context.host.store_pause_version(message.load.pause_version);

@@ -3,6 +3,15 @@
 #include <absl/algorithm/container.h>
 
 namespace canopy {
+namespace {
+
+// In units of BalancerSettings::idle_interval_ns. A large cluster waits for a full round of
+// LoadGossip's refreshes, so that it sends no queries while it is idle.
+int64_t get_max_silent_interval_count(int64_t peer_count) {
+  return peer_count <= 16 ? 3 : peer_count + 2;
+}
+
+}  // namespace
 
 void LoadTable::raise_shard_count(size_t shard_count) {
   if (shard_count <= entries_.size()) return;
@@ -47,10 +56,31 @@ void LoadTable::record_timeout(ShardId shard, Nanoseconds now_ns) {
   entries_[shard].unavailable_until_ns = now_ns + settings_.idle_interval_ns;
 }
 
+void LoadTable::record_message(ShardId shard, Nanoseconds now_ns) {
+  raise_shard_count(size_t{shard} + 1);
+  entries_[shard].next_query_ns =
+      now_ns + get_max_silent_interval_count(std::ssize(peers_)) * settings_.idle_interval_ns;
+  entries_[shard].answer_deadline_ns = kNoDeadline;
+}
+
+std::vector<ShardId> LoadTable::take_silent_peers(Nanoseconds now_ns) {
+  std::vector<ShardId> silent_peers;
+  for (const ShardId peer : peers_) {
+    Entry& entry = entries_[peer];
+    if (!entry.next_query_ns) record_message(peer, now_ns);
+    if (entry.is_down || now_ns < entry.next_query_ns) continue;
+    entry.next_query_ns = now_ns + settings_.idle_interval_ns;
+    entry.answer_deadline_ns = std::min(entry.answer_deadline_ns, *entry.next_query_ns);
+    silent_peers.push_back(peer);
+  }
+  return silent_peers;
+}
+
 std::vector<ShardId> LoadTable::list_available_peers(Nanoseconds now_ns) const {
   std::vector<ShardId> peers = peers_;
   std::erase_if(peers, [&](ShardId peer) {
-    return entries_[peer].is_down || now_ns < entries_[peer].unavailable_until_ns;
+    return entries_[peer].is_down || now_ns < entries_[peer].unavailable_until_ns ||
+           now_ns >= entries_[peer].answer_deadline_ns;
   });
   return peers;
 }

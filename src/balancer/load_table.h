@@ -1,6 +1,7 @@
 // The shards that one shard exchanges load reports with, and their last reports.
 #pragma once
 
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -23,6 +24,10 @@ class LoadTable {
   void record_report(ShardId shard, const LoadReport& report);
   // Makes `shard` unavailable for BalancerSettings::idle_interval_ns or until its next report.
   void record_timeout(ShardId shard, Nanoseconds now_ns);
+  void record_message(ShardId shard, Nanoseconds now_ns);
+  // Returns the peers that must be sent a LoadQuery because they have been silent. One that leaves
+  // it unanswered for BalancerSettings::idle_interval_ns is unavailable until its next message.
+  std::vector<ShardId> take_silent_peers(Nanoseconds now_ns);
 
   size_t get_shard_count() const { return entries_.size(); }
   const LoadReport& get_report(ShardId shard) const { return entries_[shard].report; }
@@ -48,6 +53,8 @@ class LoadTable {
     LoadReport report;
     bool has_report = false;
     Nanoseconds unavailable_until_ns = 0;
+    std::optional<Nanoseconds> next_query_ns;
+    Nanoseconds answer_deadline_ns = kNoDeadline;  // Of the first unanswered query.
     bool is_on_backup_server = false;
     bool is_down = false;  // By the cluster map.
   };

@@ -17,6 +17,8 @@ constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThreshold
 // Below the output queue of a connection, whose reset would repeat all requests.
 constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
 constexpr size_t kMaxSmallRequestBytes = kMaxLargeBytesPerShard / RequestTracker::kMaxLaneCount;
+constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
+constexpr size_t kMaxPlacementLookupCount = 16;
 
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
@@ -101,7 +103,8 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   idle_lanes_.pop_back();
   lane.state = LaneState::kUnsent;
   lane.start_ns = start_ns;
-  lane.is_anchor_corrected = lane.message.is_time_probe = false;
+  lane.is_anchor_corrected = lane.is_placement_lookup = lane.message.is_time_probe = false;
+  lane.lookup_delay_ns = kFirstLookupDelayNs;
   lane.cache = cache;
   lane.callback = std::move(callback);
   ++lane.message.id.request.sequence;
@@ -174,6 +177,47 @@ void RequestTracker::refresh_logical_time(const Lane& waiting_lane, Nanoseconds 
   send_attempt(probe, now_ns);
 }
 
+// Only the owner of a mispredicted anchor corrects the prediction, and it may be unavailable. So
+// this resolves the path on the owner of its first component, whose reply has a placement hint.
+void RequestTracker::look_up_placement(Lane& stalled_lane, Nanoseconds now_ns) {
+  const Nanoseconds stall_ns = now_ns - stalled_lane.start_ns;
+  if (stall_ns < kFirstLookupDelayNs) return;
+  const Request& request = stalled_lane.message.request;
+  const std::shared_ptr<LocationCache>& cache = stalled_lane.cache;
+  if (!is_mutation(request.operation) && !stalled_lane.message.is_time_probe) {
+    // Unlike a mutation, a read may change its anchor.
+    std::string anchor;
+    cache->predict_anchor(request, anchor);
+    if (std::exchange(stalled_lane.message.anchor, anchor) != anchor) return;
+  }
+  if (stall_ns < stalled_lane.lookup_delay_ns ||
+      placement_lookup_count_ == kMaxPlacementLookupCount ||
+      get_busy_lane_count() >= kMaxLaneCount) {
+    return;
+  }
+  Request lookup{Operation::kAccess, get_anchor_location(request)};
+  std::string& path = lookup.location.path;
+  if (request.operation == Operation::kReaddir && !path.empty()) path += "/name";
+  const size_t first_end = path.find('/', path.find_first_not_of('/'));
+  if (path.find_first_not_of('/', first_end) == std::string::npos) return;
+  std::string anchor;
+  cache->predict_anchor({Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}},
+                        anchor);
+  if (const Ownership owner = cache->find_owner(anchor);
+      owner.generation != 0 && owner == cache->find_owner(stalled_lane.message.anchor)) {
+    return;
+  }
+  mark_trace_point("client.looked_up_placement");
+  stalled_lane.lookup_delay_ns = 4 * stall_ns;
+  lookup.credentials = request.credentials;
+  ++placement_lookup_count_;
+  Lane& lane = acquire_lane(
+      cache, std::move(lookup), [this](const Response&) { --placement_lookup_count_; }, now_ns);
+  lane.is_placement_lookup = true;
+  lane.message.anchor = std::move(anchor);
+  send_attempt(lane, now_ns);
+}
+
 void RequestTracker::schedule_unsent_requests() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& lane : lanes_) {
@@ -223,7 +267,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
       lane.cache->record_placement(request.location.base, request.location.path,
                                    get_handle_placement(response.handle));
     }
-    last_result_ns_ = now_ns;
+    if (!lane.is_placement_lookup) last_result_ns_ = now_ns;
     if (is_mutation(request.operation) && lane.unanswered_count == 0)
       handle_recorded_lane(lane, now_ns);
     complete_request(lane, std::move(response));
@@ -370,12 +414,16 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
   for (size_t index = 0, count = lanes_.size(); index < count; ++index) {
     Lane& lane = *lanes_[index];
     if (lane.state == LaneState::kIdle) continue;
-    if (now_ns - lane.start_ns >= timeout_ns_) {
+    if (now_ns - lane.start_ns >= timeout_ns_ ||
+        (lane.is_placement_lookup && now_ns >= lane.transmit_ns)) {
       complete_request(lane, {.error = kOutcomeUnknown});
       continue;
     }
     if (now_ns >= lane.transmit_ns) postpone_if_queued(lane);
-    if (now_ns >= lane.transmit_ns) transmit_request(lane, now_ns);
+    if (now_ns >= lane.transmit_ns) {
+      if (lane.state == LaneState::kSent) look_up_placement(lane, now_ns);
+      transmit_request(lane, now_ns);
+    }
     oldest_start_ns = std::min(oldest_start_ns, lane.start_ns);
     const Nanoseconds delay_ns =
         std::clamp(lane.transmit_ns - now_ns, kMinScanIntervalNs, kMaxScanIntervalNs);

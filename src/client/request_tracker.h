@@ -57,6 +57,8 @@ class RequestTracker {
     uint64_t send_number = 0;
     uint32_t unanswered_count = 0;  // Attempts that may still execute. Each gets at most one reply.
     bool is_anchor_corrected = false;
+    bool is_placement_lookup = false;  // Has one attempt, and no caller.
+    Nanoseconds lookup_delay_ns = 0;   // From `start_ns` until the next placement lookup.
     std::shared_ptr<LocationCache> cache;
     Callback callback;
     ClientRequest message;
@@ -116,6 +118,7 @@ class RequestTracker {
   // progress and gets the other id.
   void exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns);
   void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
+  void look_up_placement(Lane& stalled_lane, Nanoseconds now_ns);
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);
 
@@ -136,6 +139,7 @@ class RequestTracker {
   std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
   std::map<ShardId, LargeRequests> large_requests_;
   Nanoseconds last_result_ns_ = 0;
+  size_t placement_lookup_count_ = 0;
   uint64_t send_count_ = 0;
   Nanoseconds next_scan_ns_ = kNoDeadline;
 

@@ -33,8 +33,10 @@ inline bool is_hot_move(MoveReason reason) {
 struct Pin {
   KeyRange range;
   std::string path;  // As given by the operator.
+  // Of the pinned directory, whose path can change. Empty for the root, and in pins of release 0.2.
+  std::string placement;
 };
-CANOPY_RECORD_FIELDS(Pin, range, path)
+CANOPY_RECORD_FIELDS(Pin, range, path, placement)
 
 // kReplaced: another export of the range took over, or the importer ran out of capacity.
 enum class ExportState : uint8_t { kRunning = 0, kFinished = 1, kReplaced = 2, kCancelled = 3 };

@@ -1,9 +1,11 @@
 #include "client/admin/subtree.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 #include <utility>
@@ -30,6 +32,18 @@ PinMap fetch_pins(BlockingClient& client) {
   return collect_pins(client.call_all_shards(GetShardStatus{}));
 }
 
+// Requires that each of `calls` is a SetPin.
+void send_pins(BlockingClient& client, std::vector<ShardCall> calls) {
+  try {
+    client.call_shards(calls);
+  } catch (const UnavailableError& error) {
+    // A server of release 0.2 refuses a Pin::placement.
+    if (!absl::StrContains(error.what(), "upgrade the servers")) throw;
+    for (ShardCall& call : calls) std::get<SetPin>(call.request).pin.placement.clear();
+    client.call_shards(calls);
+  }
+}
+
 // Every shard holds every pin, so that a pin applies wherever an operator moves its range.
 void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
   std::vector<ShardCall> calls;
@@ -37,7 +51,7 @@ void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
   for (const SetPin& update : updates) {
     for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, update});
   }
-  client.call_shards(calls);
+  send_pins(client, std::move(calls));
 }
 
 // A shard lacks the pins that were set before it was added to the cluster.
@@ -47,7 +61,7 @@ void copy_missing_pins(BlockingClient& client, const std::vector<ShardStatus>& s
   for (const Pin& pin : statuses.at(importer).pins) missing_pins.erase(pin.range.begin);
   std::vector<ShardCall> calls;
   for (const auto& [begin, pin] : missing_pins) calls.push_back({importer, SetPin{pin, true}});
-  client.call_shards(calls);
+  send_pins(client, std::move(calls));
 }
 
 // Exceeds the id of every earlier move. The low bits distinguish concurrent ones.
@@ -59,16 +73,53 @@ uint64_t make_move_id(const BlockingClient& client, const std::vector<ShardStatu
   return (highest_id | kLowMask) + 1 + (client.get_monotonic_ns() & kLowMask);
 }
 
-// Removes from `pins`, and returns, those made under `path` or for the directory at `placement`.
-PinMap extract_pins(PinMap& pins, const std::string& path,
-                    const std::optional<std::string>& placement) {
-  std::set<std::string> paths = {normalize_path(path)};
-  if (placement && pins.contains(*placement)) paths.insert(pins[*placement].path);
+std::optional<std::string> find_placement_if_present(BlockingClient& client,
+                                                     const std::string& path) {
+  try {
+    return find_directory_placement(client, path);
+  } catch (const std::filesystem::filesystem_error& error) {
+    if (error.code().value() != ENOENT && error.code().value() != ENOTDIR) throw;
+    return std::nullopt;
+  }
+}
+
+// Removes from `pins`, and returns, those that satisfy `is_selected`.
+PinMap extract_pins(PinMap& pins, absl::FunctionRef<bool(const Pin&)> is_selected) {
   PinMap extracted;
   for (auto& entry : std::exchange(pins, {})) {
-    (paths.contains(entry.second.path) ? extracted : pins).insert(std::move(entry));
+    (is_selected(entry.second) ? extracted : pins).insert(std::move(entry));
   }
   return extracted;
+}
+
+// The Pin::path of the pins without a Pin::placement that belong to the directory `placement`.
+std::optional<std::string> find_unidentified_pin(BlockingClient& client, const PinMap& pins,
+                                                 const std::string& placement) {
+  const auto find_path = [&](const std::string& key) -> std::optional<std::string> {
+    const auto row = pins.lower_bound(key);
+    if (row == pins.end() || !row->second.placement.empty() || !row->first.starts_with(key) ||
+        row->first.find_first_not_of('\0', key.size()) != std::string::npos) {
+      return std::nullopt;
+    }
+    return row->second.path;
+  };
+  std::optional<std::string> path = find_path(placement);
+  if (!path) return std::nullopt;
+  // A range also begins at each directory that was renamed into the pinned one.
+  const std::optional<std::string> top = find_placement_if_present(client, *path);
+  return top && top != placement && find_path(*top) == path ? std::nullopt : path;
+}
+
+// Removes from `pins`, and returns, those that were made for the directory `placement`.
+PinMap extract_directory_pins(BlockingClient& client, PinMap& pins, const std::string& placement) {
+  const std::optional<std::string> path = find_unidentified_pin(client, pins, placement);
+  return extract_pins(pins, [&](const Pin& pin) {
+    return pin.placement.empty() ? pin.path == path : pin.placement == placement;
+  });
+}
+
+bool covers_directory(const Pin& pin, const std::string& placement) {
+  return pin.range.contains_key(placement) || (!placement.empty() && pin.placement == placement);
 }
 
 void check_shard_exists(BlockingClient& client, ShardId shard) {
@@ -82,13 +133,16 @@ void check_shard_exists(BlockingClient& client, ShardId shard) {
 // Removes from `subtree` the pinned subtrees below the directory `placement`; returns their paths.
 std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::string& placement,
                                              KeyRangeSet& subtree) {
-  std::set<std::string> enclosing_paths;
+  std::set<std::pair<std::string, std::string>> enclosing_pins;
   for (const auto& [begin, pin] : pins) {
-    if (pin.range.contains_key(placement)) enclosing_paths.insert(pin.path);
+    if (covers_directory(pin, placement)) enclosing_pins.emplace(pin.path, pin.placement);
   }
   std::set<std::string> nested_paths;
   for (const auto& [begin, pin] : pins) {
-    if (enclosing_paths.contains(pin.path) || subtree.list_ranges(pin.range).empty()) continue;
+    if (enclosing_pins.contains({pin.path, pin.placement}) ||
+        subtree.list_ranges(pin.range).empty()) {
+      continue;
+    }
     subtree.remove_range(pin.range);
     nested_paths.insert(pin.path);
   }
@@ -156,7 +210,7 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
 SubtreeOwners spread_subtree(BlockingClient& client, const std::string& path, uint32_t depth) {
   const std::string placement = find_directory_placement(client, path);
   for (const auto& [begin, pin] : fetch_pins(client)) {
-    if (!pin.range.contains_key(placement)) continue;
+    if (!covers_directory(pin, placement)) continue;
     throw std::runtime_error(fmt::format("the directory is pinned, as a part of {:?}", pin.path));
   }
   const KeyRange range = get_prefix_range(placement);
@@ -191,14 +245,14 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
   const std::string placement = find_directory_placement(client, path);
   const KeyRangeSet subtree = find_subtree_ranges(client, placement);
   PinMap other_pins = fetch_pins(client);
-  PinMap obsolete_pins = extract_pins(other_pins, path, placement);
+  PinMap obsolete_pins = extract_directory_pins(client, other_pins, placement);
   std::vector<SetPin> updates;
   for (KeyRange& range : subtree.list_ranges()) {
     // Nested pins can have ranges that begin after the same excluded directory. No record key lies
     // between such a boundary and its extension, which has its own row in Table::kPin.
     while (other_pins.contains(range.begin)) range.begin.push_back('\0');
     obsolete_pins.erase(range.begin);
-    updates.push_back({{std::move(range), normalize_path(path)}, true});
+    updates.push_back({{std::move(range), normalize_path(path), placement}, true});
   }
   const size_t range_count = updates.size();
   for (const auto& [begin, pin] : obsolete_pins) updates.push_back({pin, false});
@@ -209,10 +263,15 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
 
 bool unpin_subtree(BlockingClient& client, const std::string& path) {
   PinMap pins = fetch_pins(client);
-  PinMap removed_pins = extract_pins(pins, path, std::nullopt);
-  if (removed_pins.empty()) {
-    removed_pins = extract_pins(pins, path, find_directory_placement(client, path));
-  }
+  const auto has_path = [normalized = normalize_path(path)](const Pin& pin) {
+    return pin.path == normalized;
+  };
+  const std::optional<std::string> placement =
+      absl::c_any_of(pins, [&](const auto& entry) { return has_path(entry.second); })
+          ? find_placement_if_present(client, path)
+          : find_directory_placement(client, path);
+  PinMap removed_pins = placement ? extract_directory_pins(client, pins, *placement) : PinMap{};
+  if (removed_pins.empty()) removed_pins = extract_pins(pins, has_path);
   std::vector<SetPin> updates;
   for (const auto& [begin, pin] : removed_pins) updates.push_back({pin, false});
   update_pins(client, updates);

@@ -118,18 +118,19 @@ SubtreeListing list_subtrees(BlockingClient& client) {
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
   const RangeMap owners = make_owner_map(statuses);
   SubtreeListing listing{join_owned_rows(owners)};
-  std::map<std::string, std::set<ShardId>> pin_owners;
+  // By Pin::path and Pin::placement.
+  std::map<std::pair<std::string, std::string>, std::set<ShardId>> pin_owners;
   for (ShardId shard = 0; shard < statuses.size(); ++shard) {
     for (const Export& running : statuses[shard].exports) listing.moves.push_back({shard, running});
     for (const Pin& pin : statuses[shard].pins) {
-      std::set<ShardId>& shards = pin_owners[pin.path];
+      std::set<ShardId>& shards = pin_owners[{pin.path, pin.placement}];
       for (const RangeRow& row : list_clipped_rows(owners, pin.range)) {
         if (row.ownership.generation != 0) shards.insert(row.ownership.shard);
       }
     }
   }
-  for (const auto& [path, shards] : pin_owners) {
-    listing.pins.push_back({path, {shards.begin(), shards.end()}});
+  for (const auto& [directory, shards] : pin_owners) {
+    listing.pins.push_back({directory.first, {shards.begin(), shards.end()}});
   }
   std::vector<std::string> keys;
   for (const auto& range : listing.ranges) keys.push_back(range.row.range.begin);

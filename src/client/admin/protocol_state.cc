@@ -76,6 +76,18 @@ void ProtocolState::add_keyed_message(const KeyedMessage& message) {
 void ProtocolState::add_transaction(std::string_view encoded) {
   const auto transaction = decode<Transaction>(encoded);
   for (const HeldLock& lock : transaction.locks) claims_.emplace(lock.key, encode(transaction.id));
+  if (!oldest_transaction_ || transaction.id < oldest_transaction_->id)
+    oldest_transaction_ = transaction;
+}
+
+std::optional<std::string> ProtocolState::find_wait_warning(Nanoseconds hybrid_time_ns) const {
+  constexpr Nanoseconds kMaxOrdinaryWaitNs = 60 * kSecond;
+  if (!oldest_transaction_) return std::nullopt;
+  const Nanoseconds age_ns = hybrid_time_ns - oldest_transaction_->id.start_time_ns;
+  if (age_ns <= kMaxOrdinaryWaitNs) return std::nullopt;
+  const Request& request = oldest_transaction_->client_request.request;
+  return fmt::format("a transaction for the path \"{}\" has waited for {} s; run `canopy blocked`",
+                     request.location.path, age_ns / kSecond);
 }
 
 void ProtocolState::add_parked_record(ShardId shard, const KeyValue& record) {

@@ -44,6 +44,8 @@ class ProtocolState {
   void visit_records_in_flight(NamespaceVisitor visit) const;
   // Checks the ownership, and that each lock, transaction and held message has its counterpart.
   std::vector<FsckProblem> find_problems() const;
+  // Reports the oldest undecided transaction, if it began over a minute before `hybrid_time_ns`.
+  std::optional<std::string> find_wait_warning(Nanoseconds hybrid_time_ns) const;
   // For shards whose states have different ages. Gives each key to its claim with the highest
   // generation, or else to its last known owner. Forgets the records in flight of the other claims,
   // and the redo whose lock the owner lacks.
@@ -75,6 +77,7 @@ class ProtocolState {
   // Unlock.
   std::set<std::pair<std::string, std::string>> locks_;
   std::set<std::pair<std::string, std::string>> claims_;
+  std::optional<Transaction> oldest_transaction_;
   // The shard, key and generation of each message that has waited for a handoff.
   std::vector<std::tuple<ShardId, std::string, uint64_t>> held_messages_;
 };

@@ -39,6 +39,7 @@ class SnapshotAttempt {
     read_tables(0, 1, add_protocol_record);
     read_tables(1, kProtocolTableCount, add_protocol_record);
     result.problems = protocol.find_problems();
+    result.wait_warning = protocol.find_wait_warning(result.hybrid_time_ns);
     // A message to a skipped shard seems to be in flight even if it has arrived.
     if (shards_.size() < epochs_.size()) protocol.resolve_conflicts();
     protocol.visit_records_in_flight(visit);

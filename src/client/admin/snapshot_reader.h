@@ -10,6 +10,7 @@ struct SnapshotResult {
   Nanoseconds hybrid_time_ns = 0;      // Above every time that a shard had issued.
   uint64_t allocated_inode_count = 0;  // The maximum over the shards.
   std::vector<FsckProblem> problems;   // Of the ownership, the locks and the transactions.
+  std::optional<std::string> wait_warning;
 };
 
 enum class SnapshotOrder : uint8_t {

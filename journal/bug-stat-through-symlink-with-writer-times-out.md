@@ -1,4 +1,4 @@
-# Reads through a symlink time out while its target is written (open)
+# Reads through a symlink time out while its target is written
 
 Found by a model that tested the fixes of the core and the clients.
 
@@ -6,7 +6,7 @@ Found by a model that tested the fixes of the core and the clients.
 
 **Cause.** After six revocations a reader takes exclusive locks. Each such lock revokes the grant again, so all readers become serial.
 
-**Fix.** None yet. Two designs were rejected on paper. Revalidating a chain of probes fails at every write too. Moving the read to the target, with a
-grant of the symlink, would bounce between a 0.2 server and a new one.
+**Fix.** A read whose grant of the target has not lasted moves to the target without locks, and reads the symlink through a brief grant. A server of 0.2 sends such a read back,
+so each move counts as one of the three failures after which a read takes locks. Revalidating a chain of probes was rejected, because that fails at every write too.
 
-**Test.** `ContendedSymlinkTargetTest.ReadersTakeFewLocksWhileOneClientWrites`, which is expected to fail.
+**Test.** `ContendedSymlinkTargetTest.ReadersTakeFewLocksWhileOneClientWrites`.

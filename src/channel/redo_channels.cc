@@ -11,6 +11,8 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxDelayedAckBytes = 4 << 10;
+constexpr Nanoseconds kMaxIdleSilenceNs = 5 * kSecond;
+constexpr Nanoseconds kMaxBusySilenceNs = kSecond;  // While a batch is unacknowledged.
 
 // The handoffs of an export wait for the acknowledgements of earlier ones; transactions do not.
 bool may_delay_ack(std::string_view messages) {
@@ -50,7 +52,18 @@ size_t RedoChannels::get_unacknowledged_bytes(ShardId destination) const {
          (outbox == outboxes_.end() ? 0 : outbox->second.byte_count);
 }
 
+bool RedoChannels::is_silent(ShardId shard) const {
+  const Nanoseconds silence_ns = monitor_.get_silence_ns(shard);
+  if (silence_ns <= kMaxBusySilenceNs) return false;
+  const auto outbox = outboxes_.find(shard);
+  // A batch that has just left has a `send_count` of 1.
+  return silence_ns > kMaxIdleSilenceNs ||
+         (outbox != outboxes_.end() && outbox->second.byte_count > 0 &&
+          outbox->second.timer.send_count > 1);
+}
+
 bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
+  monitor_.record_message(sender);
   ChannelSequences sequences = load_sequences(sender);
   if (batch.sequence != sequences.received + 1) {
     mark_trace_point("channel.rejected_batch");
@@ -68,12 +81,14 @@ bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
 }
 
 void RedoChannels::handle_query(ShardId sender, const ChannelQuery& query) {
+  monitor_.record_message(sender);
   const uint64_t received = load_sequences(sender).received;
   messenger_.send_message(
       sender, ChannelAck{received, received < query.sent_sequence, query.retransmission_count});
 }
 
 void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
+  monitor_.record_message(sender);
   const auto found = outboxes_.find(sender);
   if (found == outboxes_.end()) return;
   Outbox& outbox = found->second;
@@ -103,12 +118,14 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
 }
 
 void RedoChannels::handle_epoch_change(ShardId shard) {
+  monitor_.handle_epoch_change(shard);
   if (const auto outbox = outboxes_.find(shard); outbox != outboxes_.end()) {
     outbox->second.timer = {};
   }
 }
 
 void RedoChannels::handle_disconnect(ShardId shard) {
+  monitor_.handle_disconnect(shard);
   if (const auto outbox = outboxes_.find(shard); outbox != outboxes_.end()) {
     outbox->second.timer.restart_backoff(context_);
   }
@@ -123,7 +140,7 @@ void RedoChannels::seal_batches() {
 
 Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
   seal_batches();
-  Nanoseconds next_deadline_ns = kNoDeadline;
+  Nanoseconds next_deadline_ns = monitor_.finish_turn(now_ns);
   for (auto entry = outboxes_.begin(); entry != outboxes_.end();) {
     auto& [destination, outbox] = *entry;
     const bool is_due = outbox.timer.deadline_ns <= now_ns;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "channel/peer_messenger.h"
+#include "channel/peer_monitor.h"
 #include "channel/retransmit_timer.h"
 #include "model/trash_clock_state.h"
 
@@ -64,6 +65,9 @@ class RedoChannels {
     if (messages.size() >= context_.budget.get_turn_limit() / 4) seal_batch(destination, messages);
   }
   size_t get_unacknowledged_bytes(ShardId destination) const;
+  // Whether `shard` should answer a query before work that cannot be recalled is sent to it.
+  bool is_silent(ShardId shard) const;
+  PeerMonitor& get_monitor() { return monitor_; }
   void set_trash_clock_state(const std::optional<TrashClockState>& state) {
     trash_clock_state_ = state;
   }
@@ -98,6 +102,7 @@ class RedoChannels {
 
   ShardContext& context_;
   PeerMessenger& messenger_;
+  PeerMonitor monitor_{context_, messenger_};
   absl::btree_map<ShardId, std::string> open_batches_;
   std::map<ShardId, Outbox> outboxes_;
   std::optional<TrashClockState> trash_clock_state_;

@@ -8,6 +8,7 @@ namespace canopy {
 namespace {
 
 constexpr int kMaxSlicesPerTurn = 8;
+constexpr int kTimeSampleCount = 64;  // Per retention of forwarding records.
 
 Status execute_operation(OperationContext& context) {
   switch (context.request.operation) {
@@ -94,21 +95,39 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
   OperationContext context{
-      request,   request.credentials,
-      execution, PathResolver(request, execution, path_cache_, confinement.get()),
-      response,  lock_waiters_};
+      request,        request.credentials,
+      execution,      PathResolver(request, execution, path_cache_, confinement.get()),
+      response,       lock_waiters_,
+      rename_counter_};
   RETURN_IF_ERROR(execute_operation(context));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
   if (confinement) confinement->extend_target_handle(response);
   return {};
 }
 
+// The logical time jumps when a new primary, which starts from its last logged value, hears a peer.
+// So an age is measured on the monotonic clock.
+uint64_t Namespace::advance_forwarding_horizon(Nanoseconds now_ns) {
+  const Nanoseconds retention_ns = settings_.forwarding_retention_ns;
+  if (time_samples_.empty() ||
+      now_ns - time_samples_.back().monotonic_ns >= retention_ns / kTimeSampleCount) {
+    time_samples_.push_back({now_ns, transport_.clocks.get_logical_time_ms()});
+  }
+  const auto is_expired = [&](const TimeSample& sample) {
+    return now_ns - sample.monotonic_ns >= retention_ns;
+  };
+  while (time_samples_.size() > 1 && is_expired(time_samples_[1])) time_samples_.pop_front();
+  return is_expired(time_samples_.front()) ? time_samples_.front().logical_time_ms : 0;
+}
+
 Nanoseconds Namespace::expire_state(Nanoseconds now_ns) {
+  rename_counter_.expire_counts(now_ns, settings_.forwarding_retention_ns);
   return std::min(sweep_inode_table(now_ns), lock_waiters_.finish_turn(now_ns));
 }
 
 Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
   const Nanoseconds retention_ns = settings_.forwarding_retention_ns;
+  const uint64_t horizon_ms = advance_forwarding_horizon(now_ns);
   const auto is_garbage = [&](std::string_view key, std::string_view value) {
     Record record = decode_record(value);
     const auto* forwarding = std::get_if<Forwarding>(&record);
@@ -116,9 +135,8 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
       trash_collector_.visit_record(key, value, record);
       return false;
     }
-    if (forwarding->logical_time_ms + retention_ns / kMillisecond >=
-            transport_.clocks.get_logical_time_ms() ||
-        records_.find_lock_holder(key) || grant_issuer_.has_sharers(key)) {
+    if (forwarding->logical_time_ms >= horizon_ms || records_.find_lock_holder(key) ||
+        grant_issuer_.has_sharers(key)) {
       return false;
     }
     mark_trace_point("namespace.expired_forwarding");

@@ -1,9 +1,12 @@
 // The file system semantics of a shard.
 #pragma once
 
+#include <deque>
+
 #include "namespace/lock_waiters.h"
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
+#include "namespace/rename_counter.h"
 #include "namespace/trash_collector.h"
 #include "transaction/execution.h"
 #include "transaction/grant_issuer.h"
@@ -28,7 +31,15 @@ class Namespace {
   TrashClock& get_trash_clock() { return trash_collector_.get_clock(); }
 
  private:
+  struct TimeSample {
+    Nanoseconds monotonic_ns = 0;
+    uint64_t logical_time_ms = 0;
+  };
+
   Nanoseconds sweep_inode_table(Nanoseconds now_ns);
+  // Makes `time_samples_` start with the last one that is older than the retention of forwarding
+  // records. Returns the logical time before which those records have expired.
+  uint64_t advance_forwarding_horizon(Nanoseconds now_ns);
 
   ShardTransport& transport_;
   const NamespaceSettings& settings_;
@@ -38,6 +49,8 @@ class Namespace {
   TableSweeper inode_sweeper_;
   LockWaiters lock_waiters_{transport_.context};
   TrashCollector trash_collector_;
+  RenameCounter rename_counter_;
+  std::deque<TimeSample> time_samples_;
 };
 
 }  // namespace canopy

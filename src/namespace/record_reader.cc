@@ -7,8 +7,8 @@
 namespace canopy {
 namespace {
 
-// Bounds the work for the handle of a file that is renamed again and again.
-constexpr int kMaxForwardingCount = 1024;
+// Ends a cycle, which only a deposed primary can see. RenameCounter keeps chains far shorter.
+constexpr int kMaxForwardingCount = 8192;
 // Each missing grant restarts a walk, so its work is quadratic in the depth.
 constexpr uint64_t kMaxAncestorCount = 4096;
 

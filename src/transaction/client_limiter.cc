@@ -3,7 +3,7 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kMaxPageGatherCount = 64;
+constexpr uint64_t kMaxDeferredLargeReadCount = 64;
 constexpr uint64_t kMaxLongWalkReadCount = 8192;
 // Against a client that evades its limit by reconnecting under new ids.
 constexpr uint64_t kFullRetryTableRecordCount = 4 << 20;
@@ -32,7 +32,7 @@ bool is_first_in_page_gather(const Task& task) {
   return gather && gather->query.is_page() && gather->wait.others.size() == 1;
 }
 
-// Counts like a gather. Otherwise a client that reads no reply could fill the backlog with them.
+// A client that reads no reply could fill the backlog with these.
 bool is_deferred_large_read(const Task& task) {
   return task.wait_cause == WaitCause::kBacklog &&
          may_have_large_reply(task.transaction.client_request.request.operation);
@@ -42,7 +42,7 @@ bool is_deferred_large_read(const Task& task) {
 
 bool ClientLimiter::may_wait(NodeId client) const {
   return has_waiting_capacity(client) &&
-         get_usage(page_gather_counts_, client) < kMaxPageGatherCount;
+         get_usage(deferred_large_read_counts_, client) < kMaxDeferredLargeReadCount;
 }
 
 bool ClientLimiter::has_waiting_capacity(NodeId client) const {
@@ -56,17 +56,22 @@ bool ClientLimiter::may_run(const Transaction& transaction) const {
   if (!has_waiting_capacity(client)) return false;
   if (get_usage(long_walk_read_counts_, client) > kMaxLongWalkReadCount) return false;
   return !may_have_large_reply(transaction.client_request.request.operation) ||
-         (get_usage(page_gather_counts_, client) < kMaxPageGatherCount &&
+         (get_usage(deferred_large_read_counts_, client) < kMaxDeferredLargeReadCount &&
           !context_.output.has_reply_backlog(client));
+}
+
+uint64_t ClientLimiter::get_page_gather_count(NodeId client) const {
+  return get_usage(page_gather_counts_, client);
 }
 
 void ClientLimiter::add_waiting_task(Task& task) {
   const auto bound = emit_value(SizeBoundSink{sizeof(Task)}, task.transaction.client_request);
-  task.charge = {bound.size, is_first_in_page_gather(task) || is_deferred_large_read(task)};
+  task.charge = {bound.size, is_first_in_page_gather(task), is_deferred_large_read(task)};
   const NodeId client = task.transaction.route.client;
   total_waiting_bytes_ += task.charge.byte_count;
   waiting_bytes_[client] += task.charge.byte_count;
   if (task.charge.has_page_gather) ++page_gather_counts_[client];
+  if (task.charge.is_deferred_large_read) ++deferred_large_read_counts_[client];
 }
 
 void ClientLimiter::remove_waiting_task(const Task& task) {
@@ -74,6 +79,7 @@ void ClientLimiter::remove_waiting_task(const Task& task) {
   total_waiting_bytes_ -= task.charge.byte_count;
   subtract_usage(waiting_bytes_, client, task.charge.byte_count);
   if (task.charge.has_page_gather) subtract_usage(page_gather_counts_, client, 1);
+  if (task.charge.is_deferred_large_read) subtract_usage(deferred_large_read_counts_, client, 1);
 }
 
 Nanoseconds ClientLimiter::compute_refill_duration() const {

@@ -11,6 +11,8 @@ namespace canopy {
 // All of its state is volatile. While no client is near a limit, no request causes a lookup.
 class ClientLimiter {
  public:
+  static constexpr uint64_t kMaxPageGatherCount = 64;
+
   ClientLimiter(const ShardContext& context, const TransactionSettings& settings)
       : context_(context), settings_(settings) {}
 
@@ -19,6 +21,8 @@ class ClientLimiter {
 
   // Whether a further task of `client` may wait for a later turn.
   bool may_wait(NodeId client) const;
+
+  uint64_t get_page_gather_count(NodeId client) const;
 
   // `task` must not change between the two calls.
   void add_waiting_task(Task& task);
@@ -60,6 +64,7 @@ class ClientLimiter {
   Usage waiting_bytes_;
   uint64_t total_waiting_bytes_ = 0;
   Usage page_gather_counts_;
+  Usage deferred_large_read_counts_;
   Usage long_walk_read_counts_;  // In this turn.
   // A token bucket of new lanes per client, stored as the time at which it is full again.
   absl::flat_hash_map<NodeId, Nanoseconds> lane_refill_times_ns_;

@@ -44,6 +44,8 @@ TransactionDriver::TransactionDriver(ShardTransport& transport, const Transactio
       gate_(gate),
       execute_(std::move(execute)),
       direct_reply_tokens_(kDirectReplyBurstCount, settings.direct_reply_interval_ns) {
+  transport_.channels.get_monitor().set_answer_callback(
+      [this](ShardId shard) { scheduler_.notify_event(KeyEvent::kShardAnswered, encode(shard)); });
   const KeyRange parked = get_prefix_range(kParkedTransactionPrefix);
   context_.get_state().scan_range(
       Table::kParked, parked.begin, parked.end, [&](std::string_view, std::string_view value) {
@@ -158,7 +160,7 @@ void TransactionDriver::erase_stale_waiters() {
 TransactionDriver::Step TransactionDriver::run_step(Task& task) {
   if (const std::optional<Step> step = revoke_grants(task)) return *step;
 
-  Execution execution(transport_, settings_, sources_, task);
+  Execution execution(transport_, settings_, sources_, limiter_, task);
   Response response;
   const Status status = execute_(task.transaction.client_request.request, execution, response);
   limiter_.record_run(task.transaction.route.client, execution.get_read_count());
@@ -179,6 +181,11 @@ TransactionDriver::Step TransactionDriver::run_step(Task& task) {
       return lock_accesses(task, execution);
     case Blocker::Kind::kRemoteRecord:
       return handle_remote_record(task, execution, blocker.key);
+    case Blocker::Kind::kSilentShard:
+      return wait_for_shard(task, blocker.key);
+    case Blocker::Kind::kOverLimit:
+      gate_.refuse_transaction(task.transaction);
+      return Step::kDone;
     case Blocker::Kind::kRunAgain:
       break;
   }
@@ -196,6 +203,11 @@ TransactionDriver::Step TransactionDriver::handle_remote_record(Task& task, Exec
       gate_.refuse_transaction(task.transaction);
       return Step::kDone;
     }
+  }
+  // A transaction cannot be recalled, so its locks would last as long as that shard's outage.
+  if (!task.transaction.is_durable() && !execution.get_accesses().empty() &&
+      execution.has_silent_owner(key)) {
+    return wait_for_shard(task, key);
   }
   const Step step = lock_accesses(task, execution);
   if (step != Step::kContinue || has_unrevoked_grants(task.transaction)) return step;
@@ -265,6 +277,15 @@ TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, const Bloc
   if (wait.blocker) apply_wait_die(task, *wait.blocker);
   (task.transaction.locks.empty() ? wait.others : wait.lock_holders)
       .push_back(begin_wait(task, WaitCause::kRemoteRead, blocker.key));
+  return Step::kWait;
+}
+
+TransactionDriver::Step TransactionDriver::wait_for_shard(Task& task, std::string_view key) {
+  mark_trace_point("transaction.awaited_shard");
+  const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
+  transport_.channels.get_monitor().query_shard(owner);
+  scheduler_.wait_for_event(KeyEvent::kShardAnswered, encode(owner),
+                            begin_wait(task, WaitCause::kRemoteRead, key));
   return Step::kWait;
 }
 
@@ -367,8 +388,9 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   } else {
     const bool relays_reply = transaction.is_registered && transaction.is_distributed &&
                               !direct_reply_tokens_.take_token(context_.clock.get_monotonic_ns());
-    gate_.finish_transaction(transaction, response, has_writes, execution.get_reply_hint(),
-                             relays_reply);
+    // A read needs no retry record, even if it has stored a directory time.
+    gate_.finish_transaction(transaction, response, has_writes && transaction.is_mutation(),
+                             execution.get_reply_hint(), relays_reply);
   }
   if (!task.queued_key.empty()) scheduler_.notify_decision(task.queued_key);
 

@@ -54,6 +54,8 @@ class TransactionDriver {
   std::optional<Step> revoke_grants(Task& task);
   Step wait_for_lock(Task& task, const Blocker& blocker);
   Step wait_for_reply(Task& task, const Blocker& blocker);
+  // Waits until the owner of `key` has answered a query.
+  Step wait_for_shard(Task& task, std::string_view key);
   Step wait_for_release(Task& task, std::string_view key, Nanoseconds deadline_ns);
   void apply_wait_die(Task& task, const TransactionId& holder);
   void release_locks(Task& task);

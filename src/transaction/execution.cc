@@ -1,7 +1,6 @@
 #include "transaction/execution.h"
 
 #include "base/check.h"
-#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -18,10 +17,11 @@ constexpr size_t kMaxSharedReadBytes = 4 << 20;
 }  // namespace
 
 Execution::Execution(ShardTransport& transport, const TransactionSettings& settings,
-                     const RecordSources& sources, Task& task)
+                     const RecordSources& sources, const ClientLimiter& limiter, Task& task)
     : transport_(transport),
       settings_(settings),
       sources_(sources),
+      limiter_(limiter),
       task_(task),
       transaction_(task.transaction),
       is_read_only_(!transaction_.is_mutation()) {}
@@ -107,6 +107,35 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
   return block_execution({Blocker::Kind::kRunAgain});
 }
 
+Result<Nanoseconds> Execution::read_directory_time(std::string_view key, const Inode& directory) {
+  const Attributes& attributes = directory.attributes;
+  const FutureTime future = task_.future_time;
+  if (future.inode_number != attributes.inode_number) {
+    ASSIGN_OR_RETURN(scan, scan_directory(key, {QueryKind::kTime, directory.placement}));
+    if (!has_used_probe_ || transaction_.is_mutation() || scan.time_ns <= attributes.ctime_ns ||
+        scan.time_ns <= transport_.context.clock.get_latest_wall_ns() + kWrongHybridLeadNs) {
+      return scan.time_ns;
+    }
+    // The maximum may have been reported before the change that a lower part stands for.
+    const bool hides_change =
+        std::ranges::any_of(task_.optimistic_read.gather->segments, [&](const Segment& segment) {
+          return segment.time_ns > attributes.ctime_ns && segment.time_ns < scan.time_ns;
+        });
+    task_.future_time = {attributes.inode_number, scan.time_ns + (hides_change ? 1 : 0)};
+    task_.optimistic_read = {};
+    return block_execution({Blocker::Kind::kRunAgain});
+  }
+  // One write serves all the readers that have shared a gather.
+  if (future.time_ns <= attributes.ctime_ns) return future.time_ns;
+  mark_trace_point("transaction.stored_future_time");
+  is_read_only_ = false;
+  RETURN_IF_ERROR(read_record(key).get_status());
+  Inode stored = directory;
+  stored.mtime_set_ns = stored.attributes.mtime_ns = stored.attributes.ctime_ns = future.time_ns;
+  write_record(key, encode_record(stored));
+  return future.time_ns;
+}
+
 Result<std::string> Execution::scan_inode_table(
     std::string_view begin, size_t limit,
     absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
@@ -180,6 +209,19 @@ bool Execution::is_slot_vacant(std::string_view key) const {
   return is_vacant;
 }
 
+bool Execution::is_excluded_from_pin(std::string_view placement) const {
+  const StateStore& state = transport_.context.get_state();
+  if (state.get_record_count(Table::kPin) == 0) return false;
+  // The pin's next range begins at `end`, extended by zeros if another pin's does too.
+  const std::string end = get_prefix_range(placement).end;
+  bool is_excluded = false;
+  state.scan_range(Table::kPin, end, end + '\1', [&](std::string_view, std::string_view) {
+    is_excluded = true;
+    return false;
+  });
+  return is_excluded;
+}
+
 bool Execution::has_too_many_collisions(std::string_view entry_key) const {
   // A lock may stand for a name that a transaction is about to add.
   const StateStore& state = transport_.context.get_state();
@@ -235,9 +277,14 @@ void Execution::report_renamed_directory(std::string_view placement) {
 // Grants and probe replies are committed by their senders, except for the grants that an exporter
 // takes for itself. The epoch is confirmed after this run, which has validated the probe's reads.
 bool Execution::is_committed_read() const {
-  return !transaction_.is_mutation() && !transaction_.is_durable() &&
+  return !transaction_.is_mutation() && is_read_only_ && !transaction_.is_durable() &&
          transport_.context.store.get_writes().is_committed(last_write_) &&
          transport_.context.output.is_ownership_committed();
+}
+
+bool Execution::has_silent_owner(std::string_view key) const {
+  const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
+  return owner != transport_.context.shard && transport_.channels.is_silent(owner);
 }
 
 void Execution::add_dependency(EntryNumber write) {
@@ -272,9 +319,7 @@ Status Execution::check_no_earlier_probe() {
   const Query query = task_.optimistic_read.gather->query;
   if (query.kind == QueryKind::kRecord) {
     task_.optimistic_read = {};
-    const Status status = wait_for_grant(query.key);
-    if (has_started_fetch()) sources_.grant_cache.schedule_release(query.key);
-    return status;
+    return wait_for_brief_grant(query.key);
   }
   transaction_.failed_read_count = settings_.optimistic_read_count;
   return block_execution({Blocker::Kind::kRunAgain});
@@ -294,7 +339,24 @@ Result<std::string_view> Execution::read_local_record(std::string_view key, bool
 
 Result<std::string_view> Execution::read_remote_record(std::string_view key) {
   if (is_read_only_ && !transaction_.must_lock(key)) {
-    if (const auto value = sources_.grant_cache.find_value(key)) return record_read(key, *value);
+    const auto value = sources_.grant_cache.find_value(key);
+    const bool is_unlocked_read =
+        !transaction_.is_mutation() && transaction_.locks.empty() && may_read_optimistically();
+    // A record whose grant has not lasted, such as a symlink's target, is read on its own shard.
+    // Each move counts as a failure, because a server of release 0.2 sends the read back.
+    if (is_unlocked_read && !accesses_.empty() && (!value || transaction_.failed_read_count > 0) &&
+        std::ranges::count(task_.fetched_key_hashes, hash_name(key)) > 0) {
+      mark_trace_point("transaction.moved_to_contended_record");
+      ++transaction_.failed_read_count;
+      accesses_.clear();  // So that the move locks nothing.
+      return block_execution({Blocker::Kind::kRemoteRecord, std::string(key)});
+    }
+    if (value) return record_read(key, *value);
+    // After such a move, the records before the contended one come through grants.
+    if (is_unlocked_read && accesses_.empty() && transaction_.is_distributed &&
+        transaction_.failed_read_count > 0) {
+      return wait_for_brief_grant(key);
+    }
     // Before its first access, a read moves to the record instead: that needs no lock either.
     if (!accesses_.empty() && transaction_.locks.empty() && may_read_optimistically()) {
       RETURN_IF_ERROR(complete_gather({QueryKind::kRecord, std::string(key)}, false));
@@ -312,6 +374,12 @@ Status Execution::wait_for_grant(std::string_view key) {
   }
   RemoteWait& wait = sources_.grant_cache.fetch_grant(key, /*is_prefetch=*/false);
   return block_execution({Blocker::Kind::kRemoteReply, std::string(key), {}, &wait});
+}
+
+Status Execution::wait_for_brief_grant(std::string_view key) {
+  const Status status = wait_for_grant(key);
+  if (has_started_fetch()) sources_.grant_cache.schedule_release(std::string(key));
+  return status;
 }
 
 Status Execution::require_lock(std::string_view key) {
@@ -337,9 +405,25 @@ std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
   return merge_segments(query, std::move(segments));
 }
 
+// Gathers that wait for an unavailable shard take at most half of a client's limit.
+Status Execution::admit_page_gather(const Query& query) {
+  const uint64_t gather_count = limiter_.get_page_gather_count(transaction_.route.client);
+  if (gather_count >= ClientLimiter::kMaxPageGatherCount)
+    return block_execution({Blocker::Kind::kOverLimit});
+  if (gather_count < ClientLimiter::kMaxPageGatherCount / 2) return {};
+  for (uint64_t hash = query.first_hash;; ++hash) {
+    std::string key = make_hash_boundary(query.key, hash);
+    if (has_silent_owner(key))
+      return block_execution({Blocker::Kind::kSilentShard, std::move(key)});
+    hash = transport_.ownership.find_segment_last_hash(query.key, hash, UINT64_MAX);
+    if (hash == UINT64_MAX || !query.needs_all_segments()) return {};
+  }
+}
+
 Status Execution::complete_gather(const Query& query, bool is_under_lock) {
   OptimisticRead& read = task_.optimistic_read;
   if (!read.gather) {
+    if (query.is_page() && !transaction_.is_durable()) RETURN_IF_ERROR(admit_page_gather(query));
     read.gather = sources_.gatherer.start_gather(query, transaction_);
     read.gather->needs_write_pause |= read.mismatch_count > 0;
     read.read_digest = read_digest_;

@@ -8,6 +8,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/result.h"
+#include "model/record.h"
+#include "transaction/client_limiter.h"
 #include "transaction/directory_time.h"
 #include "transaction/grant_cache.h"
 #include "transaction/task.h"
@@ -21,11 +23,13 @@ inline constexpr int kBlocked = -1;
 struct Blocker {
   enum class Kind : uint8_t {
     kNone,
-    kRunAgain,     // The task's state changed.
-    kLocked,       // `holder` has locked the local record `key`.
-    kRemoteReply,  // `wait` is for a grant or a gather.
-    kNeedsLocks,   // The local records that were read must be locked.
-    kRemoteRecord  // Likewise, and then the transaction must move to `key`.
+    kRunAgain,      // The task's state changed.
+    kLocked,        // `holder` has locked the local record `key`.
+    kRemoteReply,   // `wait` is for a grant or a gather.
+    kNeedsLocks,    // The local records that were read must be locked.
+    kRemoteRecord,  // Likewise, and then the transaction must move to `key`.
+    kSilentShard,   // The owner of `key` must first answer a query.
+    kOverLimit,     // The transaction is not durable, and must be refused.
   };
 
   Kind kind = Kind::kNone;
@@ -57,7 +61,7 @@ struct RecordSources {
 class Execution {
  public:
   Execution(ShardTransport& transport, const TransactionSettings& settings,
-            const RecordSources& sources, Task& task);
+            const RecordSources& sources, const ClientLimiter& limiter, Task& task);
 
   // Reads a record that the operation may write, or that changes too often for a grant.
   Result<std::string_view> read_record(std::string_view key);
@@ -73,6 +77,10 @@ class Execution {
   // Reads the entries of the directory whose inode was read from `directory_key`. Must be the
   // operation's last read. An empty result of a kEmptiness query holds until the commit.
   Result<DirectoryScan> scan_directory(std::string_view directory_key, const Query& query);
+  // The DirectoryScan::time_ns of `directory`, which was read from `key`. Must be the operation's
+  // last read. A shard dates a change of an entry after the directory's ctime, but does not know
+  // the other shards' times. So a read stores their maximum in the inode if it is in the future.
+  Result<Nanoseconds> read_directory_time(std::string_view key, const Inode& directory);
   // Moves to the owner of the record key `begin`, and visits the unlocked ones among at most
   // `limit` records of Table::kInode in that range. Returns the key at which the scan ended.
   Result<std::string> scan_inode_table(
@@ -87,7 +95,15 @@ class Execution {
   void count_read() { ++read_count_; }
   // Whether the slot of `key` is local and holds no record and no lock.
   bool is_slot_vacant(std::string_view key) const;
+  // Whether a pin omits the range of `placement`, whose directory had been renamed out of the
+  // pinned subtree. Can also be true if the pin only begins next to that range.
+  bool is_excluded_from_pin(std::string_view placement) const;
   bool is_local_key(std::string_view key) const { return transport_.ownership.owns_key(key); }
+  // Whether this run has called read_record(key), and found a record.
+  bool was_present(std::string_view key) const {
+    return std::ranges::any_of(
+        accesses_, [&](const Access& access) { return access.was_present && access.key == key; });
+  }
   bool holds_lock(std::string_view key) const { return transaction_.find_lock(key) != nullptr; }
   // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
   bool has_too_many_collisions(std::string_view entry_key) const;
@@ -136,6 +152,7 @@ class Execution {
   uint32_t get_read_count() const { return read_count_; }
   // Whether this is a run of a read whose result no failover can undo.
   bool is_committed_read() const;
+  bool has_silent_owner(std::string_view key) const;
   const Blocker& get_blocker() const { return blocker_; }
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
   const std::optional<DirectoryTime>& get_removed_directory() const { return removed_directory_; }
@@ -153,8 +170,10 @@ class Execution {
   Result<std::string_view> read_local_record(std::string_view key, bool may_lock_key = false);
   Result<std::string_view> read_remote_record(std::string_view key);
   Status wait_for_grant(std::string_view key);
+  Status wait_for_brief_grant(std::string_view key);  // Which this shard soon releases.
   Status require_lock(std::string_view key);
   std::optional<DirectoryScan> scan_locally(const Query& query) const;
+  Status admit_page_gather(const Query& query);
   Status complete_gather(const Query& query, bool is_under_lock);
   bool may_read_optimistically() const;
   void set_write(std::string_view key, RecordWrite write);
@@ -162,6 +181,7 @@ class Execution {
   ShardTransport& transport_;
   const TransactionSettings& settings_;
   const RecordSources& sources_;
+  const ClientLimiter& limiter_;
   Task& task_;
   Transaction& transaction_;
   bool is_read_only_;

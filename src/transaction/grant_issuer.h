@@ -44,6 +44,7 @@ class GrantIssuer {
 
   // Marks the sharers of `key` as unresponsive until each releases any grant.
   void record_revocation_timeout(std::string_view key);
+  bool is_unresponsive(ShardId shard) const { return unresponsive_shards_.contains(shard); }
   // Revokes only the grants of unresponsive sharers. Returns whether there are any.
   bool revoke_unresponsive_grants(std::string_view key);
 

@@ -13,7 +13,8 @@
 
 namespace canopy {
 
-enum class KeyEvent : uint8_t { kUnlocked, kGrantReleased, kCompleted };
+// The key of kShardAnswered is an encoded ShardId.
+enum class KeyEvent : uint8_t { kUnlocked, kGrantReleased, kCompleted, kShardAnswered };
 
 // The waiters for the reply to a grant request or a probe, or for the end of a write pause.
 struct RemoteWait {
@@ -91,7 +92,7 @@ class Scheduler {
 
   const ShardContext& context_;
   KeyRouter& router_;
-  std::array<KeyMap<RequestWaiters>, 3> waiters_by_event_;
+  std::array<KeyMap<RequestWaiters>, 4> waiters_by_event_;
   WriterQueues writers_{context_};
   std::vector<BlockedQueries> overtaken_queries_;
   KeyMap<BlockedQueries> blocked_queries_;  // By locked key.

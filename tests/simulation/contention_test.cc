@@ -1,6 +1,5 @@
 // Many callers of one record cost work in proportion to their number.
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -117,7 +116,7 @@ TEST(ContendedSymlinkTargetTest, ReadersTakeFewLocksWhileOneClientWrites) {
     cluster.require_success(make_chmod("/b/run", 0755));
   for (const Future<Response>& call : calls) ASSERT_EQ(cluster.wait_for_error(call), 0);
   const uint64_t lock_count = cluster.get_trace_point_count("transaction.locked") - initial_count;
-  EXPECT_KNOWN_BUG(EXPECT_LT(lock_count, kWriteCount + kCallerCount / 2));
+  EXPECT_LT(lock_count, kWriteCount + kCallerCount / 2);
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ TEST_F(FaultReportTest, BlockedRequestNamesOnlyUnreachableShard) {
   ASSERT_EQ(requests.size(), 1);
   ASSERT_EQ(requests[0].cause, WaitCause::kGrantRelease);
   ASSERT_THAT(requests[0].awaited_shards, testing::Contains(kShardA));
-  EXPECT_KNOWN_BUG(EXPECT_THAT(requests[0].awaited_shards, ElementsAre(kShardA)));
+  EXPECT_THAT(requests[0].awaited_shards, ElementsAre(kShardA));
 }
 
 TEST_F(FaultReportTest, FsckReportsTransactionThatWaitsForOverAMinute) {
@@ -92,7 +92,7 @@ TEST_F(FaultReportTest, FsckReportsTransactionThatWaitsForOverAMinute) {
   const FsckReport report = run_fsck(client);
   ASSERT_TRUE(is_blocked(rename));
   ASSERT_GT(count_records(kShardB, Table::kParked), 0);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(report.problems.empty() && report.warnings.empty()));
+  EXPECT_THAT(report.warnings, ElementsAre(testing::HasSubstr("has waited for")));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // The handle of a file follows its renames for the retention of forwarding records.
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -25,7 +24,8 @@ TEST_F(HandleLifetimeTest, FollowsOver1024Renames) {
     require_success(make_rename(fmt::format("/a/{}", index), fmt::format("/a/{}", index + 1)));
   require_success(stat);
   require_success(make_rename("/a/1024", "/a/last"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
+  EXPECT_EQ(get_error(stat), 0);
+  EXPECT_LT(count_records(kShardA, Table::kInode), 512);
 }
 
 TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {
@@ -42,7 +42,7 @@ TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {
   release_messages();
   require_success(stat);
   run_for(kRetentionNs * 3 / 4);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
+  EXPECT_EQ(get_error(stat), 0);
 }
 
 }  // namespace

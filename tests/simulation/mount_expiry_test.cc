@@ -35,11 +35,19 @@ TEST_F(MountExpiryTest, RenamedOpenFileSurvivesLongPause) {
   ASSERT_EQ(first.session.renew_session(first).error, 0);
   ASSERT_EQ(first.write_text(*unchanged, "text").error, 0);
   const int error = first.write_text(*renamed, "text").error;
-  ASSERT_THAT(error, AnyOf(0, EIO));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  EXPECT_EQ(error, 0);
 }
 
-// The kernel refers to an O_PATH descriptor, a FIFO or a bind mount after a lookup without an open.
+TEST_F(MountExpiryTest, FifoFollowsItsRename) {
+  Request mknod = make_request(Operation::kMknod, "/a/fifo");
+  mknod.mode = S_IFIFO | 0644;
+  const Handle handle = require_success(mknod).handle;
+  require_success(make_rename("/a/fifo", "/b/fifo"));
+  run_mounts({&first, &second}, 2 * kRetentionNs);
+  EXPECT_EQ(first.execute_request(first, {Operation::kStat, {handle, {}}}).get_status().error, 0);
+}
+
+// The kernel refers to an O_PATH descriptor or a bind mount after a lookup without an open.
 TEST_F(MountExpiryTest, UnopenedInodeFollowsItsRename) {
   require_success(make_create("/a/f"));
   const uint64_t inode_number = require_value(first.stat_file("/a/f")).inode_number;

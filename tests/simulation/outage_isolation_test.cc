@@ -32,8 +32,22 @@ TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
   start_outage(*this, {kShardC});
   const Request listing = make_request(Operation::kReaddir, "/a");
   require_success(listing);
+  const Future<Response> rename = start_request(make_rename("/a/file", "/c/file"));
+  ASSERT_TRUE(is_blocked(rename));
+  EXPECT_TRUE(is_answered(*this, start_request(listing)));
+  restart_controller(0);
+  EXPECT_EQ(wait_for_error(rename), 0);
+}
+
+TEST_F(OutageIsolationTest, RenameAtTheStartOfTheOutageDoesNotBlockItsSourceDirectory) {
+  require_success(make_create("/a/file"));
+  require_success(make_rename("/a/file", "/c/file"));
+  require_success(make_rename("/c/file", "/a/file"));
+  cache_all_paths();
+  crash_controller(0);
+  crash_server(kShardC);
   ASSERT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
-  const bool is_listed = is_answered(*this, start_request(listing));
+  const bool is_listed = is_answered(*this, start_request(make_request(Operation::kReaddir, "/a")));
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_listed));
 }
 
@@ -46,8 +60,11 @@ TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDir
   ASSERT_EQ(client.execute_request(make_stat("/a")).error, 0);
   start_outage(*this, {kShardC});
   const Future<Response> stat = client.start_request(make_stat("/c/file"));
+  const Future<Response> create = client.start_request(make_create("/c/early"));
   run_for(20 * kSecond);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(stat->has_value()));
+  EXPECT_TRUE(stat->has_value());
+  EXPECT_TRUE(is_answered(*this, client.start_request(make_create("/c/late"))));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(create->has_value()));
 }
 
 TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
@@ -57,6 +74,10 @@ TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
     require_success(make_mkdir(fmt::format("/a/{}", index)));
     split_directory(fmt::format("/a/{}", index), {kShardA, kShardC});
   }
+  require_success(make_mkdir("/a/healthy"));
+  split_directory("/a/healthy", {kShardA, kShardB});
+  const Request listing = make_request(Operation::kReaddir, "/a/healthy");
+  require_success(listing);
   refresh_hints("/a/file");
   start_outage(*this, {kShardC});
   const Request read = make_request(Operation::kListXattr, "/a/file");
@@ -64,8 +85,13 @@ TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
   for (int index = 0; index < kDirectoryCount; ++index)
     start_request(make_request(Operation::kReaddir, fmt::format("/a/{}", index)));
   run_for(100 * kMillisecond);
-  const bool is_read = is_answered(*this, start_request(read));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_read));
+  EXPECT_TRUE(is_answered(*this, start_request(read)));
+  EXPECT_TRUE(is_answered(*this, start_request(listing)));
+  const auto requests = std::get<std::vector<BlockedRequest>>(
+      get_client().execute_admin_request(kShardA, GetBlockedRequests{}));
+  ASSERT_THAT(requests, testing::Not(IsEmpty()));
+  for (const BlockedRequest& request : requests)
+    EXPECT_THAT(request.awaited_shards, ElementsAre(kShardC));
 }
 
 TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
@@ -84,7 +110,7 @@ TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
   }
   cluster.run_for(20 * kSecond);
   ASSERT_GT(cluster.get_trace_point_count("balancer.split_by_burst"), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(success_count, kCreateCount));
+  EXPECT_EQ(success_count, kCreateCount);
 }
 
 TEST_F(OutageIsolationTest, ReadThroughASymlinkLeavesNoDependencyOnItsShard) {

@@ -48,7 +48,7 @@ TEST_F(SubtreeCommandTest, PinOfAReusedNameKeepsTheEarlierPin) {
   make_pinned_directory("/a/current");
   require_success(make_rename("/a/current", "/a/previous"));
   make_pinned_directory("/a/current");
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/previous")));
+  EXPECT_TRUE(is_pinned("/a/previous"));
 }
 
 TEST_F(SubtreeCommandTest, PinCoversALaterDirectoryWithAReusedName) {
@@ -59,7 +59,54 @@ TEST_F(SubtreeCommandTest, PinCoversALaterDirectoryWithAReusedName) {
   run_for(kSecond);
   require_success(make_mkdir("/a/job"));
   ASSERT_TRUE(is_pinned("/a"));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/job")));
+  EXPECT_TRUE(is_pinned("/a/job"));
+}
+
+TEST_F(SubtreeCommandTest, PinAndUnpinOfARenamedInDirectoryKeepTheEnclosingPin) {
+  require_success(make_mkdir("/b/job"));
+  require_success(make_rename("/b/job", "/a/job"));
+  pin_subtree(client, "/a", std::nullopt);
+  EXPECT_FALSE(unpin_subtree(client, "/a/job"));
+  pin_subtree(client, "/a/job", std::nullopt);
+  EXPECT_TRUE(is_pinned("/a"));
+  EXPECT_TRUE(unpin_subtree(client, "/a/job"));
+  EXPECT_TRUE(is_pinned("/a"));
+  EXPECT_TRUE(is_pinned("/a/job"));
+}
+
+TEST_F(SubtreeCommandTest, UnpinSelectsOneOfTwoPinsWithTheSamePath) {
+  make_pinned_directory("/a/current");
+  require_success(make_rename("/a/current", "/a/previous"));
+  make_pinned_directory("/a/current");
+  EXPECT_TRUE(unpin_subtree(client, "/a/current"));
+  EXPECT_FALSE(is_pinned("/a/current"));
+  EXPECT_TRUE(is_pinned("/a/previous"));
+  EXPECT_TRUE(unpin_subtree(client, "/a/previous"));
+  EXPECT_FALSE(is_pinned("/a/previous"));
+}
+
+TEST_F(SubtreeCommandTest, IdentifiesTheDirectoryOfAPinOfRelease02) {
+  require_success(make_mkdir("/a/project"));
+  require_success(make_mkdir("/b/job"));
+  require_success(make_rename("/b/job", "/a/project/job"));
+  for (const char* path : {"/a/project", "/a/project/job"})
+    client.call_all_shards(SetPin{{fetch_subtree_range(path), "/a/project"}, true});
+  EXPECT_FALSE(unpin_subtree(client, "/a/project/job"));
+  require_success(make_rename("/a/project", "/a/previous"));
+  make_pinned_directory("/a/project");
+  EXPECT_TRUE(is_pinned("/a/previous"));
+  EXPECT_TRUE(unpin_subtree(client, "/a/previous"));
+  EXPECT_FALSE(is_pinned("/a/previous/job"));
+  EXPECT_TRUE(is_pinned("/a/project"));
+}
+
+TEST_F(SubtreeCommandTest, PinAtDepth33CoversALaterDirectory) {
+  std::string path = "/a";
+  for (int depth = 2; depth <= 33; ++depth) require_success(make_mkdir(path += "/d"));
+  pin_subtree(client, path, std::nullopt);
+  ASSERT_TRUE(is_pinned(path));
+  require_success(make_mkdir(path + "/job"));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned(path + "/job")));
 }
 
 TEST(RunningExportTest, PinStopsTheBalancersExport) {

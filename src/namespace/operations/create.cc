@@ -11,13 +11,13 @@ namespace {
 // no live directory has the predictable placement.
 std::string choose_placement(const Execution& execution, const Node& node) {
   const KeyParts parts = split_record_key(node.key);
-  if (!has_predictable_children(parts.placement) || !execution.is_slot_vacant(node.key)) {
-    mark_trace_point("namespace.unique_placement");
-    return make_unique_placement(node.key, node.get_inode_number());
+  if (has_predictable_children(parts.placement) && execution.is_slot_vacant(node.key)) {
+    std::string placement(parts.placement);
+    append_predicted_step(placement, parts.suffix);
+    if (!execution.is_excluded_from_pin(placement)) return placement;
   }
-  std::string placement(parts.placement);
-  append_predicted_step(placement, parts.suffix);
-  return placement;
+  mark_trace_point("namespace.unique_placement");
+  return make_unique_placement(node.key, node.get_inode_number());
 }
 
 // Checks write permission, and adds an inode with the type and permissions in `mode`.

@@ -8,6 +8,7 @@
 namespace canopy {
 
 class LockWaiters;
+class RenameCounter;
 
 struct OperationContext {
   const Request& request;
@@ -16,6 +17,7 @@ struct OperationContext {
   PathResolver resolver;
   Response& response;
   LockWaiters& lock_waiters;
+  RenameCounter& rename_counter;
   uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }

@@ -1,6 +1,7 @@
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 #include "namespace/operations/trash.h"
+#include "namespace/rename_counter.h"
 
 namespace canopy {
 namespace {
@@ -63,11 +64,26 @@ Status check_permissions(const OperationContext& context, const Side& source,
   return {};
 }
 
+// Whether a rename to `entry_key` moves the inline inode of `node`. Otherwise it becomes separate,
+// which keeps its handles valid for good, but ties it to its former slot.
+bool is_inode_carried(OperationContext& context, const Node& node, std::string_view entry_key) {
+  const Attributes& attributes = node.inode.attributes;
+  // A mount may not have registered an open file yet, and never learns that a FIFO is open.
+  if (!node.is_inline() || node.inode.is_directory() || attributes.writer_count > 0 ||
+      S_ISFIFO(attributes.mode)) {
+    return false;
+  }
+  // A return to an earlier name replaces a forwarding record, so the chain does not grow.
+  return context.execution.was_present(make_inode_key(entry_key, attributes.inode_number)) ||
+         !context.rename_counter.record_rename(attributes);
+}
+
 // Writes `node` to the entry of `destination`.
-void move_node(Execution& execution, Node node, const Side& destination) {
+void move_node(OperationContext& context, Node node, const Side& destination) {
+  Execution& execution = context.execution;
   const std::string& entry_key = destination.entry.key;
   const uint64_t inode_number = node.get_inode_number();
-  if (node.is_inline() && !node.inode.is_directory()) {
+  if (is_inode_carried(context, node, entry_key)) {
     // A forwarding record from an earlier stay under this name would close a cycle.
     execution.write_record(make_inode_key(entry_key, inode_number), {});
     execution.write_record(make_inode_key(node.key, inode_number),
@@ -87,11 +103,12 @@ void move_node(Execution& execution, Node node, const Side& destination) {
   write_entry(execution, destination.get_directory(), entry_key, make_reference(node));
 }
 
-Status exchange_nodes(Execution& execution, const Side& source, const Side& destination) {
+Status exchange_nodes(OperationContext& context, const Side& source, const Side& destination) {
+  Execution& execution = context.execution;
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, destination.entry.key));
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, source.entry.key));
-  move_node(execution, *source.node, destination);
-  move_node(execution, *destination.node, source);
+  move_node(context, *source.node, destination);
+  move_node(context, *destination.node, source);
   return {};
 }
 
@@ -105,7 +122,7 @@ Status replace_destination(OperationContext& context, Side& source, Side& destin
     RETURN_IF_ERROR(drop_link(execution, *destination.node));
   }
   if (source.is_directory()) execution.report_renamed_directory(source.node->inode.placement);
-  move_node(execution, std::move(*source.node), destination);
+  move_node(context, std::move(*source.node), destination);
   write_entry(execution, source.get_directory(), source.entry.key, {});
   return {};
 }
@@ -182,7 +199,7 @@ Status execute_rename(OperationContext& context) {
   context.update_entry_hint(source.node->inode, destination.get_directory(), destination.entry.key);
   if (!is_exchange) return replace_destination(context, source, destination);
   context.update_entry_hint(destination.node->inode, source.get_directory(), source.entry.key);
-  return exchange_nodes(execution, source, destination);
+  return exchange_nodes(context, source, destination);
 }
 
 }  // namespace canopy

@@ -1,0 +1,39 @@
+#include "channel/peer_monitor.h"
+
+#include "channel/redo_channels.h"
+
+namespace canopy {
+
+Nanoseconds PeerMonitor::get_silence_ns(ShardId shard) const {
+  const auto time = last_message_times_ns_.find(shard);
+  return context_.clock.get_monotonic_ns() -
+         (time == last_message_times_ns_.end() ? start_ns_ : time->second);
+}
+
+void PeerMonitor::record_message(ShardId sender) {
+  last_message_times_ns_[sender] = context_.clock.get_monotonic_ns();
+  if (queries_.erase(sender) > 0) answer_callback_(sender);
+}
+
+void PeerMonitor::handle_epoch_change(ShardId shard) {
+  if (const auto query = queries_.find(shard); query != queries_.end()) query->second = {};
+}
+
+void PeerMonitor::handle_disconnect(ShardId shard) {
+  if (const auto query = queries_.find(shard); query != queries_.end())
+    query->second.restart_backoff(context_);
+}
+
+Nanoseconds PeerMonitor::finish_turn(Nanoseconds now_ns) {
+  Nanoseconds next_deadline_ns = kNoDeadline;
+  for (auto& [shard, timer] : queries_) {
+    if (timer.deadline_ns <= now_ns) {
+      messenger_.send_message(shard, ChannelQuery{});
+      timer.record_send(context_);
+    }
+    next_deadline_ns = std::min(next_deadline_ns, timer.deadline_ns);
+  }
+  return next_deadline_ns;
+}
+
+}  // namespace canopy

@@ -53,7 +53,7 @@ It found two bugs in the first version:
   backup, which can hold uncommitted changes, and reported a false mismatch (seed 5).
 - A server that was added during a restore had no restore state, so the command gave up and left the cluster fenced.
 
-fsck lost one check: a transaction that waits forever but still has all its records looks, in one snapshot, like one that waits briefly.
+fsck lost one check: a transaction that waits forever but still has all its records looks, in one snapshot, like one that waits briefly. It now [compares start times](bug-fsck-misses-waiting-transaction.md).
 
 ## Restore
 

@@ -142,7 +142,7 @@ void run_transfer(ImportContext& context, const TransferTask& files) {
     for (const ImportItem& item : files[index].names) {
       context.report_write_problem(
           {item.get_source_path(), "cannot copy the contents", statuses[index].error});
-      writer.remove_entry(item, S_IFREG);
+      writer.remove_entry(item, {.inode_number = item.destination.inode_number, .mode = S_IFREG});
       --context.counters.entry_count;
       if (item.is_from_earlier_run) --context.counters.existing_entry_count;
     }

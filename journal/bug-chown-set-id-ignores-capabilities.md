@@ -1,9 +1,9 @@
-# A chown ignores CAP_FOWNER and CAP_FSETID
+# A chown ignored CAP_FOWNER and CAP_FSETID
 
-Found by a model that tested the mount's permissions. With only CAP_CHOWN, a `chgrp` of another user's set-user-ID file succeeds. With CAP_FSETID, it turns mode 2644 into 644.
+Found by a model that tested the mount's permissions. With only CAP_CHOWN, a `chgrp` of another user's set-user-ID file succeeded. With CAP_FSETID, it turned mode 2644 into 644.
 
-**Cause.** `get_target_requirement` requires only CAP_CHOWN, and `remove_privileges_on_chown` knows only ids.
+**Cause.** With `FUSE_HANDLE_KILLPRIV`, the kernel leaves the removal of these bits to the mount, and so does not check it. The mount required only CAP_CHOWN, and the servers know only ids.
 
-**Open.** No fix was attempted.
+**Fix.** The mount refuses a chown that would remove a bit without the rights of the owner. It passes CAP_FSETID as membership in the file's group, and sends root without it as an approved user outside that group.
 
-**Test.** `DefaultMountAuthorizationTest.CapabilitiesDecideWhetherAChownKeepsSetIdBits`, which is expected to fail.
+**Tests.** `DefaultMountAuthorizationTest.CapabilitiesDecideWhetherAChownKeepsSetIdBits`; `ChownRemovesSetIdBitsAsOnALocalFileSystem` compares 36 cases.

@@ -1,9 +1,10 @@
-# An overlay refuses permitted calls after a chmod
+# An overlay refused permitted calls after a chmod
 
-Found by a model that tested the mount's permissions. A caller with the mounter's uid but fewer capabilities gets EACCES for a copy-up or a search, once the mount has seen the lower inode's mode or owner change. Release 0.2 permitted it.
+Found by a model that tested the mount's permissions. A caller with the mounter's uid but fewer capabilities got EACCES for a copy-up or a search, once the mount had seen the lower inode's mode or owner change. Release 0.2 permitted it.
 
-**Cause.** Overlayfs uses its mounter's credentials. Neither the request nor /proc shows that if the uids are equal.
+**Cause.** Overlayfs uses its mounter's credentials. Neither the request nor `/proc/TID/status` shows that if the uids are equal.
 
-**Open.** Trusting the kernel's check again would [permit forbidden calls](bug-chmod-ignored-while-file-is-written.md), which is worse.
+**Fix.** Before the mount refuses root, or a caller in a nested user namespace, for lack of a capability, it looks for overlayfs in the caller's kernel stack. If that is there, the caller has every capability for the ids that its namespace maps.
+The kernel's own check still precedes this one. A mount without `CAP_SYS_ADMIN` cannot read the stack, and refuses the call.
 
-**Test.** `DefaultMountAuthorizationTest.OverlayCopiesAFileWhoseOwnerHasChanged`, which is expected to fail.
+**Test.** `DefaultMountAuthorizationTest.OverlayCopiesAFileWhoseOwnerHasChanged`.

@@ -6,6 +6,7 @@ Found by a model that tested the mount's permissions. After another mount's `mv`
 
 **Fix.** The mount invalidates the inode before such a reply if its ACLs have changed.
 
-**Open.** The kernel then discards the attributes of that reply. If the owner has changed too, and the first call is a `chmod` by the new owner, it fails once with EPERM (`NewOwnerCanChangeARenamedFileWithANewAcl`).
+The kernel then discards the attributes of that reply, so a new owner's first `chmod` failed with EPERM. If the owner has changed too, the mount therefore invalidates only for `getxattr`, `openat`, a sealed
+inode, or a caller that it may not trace; only the last can still get that EPERM. Every permission check and revalidation drops the ACL anyway.
 
-**Test.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`.
+**Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl` and `NewOwnerCanChangeARenamedFileWithANewAcl`.

@@ -27,7 +27,7 @@ used a mount in a PID namespace of its own, for which every caller is thread 0 (
 1. A thread's last two looked-up names may be the source and destination of a rename. They never get the same node, unless the link count exceeds 1 and the
    ctime is equal. The kernel then sends the rename, and the cluster decides. This needs only the thread id in the request.
 2. A directory below a new parent gets a new node. One exception repairs `getcwd`: a call that the kernel is known to retry gets the old node, once. The move counts as
-   done when the thread continues in that directory; a retry gets a new node. `/proc` only enables this exception.
+   done when the thread continues in that directory; a retry gets a new node, and [a later call the old one](bug-directory-lock-lost-after-move.md). `/proc` only enables this exception.
 3. A result that was prefetched before a local rename must not move a node back, so names carry a version.
 4. Removed with the anonymous callers, for which a node kept one name. Hard links shared the node that was opened, until a lookup found that only the ctime had changed.
 5. All opens of a file use one node, so mappings stay coherent. An open through another node fails with ESTALE, and the kernel's retry gets the open one.

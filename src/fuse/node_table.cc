@@ -85,9 +85,7 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
       !inode.nodes.empty() &&
       can_move_directory(inode.nodes.back(), name.parent, context.version)) {
     node = inode.nodes.back();
-    set_name(node, {});
-    nodes_.at(node).unconfirmed_parent = name.parent;
-    lookups.unconfirmed_move = {name, node, attributes.ctime_ns};
+    start_move(lookups, {name, node, attributes.ctime_ns});
   } else {
     if (node == 0 || conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
@@ -96,6 +94,7 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
   }
   // A request that creates a name is not a lookup.
   if (lookups.latest.name == name) lookups.latest = {name, node, attributes.ctime_ns};
+  if (S_ISREG(attributes.mode)) lookups.last_file = lookups.latest;
   ++nodes_.at(node).reference_count;
   return node;
 }
@@ -124,6 +123,9 @@ void NodeTable::record_rename(pid_t thread, const EntryName& source, const Entry
     moved = found[0].node;
     replaced = found[1].node;
   }
+  for (const KernelNodeId node : {moved, replaced}) {
+    if (nodes_.contains(node)) nodes_.at(node).is_move_repeatable = false;
+  }
   move_renamed_node(lookups, moved, source, destination);
   if (is_exchange) {
     move_renamed_node(lookups, replaced, destination, source);
@@ -151,6 +153,23 @@ std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) cons
   const std::optional<CachedAncestor> above_source =
       find_ancestor(destination.node, source.name.parent);
   return above_source ? above_source : find_ancestor(source.node, destination.name.parent);
+}
+
+bool NodeTable::is_renamed_source(pid_t thread, const Attributes& attributes) const {
+  const std::lock_guard lock(mutex_);
+  const auto lookups = threads_.find(thread);
+  if (lookups == threads_.end()) return false;
+  const Lookup& source = lookups->second.previous;
+  const auto node = nodes_.find(source.node);
+  return node != nodes_.end() && node->second.inode_number == attributes.inode_number &&
+         source.ctime_ns != attributes.ctime_ns;
+}
+
+std::optional<EntryName> NodeTable::find_looked_up_name(pid_t thread, KernelNodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto lookups = threads_.find(thread);
+  if (lookups == threads_.end() || lookups->second.last_file.node != node) return std::nullopt;
+  return lookups->second.last_file.name;
 }
 
 void NodeTable::supersede_node(KernelNodeId node) {
@@ -258,7 +277,9 @@ KernelNodeId NodeTable::create_node(InodeNodes& inode, const Attributes& attribu
 bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
                                    uint64_t version) const {
   const Node& moved = nodes_.at(node);
-  if (moved.name.parent == 0 || moved.name_version > version) return false;
+  // If an unconfirmed move has succeeded, its repetition is a revalidation.
+  const bool is_repetition = moved.is_move_repeatable && moved.unconfirmed_parent == new_parent;
+  if ((moved.name.parent == 0 && !is_repetition) || moved.name_version > version) return false;
   KernelNodeId ancestor = new_parent;
   for (int depth = 0; depth < kMaxMoveDepth && ancestor != kRootNode; ++depth) {
     const auto entry = nodes_.find(ancestor);
@@ -269,6 +290,20 @@ bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
     ancestor = entry->second.name.parent;
   }
   return ancestor == kRootNode && !has_pending_placement(node, new_parent);
+}
+
+void NodeTable::start_move(ThreadLookups& lookups, const Lookup& move) {
+  // The thread of an earlier attempt has left its call, so its next request confirms nothing.
+  for (auto& [thread, other] : threads_) {
+    if (other.unconfirmed_move && other.unconfirmed_move->node == move.node)
+      other.unconfirmed_move->node = 0;
+  }
+  set_name(move.node, {});
+  Node& moved = nodes_.at(move.node);
+  moved.unconfirmed_parent = move.name.parent;
+  moved.is_move_repeatable = true;
+  lookups.unconfirmed_move = move;
+  lookups.placements.push_back({move.node});
 }
 
 // A pending lookup would move the dentry back. A pending rename lets a revalidation of the former
@@ -313,6 +348,7 @@ void NodeTable::confirm_move(ThreadLookups& lookups, KernelNodeId node) {
 
 void NodeTable::set_name(KernelNodeId node, const EntryName& name) {
   Node& renamed = nodes_.at(node);
+  renamed.is_move_repeatable = false;
   if (renamed.name != name) {
     const auto old = names_.find(renamed.name);
     if (old != names_.end() && old->second == node) names_.erase(old);

@@ -86,6 +86,11 @@ class NodeTable {
   // If the last two lookups of `thread` belong to a rename: whether the node of one is above the
   // parent of the other.
   std::optional<CachedAncestor> find_rename_ancestor(pid_t thread) const;
+  // Whether the last lookup of `thread`, which has found `attributes`, is that of a rename's
+  // destination, and the source has got that name since its own lookup.
+  bool is_renamed_source(pid_t thread, const Attributes& attributes) const;
+  // The name under which the last lookup of a regular file by `thread` has yielded `node`, if any.
+  std::optional<EntryName> find_looked_up_name(pid_t thread, KernelNodeId node) const;
   // Makes the next lookup of this directory yield a new node.
   void supersede_node(KernelNodeId node);
 
@@ -114,6 +119,8 @@ class NodeTable {
     uint64_t reference_count = 0;
     KernelNodeId last_parent = 0;  // Outlives `name`, like the parent of an invalidated dentry.
     KernelNodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
+    bool is_move_repeatable =
+        false;  // Whether nothing but that move has affected the dentry since.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
   };
@@ -143,6 +150,7 @@ class NodeTable {
     Lookup previous;
     Lookup latest;
     std::array<Lookup, 2> rename_lookups;  // The last such pair, until its rename.
+    Lookup last_file;                      // Outlasts other requests.
     std::optional<int64_t> call_number;
     // From the last reply. The thread's next request proves that the kernel has applied them.
     std::vector<Placement> placements;
@@ -160,6 +168,7 @@ class NodeTable {
                                     const Attributes& attributes, const Lookup& previous);
   KernelNodeId create_node(InodeNodes& inode, const Attributes& attributes);
   bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version) const;
+  void start_move(ThreadLookups& lookups, const Lookup& move);
   bool has_pending_placement(KernelNodeId node, KernelNodeId new_parent) const;
   ThreadLookups& begin_request(pid_t thread, KernelNodeId node);
   static void end_lookups(ThreadLookups& lookups);

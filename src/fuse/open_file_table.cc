@@ -155,6 +155,11 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(uint64_t inode_number) const 
   return entry == nullptr ? nullptr : entry->file;
 }
 
+bool OpenFileTable::is_file_lost(uint64_t inode_number) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(inode_number) && find_usable_entry(entries_, inode_number) == nullptr;
+}
+
 Result<Attributes> OpenFileTable::read_attributes(
     PageCache& cache, uint64_t inode_number,
     absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled) {

@@ -33,6 +33,8 @@ class OpenFileTable {
   void abandon_creation(PendingResponse creation, const Registration& writer);
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
+  // Whether the inode is open, but only as a lost file.
+  bool is_file_lost(uint64_t inode_number) const;
 
   // The next four are for any regular file in the InodeTable.
 

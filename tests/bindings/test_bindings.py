@@ -190,7 +190,6 @@ def test_arguments_are_checked_as_in_os(client: Client, root: PurePosixPath) -> 
         client.mknod(root / "device", stat.S_IFCHR, 2**40)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_create_of_an_existing_socket_fails(client: Client, root: PurePosixPath) -> None:
     client.mknod(root / "socket", stat.S_IFSOCK | 0o600)
     with pytest.raises(OSError, match="No such device"):

@@ -417,7 +417,7 @@ TEST_P(DefaultMountAuthorizationTest, ParentOfDescriptorHasItsCurrentAcl) {
   };
   read_acl_size(path);
   run_script(second, "setfacl -m u:4002:r project");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(read_acl_size(path), read_acl_size(second / "project")));
+  EXPECT_EQ(read_acl_size(path), read_acl_size(second / "project"));
 }
 
 TEST_P(DefaultMountAuthorizationTest, CapabilitiesDecideWhetherAChownKeepsSetIdBits) {
@@ -428,11 +428,28 @@ TEST_P(DefaultMountAuthorizationTest, CapabilitiesDecideWhetherAChownKeepsSetIdB
       stat -c '%a %g' {0})",
                                          mode, capabilities));
   };
-  EXPECT_KNOWN_BUG(EXPECT_EQ(change_group("4755", "+chown"), "4755 4002\n"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(change_group("2644", "+chown,+fowner,+fsetid"), "2644 4003\n"));
+  EXPECT_EQ(change_group("4755", "+chown"), "4755 4002\n");
+  EXPECT_EQ(change_group("2644", "+chown,+fowner,+fsetid"), "2644 4003\n");
 }
 
-// Overlayfs uses the credentials of its mounter, which /proc does not show.
+TEST_P(DefaultMountAuthorizationTest, ChownRemovesSetIdBitsAsOnALocalFileSystem) {
+  const auto change_groups = [&](const fs::path& parent) {
+    return run_script(parent, R"(mkdir -m 777 files; cd files
+      for uid in 0 4001 4002; do for mode in 2644 2755 6644; do
+        for caps in +chown +chown,+fowner +chown,+fsetid +chown,+fowner,+fsetid; do
+          name=$uid$mode$caps; touch $name; chown 4002:4002 $name; chmod $mode $name
+          setpriv --reuid $uid --regid 4001 --clear-groups --bounding-set -all,$caps \
+            --inh-caps $caps --ambient-caps $caps chgrp 4003 $name 2>/dev/null || true
+      done; done; done
+      stat -c '%n %a %g' *)");
+  };
+  // Before Linux 6.2, a chown keeps every set-group-ID bit that is not executable.
+  const std::string expected = change_groups(get_scratch().get_path());
+  if (expected.find("02644+chown,+fowner 644") == std::string::npos) GTEST_SKIP() << "old kernel";
+  EXPECT_EQ(change_groups(first), expected);
+}
+
+// Overlayfs uses the credentials of its mounter, which /proc/TID/status does not show.
 TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
   const auto copy_file = [&](const fs::path& parent) {
     return run_script(get_scratch().get_path(), fmt::format(R"sh(
@@ -444,16 +461,16 @@ TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
                                                             parent.native()));
   };
   if (copy_file(get_scratch().get_path()).empty()) GTEST_SKIP() << "cannot mount an overlay";
-  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_file(first), "copied\n"));
+  EXPECT_EQ(copy_file(first), "copied\n");
 }
 
-// The invalidation of the cached ACL makes the kernel discard the owner in the lookup's reply.
+// An invalidation of the cached ACL would make the kernel discard the owner in the lookup's reply.
 TEST_P(DefaultMountAuthorizationTest, NewOwnerCanChangeARenamedFileWithANewAcl) {
   write_text(first / "old", "");
   run_script(second, "mv old new; setfacl -m u:4002:- new; chown 4001 new");
   const auto change_mode = [&] { return chmod((first / "new").c_str(), 0640); };
-  EXPECT_KNOWN_BUG(EXPECT_EQ(call_as_user(kOwner, change_mode), 0));
   EXPECT_EQ(call_as_user(kOwner, change_mode), 0);
+  EXPECT_GT(getxattr((first / "new").c_str(), "system.posix_acl_access", nullptr, 0), 0);
 }
 
 // The kernel checks the cached owner, and sends no request.
@@ -491,7 +508,7 @@ TEST_P(DefaultMountAuthorizationTest, RemoteChmodDeniesAWatchWhileTheFileIsWritt
     check_system_call(chmod((second / "file").c_str(), 0600), "chmod");
     return call_as_user(kOtherUser, add_watch) == 0;
   };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_watch_permitted)));
+  for (int round = 0; round < 20; ++round) EXPECT_FALSE(is_watch_permitted());
 }
 
 TEST_P(DefaultMountAuthorizationTest, UntraceableChownWithoutIdsOfAnotherUsersSetIdFileFails) {

@@ -41,6 +41,17 @@ TEST_F(MountLockScopeTest, DirectoryLockExcludesLocalProcessAfterRemoteMove) {
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
   ASSERT_FALSE(is_flock_granted(first / "queued/job"));
   fs::rename(second / "queued/job", second / "done/job");
+  EXPECT_FALSE(is_flock_granted(first / "done/job"));
+  EXPECT_FALSE(is_flock_granted(first / "done/job"));
+}
+
+// The kernel does not repeat a mkdir whose lookup fails to move the dentry.
+TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirOfItsNewPath) {
+  run_script(first, "mkdir -p queued/job done");
+  const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  fs::rename(second / "queued/job", second / "done/job");
+  ASSERT_EQ(get_errno(mkdir((first / "done/job").c_str(), 0777)), EEXIST);
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
 }
 

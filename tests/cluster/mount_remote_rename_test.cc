@@ -26,8 +26,7 @@ TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMove) {
                        printf queued > queued/state; printf done > done/state)");
   const std::string state = run_script(
       first / "queued/job", fmt::format("mv {0}/queued/job {0}/done; cat link", second.native()));
-  ASSERT_THAT(state, AnyOf("done", "queued"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+  EXPECT_EQ(state, "done");
 }
 
 // The source exists at all times. The set-up is a race, so it is repeated.
@@ -39,12 +38,20 @@ TEST_F(MountRemoteRenameTest, LinkFindsSourceThatIsBeingReplaced) {
       fs::rename(second / "next", second / "source");
     }
   });
-  int link_count = 0;
-  const auto is_source_missing = [&] {
-    const fs::path destination = first / std::to_string(link_count++);
-    return get_errno(link((first / "source").c_str(), destination.c_str())) == ENOENT;
-  };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_source_missing)));
+  for (int index = 0; index < 200; ++index) {
+    const fs::path destination = first / std::to_string(index);
+    ASSERT_EQ(get_errno(link((first / "source").c_str(), destination.c_str())), 0);
+  }
+}
+
+TEST_F(MountRemoteRenameTest, LinkOfDescriptorDoesNotFindItsReplacement) {
+  write_text(second / "source", "old");
+  const FileDescriptor file = open_file(first / "source", O_RDONLY);
+  run_script(second, "echo new > next; mv next source");
+  const std::string source = fmt::format("/proc/self/fd/{}", file.get());
+  EXPECT_EQ(get_errno(linkat(AT_FDCWD, source.c_str(), AT_FDCWD, (first / "link").c_str(),
+                             AT_SYMLINK_FOLLOW)),
+            ENOENT);
 }
 
 // The two names never exist at the same time. The set-up is a race, so it is repeated.
@@ -54,17 +61,14 @@ TEST_F(MountRemoteRenameTest, LoserOfIdenticalNoReplaceRenamesFindsNoSource) {
     return get_errno(
         renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE));
   };
-  std::atomic<bool> has_found_both_names = false;
-  const auto rename_repeatedly = [&](const std::stop_token& stop, const fs::path& mount) {
-    while (!stop.stop_requested()) {
-      if (try_rename(mount / "a", mount / "b") == EEXIST ||
-          try_rename(mount / "b", mount / "a") == EEXIST)
-        has_found_both_names = true;
+  const auto rename_repeatedly = [&](const fs::path& mount) {
+    for (int round = 0; round < 300; ++round) {
+      ASSERT_THAT(try_rename(mount / "a", mount / "b"), AnyOf(0, ENOENT));
+      ASSERT_THAT(try_rename(mount / "b", mount / "a"), AnyOf(0, ENOENT));
     }
   };
-  const std::array threads{std::jthread(rename_repeatedly, first),
-                           std::jthread(rename_repeatedly, second)};
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until([&] { return has_found_both_names.load(); })));
+  const std::jthread other(rename_repeatedly, second);
+  rename_repeatedly(first);
 }
 
 TEST_F(MountRemoteRenameTest, RenameOfFileOntoItsNewAncestorFailsAsOnExt4) {

@@ -41,21 +41,21 @@ TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.st_mode, S_IFDIR | 0700));
 }
 
-// The set-up is repeated if a periodic settlement runs between the write and the pause.
-TEST_F(MountRemovedInodeTest, ReclaimedFileReportsItsLastSizeOrFails) {
-  const auto is_size_outdated = [&] {
-    const FileDescriptor file = open_file(second / "file", O_RDWR | O_CREAT);
+TEST_F(MountRemovedInodeTest, FstatOfReclaimedFileFails) {
+  FileDescriptor file;
+  // The set-up is repeated if the session ends before the write.
+  ASSERT_TRUE(wait_until([&] {
+    file = open_file(second / "file", O_RDWR | O_CREAT);
     fs::remove(second / "file");
-    if (write(file.get(), "data", 4) != 4) return false;  // The session has ended too early.
-    signal_mount(second, SIGSTOP);
-    const bool is_reclaimed = wait_until([&] { return count_objects() == 0; });
-    signal_mount(second, SIGCONT);
-    if (!is_reclaimed || !wait_until([&] { return get_errno(fsync(file.get())) == EIO; }))
-      throw std::runtime_error("the unlinked file has outlived its session");
-    struct stat attributes {};
-    return fstat(file.get(), &attributes) == 0 && attributes.st_size != 4;
-  };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_size_outdated)));
+    return write(file.get(), "data", 4) == 4;
+  }));
+  signal_mount(second, SIGSTOP);
+  const bool is_reclaimed = wait_until([&] { return count_objects() == 0; });
+  signal_mount(second, SIGCONT);
+  ASSERT_TRUE(is_reclaimed);
+  ASSERT_TRUE(wait_until([&] { return get_errno(fsync(file.get())) == EIO; }));
+  struct stat attributes {};
+  EXPECT_EQ(get_errno(fstat(file.get(), &attributes)), EIO);
 }
 
 }  // namespace

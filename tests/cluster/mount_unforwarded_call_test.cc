@@ -1,5 +1,7 @@
 // Calls for which the kernel sends the mount no request of their own.
 #include <sys/inotify.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <future>
 
@@ -31,9 +33,36 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInInotifyWatch) {
       "file";
   ASSERT_EQ(get_errno(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get()), EACCES);
   const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
-  const int error = get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY));
-  ASSERT_THAT(error, testing::AnyOf(EACCES, 0));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+  EXPECT_EQ(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)), EACCES);
+  run_script(first, "chmod 604 file");
+  EXPECT_EQ(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)), 0);
+}
+
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnect) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  ASSERT_EQ(mknod((first / "socket").c_str(), S_IFSOCK | 0600, 0), 0);
+  const FileDescriptor root = open_file(
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}),
+      O_PATH);
+  const auto connect_socket = [&] {
+    // The scratch directory's path may exceed sun_path.
+    return std::async(
+               std::launch::async,
+               [&] {
+                 check_system_call(unshare(CLONE_FS), "unshare");
+                 check_system_call(fchdir(root.get()), "fchdir");
+                 const sockaddr_un address{AF_UNIX, "socket"};
+                 const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+                 const int error = get_errno(connect(
+                     client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address));
+                 check_system_call(chdir("/"), "chdir");
+                 return error;
+               })
+        .get();
+  };
+  EXPECT_EQ(connect_socket(), EACCES);
+  run_script(first, "chmod 602 socket");
+  EXPECT_EQ(connect_socket(), ECONNREFUSED);
 }
 
 }  // namespace

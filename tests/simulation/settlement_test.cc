@@ -3,6 +3,7 @@
 
 #include "io/files.h"
 #include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -429,6 +430,16 @@ TEST_F(SettlementTest, SpreadsConsecutiveObjectsOverDirectories) {
     directories.insert(data.find_object_path(file->get_inode_number()).parent_path());
   }
   EXPECT_EQ(directories.size(), 50);
+}
+
+TEST_F(SettlementTest, LibrarySeesNoSetIdBitAfterWriteOfRegisteredUser) {
+  require_success(make_create("/a/f"));
+  const auto file = require_value(first.open_file(make_stat("/a/f")));
+  ASSERT_EQ(first.write_text(*file, "a", 0, kUser).error, 0);
+  require_value(second.execute_request(second, make_chmod("/a/f", 04777)));
+  ASSERT_EQ(first.write_text(*file, "b", 1, kUser).error, 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/f").mode, S_IFREG | 0777));
+  EXPECT_EQ(require_value(second.stat_file("/a/f")).mode, S_IFREG | 0777);
 }
 
 }  // namespace

@@ -60,7 +60,8 @@ class EntryOperation {
       if (const int error = walk_.follow_symlink(entry.inode, entry)) return {error};
     }
     if (is_directory(entry.inode)) return {EISDIR};
-    return {is_permitted(entry.inode, W_OK) ? 0 : EACCES, entry.inode};
+    if (!is_permitted(entry.inode, W_OK)) return {EACCES, entry.inode};
+    return {S_ISSOCK(get_attributes(entry.inode).mode) ? ENXIO : 0, entry.inode};
   }
 
   Outcome execute_link() {

@@ -33,6 +33,8 @@ Result<Attributes> fetch_settled_attributes(KernelRequest& request, uint64_t ino
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
   Result<Attributes> attributes = fetch_settled_attributes(request, inode_number);
   if (attributes.get_status().error != ESTALE) return attributes;
+  // The size of its last writes is unknown.
+  if (request.file_system.files.is_file_lost(inode_number)) return Status{EIO};
   ASSIGN_OR_RETURN(removed, request.file_system.files.report_size(request, inode_number));
   removed.link_count = 0;
   return removed;
@@ -54,6 +56,9 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
     RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
       return prefetch.check_predicted_access(request, attributes);
     }));
+    // Otherwise vfs_link fails without a request, although the name may have another file.
+    if (attributes.link_count == 0 && is_in_call(request.get_thread(), is_link_of_entry))
+      attributes.link_count = S_ISREG(attributes.mode);
   }
   return request.send_attributes(convert_attributes(attributes));
 }

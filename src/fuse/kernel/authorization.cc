@@ -28,6 +28,16 @@ Attributes find_node_attributes(const KernelRequest& request, KernelNodeId node)
   return request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node));
 }
 
+// Whether the kernel acts with the credentials of an overlay's mounter, who is root or has every
+// capability in a nested user namespace.
+Result<bool> has_mounter_capabilities(const KernelRequest& request) {
+  if (get_caller_uid(request) != 0) {
+    ASSIGN_OR_RETURN(is_own_namespace, has_own_uid_map(request.get_thread()));
+    if (is_own_namespace) return false;
+  }
+  return is_in_overlay(request.get_thread());
+}
+
 // Whether the caller has `capability`, and it applies to an inode with `attributes`.
 Result<bool> has_capability(KernelRequest& request, int capability, const Attributes& attributes,
                             bool needs_mapped_gid = true) {
@@ -36,8 +46,11 @@ Result<bool> has_capability(KernelRequest& request, int capability, const Attrib
     return false;
   }
   ASSIGN_OR_RETURN(credentials, request.read_credentials());
-  if (!credentials->has_capability(capability)) return false;
-  if (credentials->is_overridden) return true;
+  if (credentials->is_overridden) return credentials->has_capability(capability);
+  if (!credentials->has_capability(capability)) {
+    ASSIGN_OR_RETURN(is_inherited, has_mounter_capabilities(request));
+    if (!is_inherited) return false;
+  }
   ASSIGN_OR_RETURN(is_uid_mapped, is_id_mapped(request.get_thread(), "uid_map", attributes.uid));
   if (!is_uid_mapped || !needs_mapped_gid) return is_uid_mapped;
   return is_id_mapped(request.get_thread(), "gid_map", attributes.gid);
@@ -77,16 +90,19 @@ Result<Requirement> require_access_or_ownership(KernelRequest& request,
   return acts_as_owner ? Requirement{.owner_capability = CAP_FOWNER} : Requirement{access};
 }
 
+bool assigns_ids(const Request& change) {
+  return change.operation == Operation::kSetattr &&
+         (((change.flags & kSetUid) != 0 && change.uid != kUnchangedId) ||
+          ((change.flags & kSetGid) != 0 && change.gid != kUnchangedId));
+}
+
 // For the node of `request`, which has `attributes`.
 Result<Requirement> get_target_requirement(KernelRequest& request, const Request& change,
                                            const Attributes& attributes) {
   const Requirement ownership{.owner_capability = CAP_FOWNER};
   switch (change.operation) {
     case Operation::kSetattr:
-      if (((change.flags & kSetUid) != 0 && change.uid != kUnchangedId) ||
-          ((change.flags & kSetGid) != 0 && change.gid != kUnchangedId)) {
-        return Requirement{.owner_capability = CAP_CHOWN};
-      }
+      if (assigns_ids(change)) return Requirement{.owner_capability = CAP_CHOWN};
       if ((change.flags & kSetAtimeNow) != 0 && (change.flags & kSetMtimeNow) != 0)
         return require_access_or_ownership(request, attributes, W_OK);
       if ((change.flags & ~(kSetUid | kSetGid)) != 0) return ownership;
@@ -185,6 +201,43 @@ Result<std::optional<InodePermissions>> approve_node(KernelRequest& request,
   return approved;
 }
 
+bool has_set_id_bits(const Attributes& attributes) {
+  return !S_ISDIR(attributes.mode) && (attributes.mode & (S_ISUID | S_ISGID)) != 0;
+}
+
+// The removal of set-ID bits by a chown needs the rights of the owner, and CAP_FSETID keeps a
+// set-group-ID bit that is not executable. The kernel leaves both to the mount. Adjusts `user`,
+// which is otherwise authorized, so that the servers remove the same bits as Linux.
+Status authorize_set_id_removal(KernelRequest& request, Credentials& user) {
+  Attributes attributes = find_node_attributes(request, request.node);
+  if (!has_set_id_bits(attributes)) return {};
+  ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
+  if (!acts_as_owner) {  // No getattr precedes an fchown.
+    ASSIGN_OR_RETURN(current, request.refresh_inode(request.nodes.get_inode_number(request.node)));
+    attributes = current;
+    acts_as_owner = user.uid == attributes.uid;
+  }
+  ASSIGN_OR_RETURN(groups, request.read_groups());
+  groups.push_back(user.gid);
+  ASSIGN_OR_RETURN(keeps_setgid, has_capability(request, CAP_FSETID, attributes));
+  keeps_setgid |= std::ranges::count(groups, attributes.gid) > 0;
+  const Credentials member =
+      make_group_member(keeps_setgid ? std::vector{attributes.gid} : std::vector<uint32_t>{});
+  if (!acts_as_owner && compute_unprivileged_mode(member, attributes) != attributes.mode)
+    return {EPERM};
+  if ((attributes.mode & (S_ISGID | S_IXGRP)) != S_ISGID ||
+      keeps_setgid == may_keep_setgid(user, attributes))
+    return {};
+  if (is_root(user)) {
+    user = member;
+    user.approval.emplace();
+  } else if (keeps_setgid) {
+    user.groups.resize(std::min(user.groups.size(), kMaxGroupCount - 1));
+    user.groups.push_back(attributes.gid);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_node_access(KernelRequest& request, const Attributes& attributes, uint32_t access) {
@@ -224,6 +277,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   if (is_root(user)) {
     for (const CheckedNode& checked : nodes)
       RETURN_IF_ERROR(check_root_requirement(request, checked));
+    if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, user));
     return user;
   }
   ASSIGN_OR_RETURN(groups, request.read_groups());
@@ -241,6 +295,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
     }
   }
   user.groups = limit_groups(std::move(groups), relevant_gids);
+  if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, user));
   return user;
 }
 

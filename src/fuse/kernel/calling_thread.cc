@@ -3,10 +3,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/aio_abi.h>
+#include <sys/fanotify.h>
+#include <sys/inotify.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <climits>
@@ -22,6 +26,8 @@ namespace {
 
 constexpr int kMaxYieldCount = 8;
 constexpr int kMaxAttemptCount = 200;
+// The requests of a path are synchronous, so only preemption keeps their thread from sleeping.
+constexpr int kMaxPathAttemptCount = 8000;
 constexpr std::chrono::microseconds kRunningPollInterval{50};
 constexpr size_t kMinPageSize = 4096;
 
@@ -31,6 +37,9 @@ enum SignatureFlag : uint8_t {
   kFollows = 1 << 2,
   kIsStat = 1 << 3,
   kIsRetriable = 1 << 4,
+  kIsReadlink = 1 << 5,
+  kReadsXattr = 1 << 6,
+  kHasSocketAddress = 1 << 7,  // The path is in a sockaddr_un, whose size is the next argument.
 };
 
 struct Signature {
@@ -51,7 +60,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_faccessat, kLookupAt},
     {SYS_faccessat2, kLookupAt, 0, 3, AT_SYMLINK_NOFOLLOW},
     {SYS_chdir, kFollows | kIsRetriable},
-    {SYS_readlinkat, kHasDirectories},
+    {SYS_readlinkat, kHasDirectories | kIsReadlink | kIsRetriable},
     {SYS_mkdirat, kHasDirectories},
     {SYS_mknodat, kHasDirectories},
     {SYS_unlinkat, kHasDirectories},
@@ -65,24 +74,28 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_execve, kFollows},
     {SYS_truncate, kFollows},
     {SYS_statfs, kFollows},
-    {SYS_getxattr, kFollows},
+    {SYS_getxattr, kFollows | kReadsXattr},
     {SYS_setxattr, kFollows},
     {SYS_listxattr, kFollows},
     {SYS_removexattr, kFollows},
-    {SYS_lgetxattr},
+    {SYS_lgetxattr, kReadsXattr},
     {SYS_lsetxattr},
     {SYS_llistxattr},
     {SYS_lremovexattr},
+    {SYS_inotify_add_watch, kFollows, 1, 2, IN_DONT_FOLLOW},
+    {SYS_fanotify_mark, kHasDirectories | kFollows, 3, 1, FAN_MARK_DONT_FOLLOW},
+    {SYS_connect, kFollows | kHasSocketAddress, 1},
+    {SYS_sendto, kFollows | kHasSocketAddress, 4},
 #ifdef SYS_open
     {SYS_stat, kFollows | kIsStat | kIsRetriable},
     {SYS_lstat, kIsStat | kIsRetriable},
     {SYS_open, kFollows, 0, 1, O_NOFOLLOW | O_EXCL},
     {SYS_creat, kFollows},
-    {SYS_access, kFollows},
+    {SYS_access, kFollows | kIsRetriable},
     {SYS_chmod, kFollows},
     {SYS_chown, kFollows},
     {SYS_lchown},
-    {SYS_readlink},
+    {SYS_readlink, kIsReadlink | kIsRetriable},
     {SYS_mkdir},
     {SYS_mknod},
     {SYS_rmdir},
@@ -110,6 +123,17 @@ std::string read_path(pid_t thread, uint64_t address) {
   return bytes.substr(0, bytes.find('\0'));
 }
 
+// Returns "" unless the `size` bytes at `address` are a sockaddr_un with a path.
+std::string read_socket_path(pid_t thread, uint64_t address, uint32_t size) {
+  sockaddr_un socket_address{};
+  const std::string bytes =
+      read_memory(thread, address, std::min<size_t>(size, sizeof socket_address));
+  std::memcpy(&socket_address, bytes.data(), bytes.size());
+  if (socket_address.sun_family != AF_UNIX) return {};
+  return {socket_address.sun_path,
+          strnlen(socket_address.sun_path, sizeof socket_address.sun_path)};
+}
+
 // The number, the arguments and the stack pointer. Returns "" if they are not available.
 std::string read_registers(pid_t thread, FileDescriptor& file,
                            int attempt_count = kMaxAttemptCount) {
@@ -132,8 +156,9 @@ std::string read_registers(pid_t thread, FileDescriptor& file,
 }
 
 // Sets only the number and the arguments.
-std::optional<SystemCall> read_arguments(pid_t thread, FileDescriptor& file) {
-  std::string registers = read_registers(thread, file);
+std::optional<SystemCall> read_arguments(pid_t thread, FileDescriptor& file,
+                                         int attempt_count = kMaxAttemptCount) {
+  std::string registers = read_registers(thread, file, attempt_count);
   char* position = registers.data();
   SystemCall call{std::strtoll(position, &position, 10)};
   for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
@@ -279,6 +304,12 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
     case SYS_faccessat:
     case SYS_faccessat2:
       return call.arguments[2] & S_IRWXO;
+    case SYS_inotify_add_watch:
+    case SYS_fanotify_mark:
+      return R_OK;
+    case SYS_connect:
+    case SYS_sendto:
+      return S_ISSOCK(mode) ? W_OK : 0;
     case SYS_chdir:
       return X_OK;
     case SYS_openat:
@@ -292,6 +323,23 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
     default:
       return 0;
   }
+}
+
+bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&)) {
+  FileDescriptor proc_file;
+  const std::optional<SystemCall> call = read_system_call(thread, proc_file);
+  return call && matches(*call);
+}
+
+bool is_exclusive_rename(const SystemCall& call) {
+  return call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0;
+}
+
+bool is_link_of_entry(const SystemCall& call) {
+#ifdef SYS_link
+  if (call.number == SYS_link) return true;
+#endif
+  return call.number == SYS_linkat && static_cast<uint32_t>(call.arguments[4]) == 0;
 }
 
 bool has_termination_signal(pid_t thread) {
@@ -309,7 +357,7 @@ bool has_termination_signal(pid_t thread) {
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file) {
-  std::optional<SystemCall> result = read_arguments(thread, proc_file);
+  std::optional<SystemCall> result = read_arguments(thread, proc_file, kMaxPathAttemptCount);
   if (!result) return std::nullopt;
   SystemCall& call = *result;
   const auto* signature = std::ranges::find(kSignatures, call.number, &Signature::number);
@@ -319,13 +367,18 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
   call.follows_final_symlink = has_flag(kFollows) && (call.arguments[signature->no_follow_index] &
                                                       signature->no_follow_mask) == 0;
   call.is_stat = has_flag(kIsStat);
+  call.is_readlink = has_flag(kIsReadlink);
+  call.reads_xattr = has_flag(kReadsXattr);
   call.is_retriable = has_flag(kIsRetriable);
   size_t index = signature->first_index;
   call.paths.resize(has_flag(kHasTwoPaths) ? 2 : 1);
   for (SystemCallPath& argument : call.paths) {
     argument.directory =
         has_flag(kHasDirectories) ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
-    argument.path = read_path(thread, call.arguments[index++]);
+    const uint64_t address = call.arguments[index++];
+    argument.path = has_flag(kHasSocketAddress)
+                        ? read_socket_path(thread, address, call.arguments[index])
+                        : read_path(thread, address);
   }
   return result;
 }

@@ -30,6 +30,8 @@ struct SystemCall {
   std::vector<SystemCallPath> paths;  // In the order in which the kernel resolves them.
   bool follows_final_symlink = false;
   bool is_stat = false;
+  bool is_readlink = false;
+  bool reads_xattr = false;
   bool is_retriable = false;  // Whether the kernel is known to repeat the call after an ESTALE.
 
   bool operator==(const SystemCall&) const = default;
@@ -43,6 +45,13 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
 // The R_OK, W_OK and X_OK bits that `call` needs for an inode with `mode` at the end of its path.
 // Returns 0 if another request follows the kernel's check, as for the open of a regular file.
 uint32_t get_target_access(const SystemCall& call, uint32_t mode);
+
+// Whether the system call of `thread` is known, and `matches`.
+bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&));
+// Whether `call` is a rename with RENAME_NOREPLACE.
+bool is_exclusive_rename(const SystemCall& call);
+// Whether `call` is a link whose source is the entry that the last name of its first path has.
+bool is_link_of_entry(const SystemCall& call);
 
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);

@@ -37,6 +37,18 @@ bool may_keep_set_id_bits(KernelRequest& request) {
   return is_own_namespace.get_status().is_ok() && is_own_namespace.get_value();
 }
 
+// Whether the kernel needs the new owner from the reply to a lookup that has found `current`. An
+// invalidation would make it discard that reply, and chmod, chown or utimes fetch no other. The ACL
+// can wait for the next revalidation, unless the caller reads it.
+bool needs_new_owner(const KernelRequest& request, const Attributes& previous,
+                     const Attributes& current) {
+  if ((previous.uid == current.uid && previous.gid == current.gid) || current.sealed_tree != 0)
+    return false;
+  return is_in_call(request.get_thread(), [](const SystemCall& call) {
+    return !call.reads_xattr && call.number != SYS_openat;
+  });
+}
+
 }  // namespace
 
 KernelConnection& get_connection(fuse_req_t request) {
@@ -259,7 +271,8 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
   // The kernel drops its cached ACLs when it revalidates a dentry, but not for a new one.
   // Offset -1 keeps the pages.
-  if (has_acl_changed && added != named_node && does_kernel_check_acls(*this))
+  if (has_acl_changed && added != named_node && does_kernel_check_acls(*this) &&
+      !needs_new_owner(*this, previous, inode.attributes))
     fuse_lowlevel_notify_inval_inode(session_, added, -1, 0);
   return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
 }

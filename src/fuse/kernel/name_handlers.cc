@@ -1,6 +1,7 @@
 // Lookups, and changes to the names in a directory.
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/handlers.h"
+#include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
 
@@ -15,6 +16,11 @@ Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory
   // A removed directory has no entries.
   if (result.get_status().error == ESTALE) return Status{ENOENT};
   RETURN_IF_ERROR(result.get_status());
+  // The kernel would report EEXIST, although the two names may never have existed together. For an
+  // absent destination it sends the rename, and the cluster decides.
+  if (request.nodes.is_renamed_source(request.get_thread(), result.get_value().inode.attributes) &&
+      is_in_call(request.get_thread(), is_exclusive_rename))
+    return Status{ENOENT};
   return request.make_entry(name, std::move(result.get_value()));
 }
 
@@ -40,14 +46,17 @@ Status handle_forget(KernelRequest& request, uint64_t /*inode_number*/, uint64_t
 
 Status handle_readlink(KernelRequest& request, uint64_t inode_number) {
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
+  RETURN_IF_ERROR(update_symlink_ancestors(request, inode));
   return send_reply(request, fuse_reply_readlink, inode.symlink_target.c_str());
 }
 
-// Executes `creation` at `base`, and replies with the inode that then has `name`.
+// Executes `creation` at `base`, or at its own handle if `base` is 0, and replies with the inode
+// that then has `name`.
 Status add_entry(KernelRequest& request, uint64_t base, const EntryName& name,
                  const Request& creation) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
-  ASSIGN_OR_RETURN(response, request.execute_at(base, creation));
+  ASSIGN_OR_RETURN(response, base != 0 ? request.execute_at(base, creation)
+                                       : request.execute_as_caller(creation));
   ASSIGN_OR_RETURN(entry, request.make_entry(name, KnownInode{response.handle, response.attributes,
                                                               sequence, creation.value}));
   return send_reply(request, fuse_reply_entry, &entry);
@@ -78,13 +87,37 @@ Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId no
   return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
 }
 
+// Follows a `link` that has failed with `status`. While another file replaces the one that the
+// kernel has looked up, repeats the link with that file; the kernel accepts any regular file.
+Status link_replacement(KernelRequest& request, const EntryName& name, Request link,
+                        Status status) {
+  const auto is_source_gone = [&] { return status.error == ENOENT || status.error == ESTALE; };
+  if (!is_source_gone()) return status;
+  const auto source = request.nodes.find_looked_up_name(request.get_thread(), request.node);
+  if (!source || !is_in_call(request.get_thread(), is_link_of_entry)) return status;
+  ASSIGN_OR_RETURN(inode, find_node_inode(request, request.node));
+  InodePermissions checked = get_inode_permissions(inode.attributes);
+  while (is_source_gone()) {
+    ASSIGN_OR_RETURN(current, request.execute_at(request.nodes.get_inode_number(source->parent),
+                                                 {Operation::kStat, {{}, source->name}}));
+    const InodePermissions permissions = get_inode_permissions(current.attributes);
+    if (std::exchange(checked.inode_number, permissions.inode_number) == permissions.inode_number)
+      break;
+    // After ESTALE, the kernel looks the source up again, and checks its permissions.
+    if (permissions != checked) return {ESTALE};
+    link.location.base = std::move(current.handle);
+    status = add_entry(request, /*base=*/0, name, link);
+  }
+  return status;
+}
+
 Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId parent_node,
                    const char* name) {
   ASSIGN_OR_RETURN(parent, find_node_inode(request, parent_node));
   request.destination_parent = parent_node;
-  const Status status =
-      add_entry(request, inode_number, {parent_node, name},
-                {.operation = Operation::kLink, .destination = {parent.handle, name}});
+  const Request link{.operation = Operation::kLink, .destination = {parent.handle, name}};
+  Status status = add_entry(request, inode_number, {parent_node, name}, link);
+  status = link_replacement(request, {parent_node, name}, link, status);
   if (status.error != ESTALE) return status;
   // A removed directory accepts no entry. After ESTALE of the source, the kernel looks it up again.
   const Request stat{.location = {parent.handle, {}}, .flags = kSkipDirectoryTimes};

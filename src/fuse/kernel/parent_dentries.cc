@@ -81,6 +81,17 @@ Status look_up_path(KernelRequest& request, const std::string& path) {
   return {ESTALE};
 }
 
+// No getattr or lookup precedes a getxattr of "..", so nothing else drops the kernel's cached ACLs.
+void refresh_parent_acls(KernelRequest& request, KernelNodeId parent, const Attributes& cached,
+                         const Response& current) {
+  if (cached.acl_summary == current.attributes.acl_summary &&
+      (cached.acl_summary == 0 || cached.mode == current.attributes.mode))
+    return;
+  request.file_system.inodes.update_inode(request.nodes.get_inode_number(parent),
+                                          {current.handle, current.attributes});
+  fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, parent, -1, 0);
+}
+
 // Returns the node of the directory's parent, or 0 if the directory has been removed.
 Result<KernelNodeId> update_parent_dentry(KernelRequest& request, KernelNodeId node) {
   const InodeTable& inodes = request.file_system.inodes;
@@ -92,7 +103,9 @@ Result<KernelNodeId> update_parent_dentry(KernelRequest& request, KernelNodeId n
     RETURN_IF_ERROR(parent.get_status());
     for (const KernelNodeId candidate : request.nodes.list_possible_parents(node)) {
       const Attributes cached = inodes.find_attributes(request.nodes.get_inode_number(candidate));
-      if (cached.inode_number == parent.get_value().attributes.inode_number) return candidate;
+      if (cached.inode_number != parent.get_value().attributes.inode_number) continue;
+      refresh_parent_acls(request, candidate, cached, parent.get_value());
+      return candidate;
     }
     if (attempt == kMaxAttemptCount) return Status{ESTALE};
     Result<std::string> fetched_path = fetch_path(request, directory.handle);
@@ -103,16 +116,35 @@ Result<KernelNodeId> update_parent_dentry(KernelRequest& request, KernelNodeId n
   }
 }
 
-}  // namespace
-
-Status update_parent_dentries(KernelRequest& request, std::string path) {
-  KernelNodeId node = request.node;
+Status update_ancestor_dentries(KernelRequest& request, KernelNodeId node, std::string path) {
   for (int count = count_ascended_levels(std::move(path));
        count > 0 && node != 0 && node != kRootNode; --count) {
     ASSIGN_OR_RETURN(parent, update_parent_dentry(request, node));
     node = parent;
   }
   return {};
+}
+
+}  // namespace
+
+Status update_parent_dentries(KernelRequest& request, std::string path) {
+  return update_ancestor_dentries(request, request.node, std::move(path));
+}
+
+Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink) {
+  const std::string& target = symlink.symlink_target;
+  if (target.starts_with('/') || count_ascended_levels(target) == 0 ||
+      symlink.attributes.sealed_tree != 0)
+    return {};
+  // The lookups of a path from the root have corrected each dentry.
+  const uint64_t root = request.file_system.inodes.find_attributes(kRootInodeNumber).inode_number;
+  const bool is_needed = request.use_prefetch([&](PathPrefetch& prefetch) {
+    return prefetch.may_follow_symlink(request) &&
+           std::ranges::any_of(prefetch.get_paths(),
+                               [&](const InnerPath& path) { return path.directory != root; });
+  });
+  if (!is_needed) return {};
+  return update_ancestor_dentries(request, request.nodes.get_name(request.node).parent, target);
 }
 
 uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory) {

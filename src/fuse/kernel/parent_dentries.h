@@ -10,6 +10,8 @@ namespace canopy::fuse {
 // `request.node`. Fails with ESTALE if the kernel does not move one, and with ENOENT if a directory
 // has left the mounted subtree.
 Status update_parent_dentries(KernelRequest& request, std::string path);
+// The same for the target of `symlink`, which is the node of `request`, if the caller follows it.
+Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink);
 // The st_ino of the parent of the request's dentry, for the entry ".." of its listing. A request
 // for the current parent would make the listing depend on the shard of that inode.
 uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory);

@@ -82,6 +82,8 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   may_ascend_unseen_ = std::ranges::any_of(paths, [&](const InnerPath& path) {
     return path.path.find("..") != std::string::npos && starts_sealed(path);
   });
+  may_ascend_unseen_ |=
+      call && call->reads_xattr && paths.empty() && call->paths.front().path.ends_with("/..");
   if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
@@ -145,6 +147,11 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
   const uint32_t access = get_target_access(*call_, attributes.mode);
   if (access == 0 || (is_directory && target_ != attributes.inode_number)) return {};
   return check_node_access(request, attributes, access);
+}
+
+bool PathPrefetch::may_follow_symlink(const KernelRequest& request) {
+  return !paths_.empty() && !call_->is_readlink &&
+         call_ == read_system_call(request.get_thread(), proc_file_);
 }
 
 bool PathPrefetch::has_current_attributes(const KernelRequest& request, uint64_t inode_number) {

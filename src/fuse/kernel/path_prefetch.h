@@ -47,8 +47,11 @@ class PathPrefetch {
   }
   // The paths of the system call, up to the first that is unknown or outside the mount.
   const std::vector<InnerPath>& get_paths() const { return paths_; }
-  // Whether a path has ".." and starts in a sealed directory, whose getattr may be skipped.
+  // Whether a path has ".." and starts in a sealed directory, whose getattr may be skipped, or is
+  // that of a getxattr of ".." with an unknown entry.
   bool may_ascend_unseen() const { return may_ascend_unseen_; }
+  // Whether the caller is still in the system call of get_paths, and that is no readlink(2).
+  bool may_follow_symlink(const KernelRequest& request);
   // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
   // changes to its entries only if the system call does not return them.
   Result<std::optional<Attributes>> find_attributes(KernelRequest& request,

@@ -97,6 +97,15 @@ Result<bool> has_own_uid_map(pid_t thread) {
   return is_id_mapped(thread, "uid_map", UINT32_MAX);
 }
 
+bool is_in_overlay(pid_t thread) try {
+  // This waits until `thread` sleeps. Until then, its stack is empty or arbitrary.
+  FileDescriptor proc_file;
+  read_system_call(thread, proc_file);
+  return read_small_file(fmt::format("/proc/{}/stack", thread)).find(" ovl_") != std::string::npos;
+} catch (const std::system_error&) {
+  return false;
+}
+
 std::vector<uint32_t> limit_groups(std::vector<uint32_t> groups,
                                    const std::vector<uint32_t>& relevant_gids) {
   if (groups.size() <= kMaxGroupCount) return groups;

@@ -105,8 +105,9 @@ Status execute_create(OperationContext& context) {
         node, read_entry_node(context.execution, entry, ReadMode::kExclusive, ReadMode::kShared));
     if (node.inode.is_directory()) return {EISDIR};
     if (!S_ISLNK(node.inode.attributes.mode)) {
+      RETURN_IF_ERROR(check_access(context.user, node.inode, W_OK));
       describe_node(node, context.response);
-      return check_access(context.user, node.inode, W_OK);
+      return {S_ISSOCK(node.inode.attributes.mode) ? ENXIO : 0};
     }
     ASSIGN_OR_RETURN(next, context.resolver.follow_symlink(parent, std::move(node.inode)));
     parent = std::move(next);

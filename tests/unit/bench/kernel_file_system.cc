@@ -124,7 +124,7 @@ bool KernelFileSystem::is_comparable(const Request& request) const {
   const mode_t mode = get_status(target.path, target.follows_symlink).st_mode;
   if (S_ISLNK(mode)) return !(request.flags & (kSetSize | kSetMode));
   if (mode == 0 || S_ISREG(mode) || S_ISDIR(mode)) return true;
-  return request.operation != kCreate && !(S_ISSOCK(mode) && request.name.starts_with("user."));
+  return S_ISSOCK(mode) ? !request.name.starts_with("user.") : request.operation != kCreate;
 }
 
 bool KernelFileSystem::has_portable_precedence(const Request& request, int error) const {

@@ -1,0 +1,9 @@
+# The loser of two identical renames got EEXIST
+
+Found by a model that [checked the mount](independent-check.md). With `RENAME_NOREPLACE` on two mounts, the loser reported that both names existed, although they never did together.
+
+**Cause.** The winner renamed between the loser's two lookups, and the kernel returns EEXIST without a request.
+
+**Fix.** If the destination of such a rename is its source with another ctime, the mount reports it as absent. The kernel then sends the rename, and the cluster decides. This needs the caller's system call.
+
+**Test.** `MountRemoteRenameTest.LoserOfIdenticalNoReplaceRenamesFindsNoSource`.

@@ -1,0 +1,9 @@
+# fstat of a reclaimed file returned an old size
+
+Found by a model that tested the mount. A mount's session expired while it had an unlinked file open, and another mount deleted the file. Reads and writes failed with EIO, but `fstat` omitted the last writes.
+
+**Cause.** The mount answered every getattr of a removed inode from its cache.
+
+**Fix.** It fails with EIO if that inode is a lost open file.
+
+**Test.** `MountRemovedInodeTest.FstatOfReclaimedFileFails`.

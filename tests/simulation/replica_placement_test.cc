@@ -61,12 +61,13 @@ TEST_F(ReplicaPlacementTest, ReplacesJoiningServerWithoutControllers) {
   heal_partitions();
 }
 
-TEST_F(ReplicaPlacementTest, KeepsCaughtUpJoiningServerDuringOutageOfEtcd) {
+TEST_F(ReplicaPlacementTest, KeepsCaughtUpJoiningServerDuringOutageOfControllers) {
   start_with_client(6);
   start_replacing_server_2();
-  set_etcd_down(true);
+  cluster->run_for(100 * kMillisecond);  // Until the primary has the map.
+  cluster->crash_controller(0);
   cluster->run_for(10 * kSecond);
-  set_etcd_down(false);
+  cluster->restart_controller(0);
   wait_until([&] { return !get_entry().change; });
   EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
 }

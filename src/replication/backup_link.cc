@@ -45,10 +45,6 @@ void BackupLink::record_reply() {
   is_connected_ = true;
 }
 
-void BackupLink::record_snapshot_progress() {
-  if (!has_unsynced_snapshot_) progress_ns_ = context_.process.detector_clock.read_ns();
-}
-
 void BackupLink::end_session() {
   session_ = 0;
   durable_index_ = 0;
@@ -90,8 +86,14 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
 
 void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
   record_reply();
-  if (!snapshot_ || !snapshot_->handle_reply(reply)) return;
-  record_snapshot_progress();
+  if (!snapshot_) return;
+  snapshot_->handle_reply(reply);
+  // New entries between the slices, and the slices of a repeated transfer, are no progress.
+  const uint64_t scan_bytes = snapshot_->get_acknowledged_scan_bytes();
+  if (scan_bytes > max_acknowledged_scan_bytes_ && !has_unsynced_snapshot_) {
+    max_acknowledged_scan_bytes_ = scan_bytes;
+    progress_ns_ = context_.process.detector_clock.read_ns();
+  }
   has_unsynced_snapshot_ |= snapshot_->is_acknowledged();
 }
 
@@ -120,6 +122,7 @@ void BackupLink::run_heartbeat() {
   expected_index_ = context_.store.get_committed_index();
   if (current_since_ns_ || durable_index_ > max_durable_index_) {
     progress_ns_ = context_.process.detector_clock.read_ns();
+    max_acknowledged_scan_bytes_ = 0;
     has_unsynced_snapshot_ = false;
   }
   max_durable_index_ = std::max(max_durable_index_, durable_index_);
@@ -177,10 +180,7 @@ Nanoseconds BackupLink::finish_turn(const Append& header) {
     return is_paced() ? std::min(deadline_ns, pacer_.get_next_send_ns()) : kImmediateDeadline;
   if (!snapshot_ || !is_connected_) return deadline_ns;
   const bool has_more_chunks = snapshot_->send_chunks();
-  if (snapshot_->get_scanned_bytes() > snapshot_bytes_) {
-    snapshot_bytes_ = snapshot_->get_scanned_bytes();
-    record_snapshot_progress();
-  }
+  snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
   return has_more_chunks ? kImmediateDeadline : deadline_ns;
 }
 

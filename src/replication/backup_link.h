@@ -64,7 +64,6 @@ class BackupLink {
     return header.is_busy && is_connected_ ? busy_heartbeat_ns_ : kNoDeadline;
   }
   void record_reply();
-  void record_snapshot_progress();
   void end_session();
   void run_heartbeat();
   void send_append(Append append);
@@ -89,6 +88,7 @@ class BackupLink {
   uint64_t transfer_count_ = 0;
   std::optional<SnapshotSender> snapshot_;
   uint64_t snapshot_bytes_ = 0;
+  uint64_t max_acknowledged_scan_bytes_ = 0;  // Over all transfers since the last synced entry.
   // The backup has received a whole snapshot, and synced nothing since. A repetition of that
   // snapshot, which new entries make necessary, is no progress.
   bool has_unsynced_snapshot_ = false;

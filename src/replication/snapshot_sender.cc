@@ -13,15 +13,14 @@ SnapshotSender::SnapshotSender(ReplicaContext& context, ServerId backup,
       sent_index_(context.store.get_stable_index()),
       progress_ns_(context.process.detector_clock.read_ns()) {}
 
-bool SnapshotSender::handle_reply(const SnapshotReply& reply) {
-  if (reply.transfer != transfer_) return false;
-  const uint64_t previous_count = acknowledged_count_;
+void SnapshotSender::handle_reply(const SnapshotReply& reply) {
+  if (reply.transfer != transfer_) return;
   for (; acknowledged_count_ < reply.chunk_count && !window_.empty(); ++acknowledged_count_) {
-    window_bytes_ -= window_.front().size();
+    window_bytes_ -= window_.front().message.size();
+    acknowledged_scan_bytes_ = window_.front().scanned_bytes;
     window_.pop_front();
     progress_ns_ = context_.process.detector_clock.read_ns();
   }
-  return acknowledged_count_ > previous_count;
 }
 
 bool SnapshotSender::can_send() const {
@@ -30,8 +29,10 @@ bool SnapshotSender::can_send() const {
 
 void SnapshotSender::send_chunk(ChunkKind kind, std::string_view payload) {
   const uint64_t sequence = acknowledged_count_ + window_.size();
-  const std::string& message = window_.emplace_back(
-      context_.encode_message(SnapshotChunk{session_, transfer_, sequence, kind, payload}));
+  window_.push_back({std::string(context_.encode_message(
+                         SnapshotChunk{session_, transfer_, sequence, kind, payload})),
+                     scanned_bytes_});
+  const std::string& message = window_.back().message;
   window_bytes_ += message.size();
   context_.process.links.send_message(backup_, TrafficClass::kBulk, message);
 }
@@ -69,8 +70,8 @@ void SnapshotSender::retransmit_if_stalled() {
   }
   mark_trace_point("replication.retransmit_snapshot");
   progress_ns_ = process.detector_clock.read_ns();
-  for (const std::string& message : window_) {
-    process.links.send_message(backup_, TrafficClass::kBulk, message);
+  for (const SentChunk& chunk : window_) {
+    process.links.send_message(backup_, TrafficClass::kBulk, chunk.message);
   }
 }
 

@@ -21,17 +21,23 @@ class SnapshotSender {
   // The log must retain the entries after this one.
   uint64_t get_sent_index() const { return sent_index_; }
   uint64_t get_scanned_bytes() const { return scanned_bytes_; }
+  // The part of those that the backup has acknowledged.
+  uint64_t get_acknowledged_scan_bytes() const { return acknowledged_scan_bytes_; }
   // Whether the backup has acknowledged the last chunk.
   bool is_acknowledged() const { return scanner_.is_finished() && window_.empty(); }
 
-  // Returns whether `reply` acknowledges a new chunk.
-  bool handle_reply(const SnapshotReply& reply);
+  void handle_reply(const SnapshotReply& reply);
   // Sends at most one slice of the scan. Returns whether to call again at once.
   bool send_chunks();
   // Sends the window again if it has not advanced for `failure_timeout_ns`.
   void retransmit_if_stalled();
 
  private:
+  struct SentChunk {
+    std::string message;
+    uint64_t scanned_bytes = 0;  // Of this chunk and the earlier ones.
+  };
+
   bool can_send() const;
   void send_chunk(ChunkKind kind, std::string_view payload);
   void send_last_chunks();
@@ -45,7 +51,8 @@ class SnapshotSender {
   uint64_t sent_index_;
 
   uint64_t acknowledged_count_ = 0;
-  std::deque<std::string> window_;  // The unacknowledged messages.
+  uint64_t acknowledged_scan_bytes_ = 0;
+  std::deque<SentChunk> window_;  // The unacknowledged chunks.
   uint64_t window_bytes_ = 0;
   Nanoseconds progress_ns_;  // On the DetectorClock.
 };

@@ -42,6 +42,25 @@ TEST_F(ReplicaPlacementTest, SlowSnapshotIsNotStalled) {
   EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
 }
 
+TEST_F(ReplicaPlacementTest, SnapshotThatCarriesOnlyNewEntriesIsStalled) {
+  options.server.replication.slice_bytes = 100;
+  options.server.replication.window_bytes = 1000;
+  start_with_client(6);
+  create_files(100);
+  start_writers(1, 50 * kMillisecond);
+  uint64_t allowed_chunk_count = 0;
+  const FilterId filter =
+      cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
+        const auto chunk = decode_replication_message<SnapshotChunk>(message);
+        return chunk && chunk->sequence >= allowed_chunk_count &&
+               message.destination == make_server_node(3);
+      });
+  start_replacing_server_2();
+  for (; allowed_chunk_count < 20; ++allowed_chunk_count) cluster->run_for(kSecond);
+  release_messages(filter);
+  EXPECT_THAT(get_entry().members, testing::Not(testing::Contains(testing::AnyOf(2, 3))));
+}
+
 TEST_F(ReplicaPlacementTest, OnlyServerOfAddedDomainIsNotOverloaded) {
   for (ServerId server = 0; server < 9; ++server)
     options.failure_domains[server] = fmt::format("rack-{}", server / 4);

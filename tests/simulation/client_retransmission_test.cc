@@ -1,6 +1,7 @@
 // A client's retransmissions must neither add to an overload nor exhaust its retry records.
 #include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -105,6 +106,20 @@ TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
   }
   EXPECT_GE(get_retransmission_count(), kRoundCount * kRequestCount);
   EXPECT_EQ(count_records(kShardA, Table::kRetry), initial_count + kRequestCount);
+}
+
+TEST_F(LaneLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
+  Nanoseconds max_duration_ns = 0;
+  for (int round = 0; round < 22; ++round) {
+    const Nanoseconds start_ns = get_now_ns();
+    filter_replies(FilterAction::kDrop);
+    const auto creates = start_creates(kLaneLimit / 20);
+    run_for(100 * kMillisecond);
+    release_messages();
+    expect_successes(creates);
+    max_duration_ns = std::max(max_duration_ns, get_now_ns() - start_ns);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LT(max_duration_ns, 10 * kSecond));
 }
 
 TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {

@@ -73,8 +73,7 @@ std::string ClusterTest::check_canopy(const Arguments& arguments) const {
 
 void ClusterTest::start_cluster(uint32_t server_count, const Arguments& options) const {
   check_canopy(concatenate(
-      {"cluster", "up", get_cluster_directory(), "--servers", std::to_string(server_count),
-       "--adaptive-failover", is_failover_adaptive_ ? "on" : "off"},
+      {"cluster", "up", get_cluster_directory(), "--servers", std::to_string(server_count)},
       options));
 }
 
@@ -97,11 +96,21 @@ void ClusterTest::restart_server(ServerId server, const std::string& launcher) c
            get_cluster_directory().string(), launcher, CANOPY_PROGRAM)});
 }
 
-void ClusterTest::wait_until_healthy() const {
+void ClusterTest::wait_until_healthy() const { wait_for_health(/*allows_slow_server=*/false); }
+
+void ClusterTest::wait_until_redundant() const { wait_for_health(/*allows_slow_server=*/true); }
+
+void ClusterTest::wait_for_health(bool allows_slow_server) const {
+  const auto is_slow_server = [](const nlohmann::json& finding) {
+    return finding.at("cause").get<std::string>().find(" is slow or ") != std::string::npos;
+  };
   std::string report;
   const bool is_healthy = wait_until([&] {
     report = run_canopy({"status", "--json"}).output;
-    return nlohmann::json::parse(report).at("health") == "healthy";
+    const auto status = nlohmann::json::parse(report);
+    if (status.at("health") == "healthy") return true;
+    const nlohmann::json& findings = status.at("findings");
+    return allows_slow_server && findings.size() == 1 && is_slow_server(findings[0]);
   });
   if (!is_healthy) throw std::runtime_error("the cluster did not become healthy: " + report);
 }

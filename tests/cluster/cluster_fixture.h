@@ -48,8 +48,7 @@ class ClusterTest : public testing::Test {
   // Returns stdout. Throws, which fails the test, unless the exit code is 0.
   std::string check_canopy(const Arguments& arguments) const;
 
-  // Call before start_cluster. A loaded machine then causes failovers and handovers at any time.
-  void enable_adaptive_failover() { is_failover_adaptive_ = true; }
+  // A loaded machine causes failovers and handovers at any time.
   void start_cluster(uint32_t server_count, const Arguments& options = {}) const;
   void stop_cluster() const;
   CommandResult run_cluster_start(ServerId server) const;
@@ -58,6 +57,8 @@ class ClusterTest : public testing::Test {
   void restart_server(ServerId server, const std::string& launcher = "") const;
   // Until `canopy status` reports a healthy cluster. Throws after a timeout.
   void wait_until_healthy() const;
+  // The same, but a server may be marked as slow, as it is for 30 s after its second fault.
+  void wait_until_redundant() const;
 
   // `process_name` is a directory of the cluster, such as "server-0", "controller-1" or "etcd".
   pid_t get_pid(const std::string& process_name) const;
@@ -66,8 +67,9 @@ class ClusterTest : public testing::Test {
   std::string read_log(const std::string& process_name) const;
 
  private:
+  void wait_for_health(bool allows_slow_server) const;
+
   TemporaryDirectory scratch_;
-  bool is_failover_adaptive_ = false;
 };
 
 }  // namespace canopy

@@ -38,7 +38,7 @@ void FaultTest::run_under_load(const std::function<void(ServerId)>& inject_fault
   do {
     require_progress();
     inject_fault(fault_count++ % kServerCount);
-    wait_until_healthy();
+    wait_until_redundant();
   } while (!HasFailure() && fault_count < load.max_fault_count &&
            bursts.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
   require_progress();

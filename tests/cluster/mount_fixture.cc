@@ -41,7 +41,7 @@ bool has_kernel_version(const char* version) {
 void MountTest::SetUp() {
   if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open())
     GTEST_SKIP() << "cannot open /dev/fuse: " << std::strerror(errno);
-  start_cluster(server_count, {"--balancer", "off"});
+  start_cluster(server_count);
   std::filesystem::create_directory(get_data_directory());
   first = add_mount("first");
   second = add_mount("second");

@@ -37,7 +37,7 @@ TEST_F(ProcessFaultTest, DiskIsReplacedByAnEmptyAndThenByAnOldOne) {
     kill_processes({get_server_name(server)});
     std::filesystem::rename(get_data_directory(server), old_data);
     start_server(server);
-    wait_until_healthy();
+    wait_until_redundant();
     require_progress();
     kill_processes({get_server_name(server)});
     std::filesystem::remove_all(get_data_directory(server));
@@ -85,7 +85,6 @@ TEST_F(ProcessFaultTest, ServerIsKilledDuringAnEtcdOutage) {
 using SlowServerTest = ClusterTest;
 
 TEST_F(SlowServerTest, StatusNamesAServerThatPausesRepeatedly) {
-  enable_adaptive_failover();
   start_cluster(3);
   const auto is_named = [&] {
     return run_canopy({"status"}).output.find("server 0 is slow") != std::string::npos;
@@ -99,6 +98,8 @@ TEST_F(SlowServerTest, StatusNamesAServerThatPausesRepeatedly) {
     std::this_thread::sleep_for(std::chrono::seconds(1));  // A handover needs 500 ms.
     return is_named();
   }));
+  start_cluster(3);  // Does not wait for the end of the backoff.
+  EXPECT_TRUE(is_named());
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ using QuotaCommandsTest = ClusterTest;
 using MountQuotaTest = MountTest;
 
 TEST_F(QuotaCommandsTest, EnforcesFileLimitAfterFailover) {
-  start_cluster(3, {"--balancer", "off"});
+  start_cluster(3);
   check_canopy({"fs", "mkdir", "-p", "/a/b"});
   check_canopy({"quota", "set", "/a", "--files", "2", "--bytes", "1K"});
   EXPECT_THAT(check_canopy({"quota", "list"}),

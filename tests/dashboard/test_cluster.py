@@ -47,7 +47,7 @@ def run_cluster() -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(directory)
         try:
-            options = ["--servers", "5", "--balancer", "off", "--adaptive-failover", "off"]
+            options = ["--servers", "5", "--balancer", "off"]
             cluster.run_command("cluster", "up", directory, *options)
             yield cluster
         finally:

@@ -70,8 +70,6 @@ install_cluster() {
   canopy cluster init site --servers mds0:7000=rack-a,mds1:7000=rack-b,mds2:7000=rack-c \
     --controllers mds0:7100,mds1:7100,mds2:7100 \
     --etcd mds0:7200,mds1:7200,mds2:7200 --dedicated-etcd --data-root data
-  # On a loaded machine, a server that is marked as slow keeps the cluster degraded for minutes.
-  sed -i '1i adaptive_failover = false' site/controller-*/controller.toml
   for index in 0 1 2; do
     for service in etcd controller server; do
       cp -r "site/$service-$index" "mds$index/$service"

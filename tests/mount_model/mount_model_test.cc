@@ -65,7 +65,7 @@ class MountModelTest : public ClusterTest {
     if (!FileDescriptor(open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open())
       GTEST_SKIP() << "cannot open /dev/fuse: " << std::strerror(errno);
     fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
-    if (options.configuration.empty()) start_cluster(kServerCount, {"--balancer", "off"});
+    if (options.configuration.empty()) start_cluster(kServerCount);
     if (options.storage.empty()) options.storage.assign(kMountCount, get_scratch().get_path());
     const std::string name = get_scratch().get_path().filename().native() + "-data";
     fs::create_directory(data_directory_ = fs::path(options.storage[0]) / name);

@@ -53,7 +53,7 @@ check_cluster() {
   done
 }
 
-"$current" cluster up cluster --servers 3 --adaptive-failover off
+"$current" cluster up cluster --servers 3
 mkdir objects mount-{current,next}
 "$current" mount mount-current --data-directory objects
 "$next" mount mount-next --data-directory objects

@@ -18,14 +18,18 @@ constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
 std::optional<HealthFinding> check_health(BlockingClient& client) {
   const ClusterMap& map = client.get_core().get_cluster_map();
   if (map.version == 0) return {{Health::kUnavailable, "there is no cluster map yet"}};
-  auto findings = assess_health(map, client.fetch_server_statuses(kSecond));
+  const auto statuses = client.fetch_server_statuses(kSecond);
+  // A slow server is a current backup, and its backoff outlasts kRedundancyTimeoutNs.
+  ClusterMap unmarked_map = map;
+  for (ServerEntry& entry : unmarked_map.servers) entry.is_slow = false;
+  auto findings = assess_health(unmarked_map, statuses);
   // The restore can continue only after the start.
   std::erase_if(findings, [](const HealthFinding& finding) {
     return finding.cause == kUnfinishedRestoreCause;
   });
   if (!findings.empty()) return findings[0];
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-    if (map.shards[shard].primary == shard) continue;
+    if (map.shards[shard].primary == shard || map.servers[shard].is_slow) continue;
     return {{Health::kDegraded, fmt::format("server {} has not taken its shard back", shard)}};
   }
   return std::nullopt;

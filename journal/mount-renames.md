@@ -129,3 +129,5 @@ Holding back one reply with a preloaded library reproduced the first two cases a
 
 A reply is pending until its thread sends another request, ends, or sleeps in another system call. The first condition alone would refuse the move for as long as the program that made the directory
 waits for its job. A timeout would prove nothing. A refused move costs only what rule 2 repairs: the directory gets a new node.
+
+Before release 0.3, that test passed 160 runs, eight at a time on a loaded machine: 80 with each kind of mount.

@@ -1,5 +1,6 @@
 // The handle of a file follows its renames for the retention of forwarding records.
 #include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -16,6 +17,21 @@ class HandleLifetimeTest : public ScriptedTest {
           return options;
         }()) {}
 
+  void rename_after_failover() {
+    const Handle directory = require_success(make_stat("/a")).handle;
+    move_range(fetch_entry_range("/a"), kShardA);
+    refresh_hints("/a/0");
+    run_for(kRetentionNs);
+    // The new primary starts from the logical time of its last write, and hears no later one.
+    filter_messages(FilterAction::kHold, [](const MessageView& message) {
+      return message.traffic_class == TrafficClass::kShard;
+    });
+    crash_server(kShardA);
+    require_success({Operation::kRename, {directory, "0"}, {directory, "1"}});
+    release_messages();
+    require_success(stat);
+  }
+
   const Request stat{Operation::kStat, {require_success(make_create("/a/0")).handle, {}}};
 };
 
@@ -29,20 +45,16 @@ TEST_F(HandleLifetimeTest, FollowsOver1024Renames) {
 }
 
 TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {
-  const Handle directory = require_success(make_stat("/a")).handle;
-  move_range(fetch_entry_range("/a"), kShardA);
-  refresh_hints("/a/0");
-  run_for(kRetentionNs);
-  // The new primary starts from the logical time of its last write, and hears no later one.
-  filter_messages(FilterAction::kHold, [](const MessageView& message) {
-    return message.traffic_class == TrafficClass::kShard;
-  });
-  crash_server(kShardA);
-  require_success({Operation::kRename, {directory, "0"}, {directory, "1"}});
-  release_messages();
-  require_success(stat);
+  rename_after_failover();
   run_for(kRetentionNs * 3 / 4);
   EXPECT_EQ(get_error(stat), 0);
+}
+
+TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryAfterAMove) {
+  rename_after_failover();
+  move_subtree("/a", kShardC);
+  run_for(kRetentionNs * 3 / 4);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
 }
 
 }  // namespace

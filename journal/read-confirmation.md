@@ -30,7 +30,7 @@ modes. [Separate machines](burst-series.md) did not confirm the gain of the rela
 | Bypass and relay (three hops), the default | 5.0 ms | 7.5 ms | 3.96 | 346 ms |
 | Bypass and a lease of 20 ms (two hops) | 2.5 ms | 7.2 ms | 3.76 | 477 ms |
 
-The lease is off because a stopped clock makes it wrong.
+The lease was [removed](bug-stopped-clock-breaks-lease.md), because a stopped clock makes it wrong.
 
 Not built: the client asks a backup for its epoch in parallel. It takes two hops without a clock, but two more messages per read, and the
 primary may use only grants that it stored before its last confirmed round.
@@ -45,7 +45,7 @@ primary may use only grants that it stored before its last confirmed round.
 | The new primary's wait for a lease | Pass | Fail |
 | The check for an uncommitted change of ownership | Pass | Pass |
 
-The last one mostly overlaps with the marks that an import and a range erasure leave. `StaleReadDetectionTest` requires that the random seeds find a stale read with a lease and a wrong clock.
+The last one mostly overlaps with the marks that an import and a range erasure leave. The random seeds found a stale read with a lease and a wrong clock.
 
 ## A congestion that was not caused by reads
 

@@ -1,5 +1,6 @@
 /* One read of one record from a primary that is replaced at any time: the bypass of the commit, the
- * relay through a backup, and the lease. Follows src/replication/primary.cc and held_reads.cc.
+ * relay through a backup, and the lease of release 0.2, for whose end a new primary waits.
+ * Follows src/replication/primary.cc and held_reads.cc.
  *
  * The primary never learns of the next epoch, in which backup 0 seals backup 1. A link holds one
  * message in each direction, which a later one replaces. Timers count down in ticks. */
@@ -64,7 +65,7 @@ inline send_read_reply() {
 #define CAN_BYPASS (record_index <= committed_index)
 #endif
 
-/* Primary::append_turn and Primary::hold_read_replies. */
+/* Primary::append_turn, and the use of a lease in release 0.2. */
 inline execute_read() {
 #ifndef NO_READ_ROUND
   round++;

@@ -64,8 +64,6 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
   }
   settings.replication.relays_reads = configuration.relays_reads;
   settings.replication.read_lease_ns = configuration.read_lease_ns.value_or(0);
-  // Unlike the monotonic clock, this one advances while the system is suspended.
-  settings.replication.read_lease_clock = [] { return read_system_clock(CLOCK_BOOTTIME); };
   settings.log_event = log_event;
   settings.add_process_usage = add_process_usage;
   return settings;

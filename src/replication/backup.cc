@@ -197,8 +197,7 @@ void Backup::send_replies() {
     acknowledged_index_ = durable_index;
     context_.send_message(primary_,
                           AppendReply{session_, durable_index, round_, store.is_eligible(),
-                                      context_.process.capacity.get_level(),
-                                      context_.process.settings.read_lease_ns});
+                                      context_.process.capacity.get_level()});
   }
 }
 

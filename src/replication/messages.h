@@ -45,7 +45,7 @@ struct SealReply {
   // What the candidate lacks, if this log is more recent, retains that, and it fits the window.
   std::optional<LogExcerpt> excerpt;
   uint64_t incarnation = 0;       // Of the sender.
-  Nanoseconds read_lease_ns = 0;  // As in AppendReply.
+  Nanoseconds read_lease_ns = 0;  // As in ReplicationSettings.
 };
 CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation,
                          read_lease_ns)
@@ -85,7 +85,7 @@ struct AppendReply {
   uint64_t round = 0;          // The highest one received.
   bool is_eligible = false;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  Nanoseconds read_lease_ns = 0;  // The longest lease that this confirmation grants.
+  Nanoseconds read_lease_ns = 0;  // The lease that a backup of release 0.2 grants. Unused.
 };
 CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level,
                          read_lease_ns)

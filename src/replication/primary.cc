@@ -24,7 +24,7 @@ Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
       marker_ns_(context.process.detector_clock.read_ns()),
       // The margin is for the rate of the earlier primary's clock.
       earlier_lease_expiry_ns_(
-          context.process.read_lease_clock_ns() +
+          context.process.clock.get_monotonic_ns() +
           std::max(context.granted_lease_ns, context.process.settings.read_lease_ns) / 8 * 9),
       disk_progress_ns_(marker_ns_) {
   mark_trace_point("replication.append_marker");
@@ -109,7 +109,10 @@ void Primary::append_replica_latencies(std::vector<ReplicaLatency>& latencies) c
 
 OutputBarrier Primary::append_turn(Changes changes, bool has_output, ReadReplies read_replies) {
   if (has_output || read_replies.count > 0) ++round_;
-  if (read_replies.count > 0) hold_read_replies(std::move(read_replies));
+  if (read_replies.count > 0) {
+    read_round_ = round_;
+    held_reads_.add_replies(round_, std::move(read_replies));
+  }
   if (voters_.size() == 1) confirmed_round_ = round_;
   if (!changes.redo.empty()) {
     mark_trace_point("replication.append_entry");
@@ -120,18 +123,7 @@ OutputBarrier Primary::append_turn(Changes changes, bool has_output, ReadReplies
   return {context_.store.get_log().get_last_index(), round_};
 }
 
-void Primary::hold_read_replies(ReadReplies replies) {
-  ProcessContext& process = context_.process;
-  const Nanoseconds remaining_ns =
-      lease_expiry_ns_ == 0 ? 0 : lease_expiry_ns_ - process.read_lease_clock_ns();
-  if (remaining_ns <= process.settings.read_lease_ns / 2) read_round_ = round_;
-  if (remaining_ns <= 0) return held_reads_.add_replies(round_, std::move(replies));
-  mark_trace_point("replication.read_under_lease");
-  process.commit_latency.add_values(0, replies.count);
-  send_read_replies(process, replies.bytes);
-}
-
-void Primary::confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns) {
+void Primary::confirm_round(uint64_t round, ServerId backup) {
   fastest_backup_ = backup;
   if (std::exchange(confirmed_round_, round) >= requested_round_ || round < requested_round_)
     return;
@@ -139,11 +131,6 @@ void Primary::confirm_round(uint64_t round, ServerId backup, Nanoseconds granted
   const Nanoseconds sample_ns = std::min(context_.process.clock.get_monotonic_ns() - requested_ns_,
                                          settings.heartbeat_interval_ns / 8);
   round_trip_ns_ += (sample_ns - round_trip_ns_) / 8;
-  // Outside a member change, `backup` and this replica are a majority.
-  if (const Nanoseconds lease_ns = std::min(settings.read_lease_ns, granted_lease_ns);
-      lease_ns > 0 && old_members_.empty()) {
-    lease_expiry_ns_ = lease_request_ns_ + lease_ns;
-  }
 }
 
 void Primary::handle_message(ServerId sender, const ReplicationMessage& message) {
@@ -153,7 +140,7 @@ void Primary::handle_message(ServerId sender, const ReplicationMessage& message)
   if (const auto* reply = std::get_if<AppendReply>(&message)) {
     link.handle_append_reply(*reply);
     const uint64_t round = find_quorum_value(round_, &BackupLink::get_confirmed_round);
-    if (round > confirmed_round_) confirm_round(round, sender, reply->read_lease_ns);
+    if (round > confirmed_round_) confirm_round(round, sender);
     held_reads_.erase_relayed_replies(sender, link.get_confirmed_round());
   } else if (const auto* start = std::get_if<SessionStart>(&message)) {
     link.handle_session_start(*start);
@@ -262,8 +249,6 @@ Nanoseconds Primary::request_confirmation() {
     requested_round_ = ++round_;  // No earlier Append has it, so its confirmation is recent.
     confirmation_deadline_ns_ = now_ns + get_confirmation_timeout_ns();
     requested_ns_ = now_ns;
-    if (context_.process.settings.read_lease_ns > 0)
-      lease_request_ns_ = context_.process.read_lease_clock_ns();
     if (can_use_fastest) fastest->second.request_reply();
   }
   if (confirmation_deadline_ns_ != kNoDeadline &&
@@ -290,7 +275,7 @@ Nanoseconds Primary::finish_turn() {
   ReplicaStore& store = context_.store;
   advance_commit();
   const Nanoseconds lease_wait_ns =
-      is_serving_ ? 0 : earlier_lease_expiry_ns_ - context_.process.read_lease_clock_ns();
+      is_serving_ ? 0 : earlier_lease_expiry_ns_ - context_.process.clock.get_monotonic_ns();
   if (!is_serving_ && store.get_applied_index() >= marker_index_ && lease_wait_ns <= 0)
     begin_serving();
   if (is_serving_) context_.process.is_report_stale |= store.try_become_eligible(marker_index_);

@@ -73,9 +73,7 @@ class Primary : public ReplicaRole {
   void update_stalled_servers();
   void measure_disk_latency();
   void request_all_replies();
-  void confirm_round(uint64_t round, ServerId backup, Nanoseconds granted_lease_ns);
-  // Answers at once if the lease allows that.
-  void hold_read_replies(ReadReplies replies);
+  void confirm_round(uint64_t round, ServerId backup);
   Nanoseconds get_confirmation_timeout_ns() const;
   // The link whose Append in this turn can carry the held reads, or null.
   BackupLink* find_relay_link();
@@ -106,10 +104,7 @@ class Primary : public ReplicaRole {
   Nanoseconds round_trip_ns_ = 0;  // Smoothed.
   HeldReads held_reads_{context_.process};
 
-  // On ProcessContext::read_lease_clock_ns.
-  Nanoseconds lease_request_ns_ = 0;  // Of `requested_round_`.
-  Nanoseconds lease_expiry_ns_ = 0;
-  Nanoseconds earlier_lease_expiry_ns_;  // Of the leases of earlier epochs.
+  Nanoseconds earlier_lease_expiry_ns_;  // Of the read leases of 0.2 primaries. Monotonic.
 
   bool is_busy_ = false;
   uint64_t heartbeat_round_ = 0;  // `round_` at the last heartbeat.

@@ -37,9 +37,6 @@ struct ProcessContext {
   DurationHistogram commit_latency;  // As in ServerStatus.
   std::string send_buffer;           // Reused, to save an allocation per message.
 
-  Nanoseconds read_lease_clock_ns() const {
-    return settings.read_lease_clock ? settings.read_lease_clock() : clock.get_monotonic_ns();
-  }
   // Whether `failure_timeout_ns` has passed since `detector_ns`.
   bool has_timed_out(Nanoseconds detector_ns) {
     return detector_clock.read_ns() - detector_ns >= settings.failure_timeout_ns;

@@ -29,12 +29,9 @@ struct ReplicationSettings {
   Nanoseconds confirmation_timeout_ns = 2 * kMillisecond;
   // A backup that confirms the epoch sends the replies to reads itself, which saves one hop.
   bool relays_reads = true;
-  // Unless 0, a primary answers reads at once for this long after it asked for a confirmation, and
-  // a failover waits that long. Saves another hop. Off because a read can then be stale if the
-  // primary's clock stops or loses 10%, as in a suspended virtual machine; turn it on only where
-  // that cannot happen. See journal/read-confirmation.md.
+  // The read lease that this server may have granted while it ran release 0.2. A new primary waits
+  // for its end. No lease is used or granted now; see journal/bug-stopped-clock-breaks-lease.md.
   Nanoseconds read_lease_ns = 0;
-  std::function<Nanoseconds()> read_lease_clock;  // If null, Clock::get_monotonic_ns.
   // Time for which a backup must keep up before a planned change makes it primary or a member.
   Nanoseconds handover_delay_ns = 500 * kMillisecond;
   // Bytes of entries, or of a snapshot, that one backup has not acknowledged.

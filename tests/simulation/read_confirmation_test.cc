@@ -70,7 +70,7 @@ TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
   EXPECT_GT(get_trace_point_count("replication.repeat_relayed_reads"), 0);
 }
 
-TEST(ReadLeaseTest, PrimaryAnswersAloneUntilItsLeaseEnds) {
+TEST(ReadLeaseTest, PrimaryNeverAnswersAlone) {
   ClusterOptions options = make_scripted_options();
   options.server.replication.read_lease_ns = 150 * kMillisecond;
   ScriptedCluster cluster(options);
@@ -81,10 +81,19 @@ TEST(ReadLeaseTest, PrimaryAnswersAloneUntilItsLeaseEnds) {
   cluster.filter_messages(FilterAction::kHold, [](const MessageView& message) {
     return get_message_type(message) == MessageType::kReplication;
   });
-  EXPECT_FALSE(cluster.is_blocked(cluster.start_request(make_stat("/a/file"))));
-  cluster.run_for(150 * kMillisecond);
   EXPECT_TRUE(cluster.is_blocked(cluster.start_request(make_stat("/a/file"))));
   cluster.repair_and_verify();
+}
+
+TEST(ReadLeaseTest, NewPrimaryWaitsForALeaseOfRelease02) {
+  ClusterOptions options = make_scripted_options();
+  options.server.replication.read_lease_ns = 2 * kSecond;
+  ScriptedCluster cluster(options);
+  cluster.crash_server(kShardA);
+  const Future<Response> create = cluster.start_request(make_create("/a/file"));
+  cluster.run_for(2 * kSecond);
+  EXPECT_FALSE(create->has_value());
+  EXPECT_EQ(cluster.wait_for_error(create), 0);
 }
 
 }  // namespace

@@ -17,8 +17,7 @@ ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
   return {.server_count = options.server_count,
           .seed = options.seed,
           .records_history = false,
-          .server = {.replication = {.relays_reads = options.relays_reads,
-                                     .read_lease_ns = options.read_lease_ms * kMillisecond},
+          .server = {.replication = {.relays_reads = options.relays_reads},
                      .log = {.segment_bytes = 1 << 20}},  // A simulated segment occupies memory.
           .server_cpu = options.profile.server_cpu,
           .network = options.profile.network};

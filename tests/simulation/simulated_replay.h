@@ -16,7 +16,6 @@ struct SimulatedReplayOptions {
   double max_seconds = INFINITY;      // Later operations are not replayed.
   uint64_t seed = 1;
   bool relays_reads = true;
-  uint32_t read_lease_ms = 0;
 };
 
 class SimulatedReplay {

@@ -1,7 +1,6 @@
 // Dense reads of counters that only grow, while their primary is deposed without knowing it, or
 // loses uncommitted writes. The general random simulations read too rarely to hit these windows.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scripted_cluster.h"
@@ -125,7 +124,7 @@ void block_links(SimulatedCluster& cluster, const std::vector<NodeId>& minority)
 }
 
 // Leaves `reader` alone with the primary, which at first may still reach one backup.
-void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader, bool skews_clock) {
+void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader) {
   const ShardEntry entry = cluster.get_cluster_map().shards[kShard];
   const NodeId primary = make_server_node(entry.primary);
   const NodeId member = make_server_node(random.draw_element(entry.members));
@@ -139,11 +138,11 @@ void depose_primary(SimulatedCluster& cluster, Random& random, NodeId reader, bo
   if (random.draw_percent(50)) {
     // As a suspended virtual machine, whose clock stops.
     host.set_paused(true);
-    if (skews_clock) host.set_clock_rate(0);
+    host.set_clock_rate(0);
     cluster.run_for(random.draw_between(400 * kMillisecond, 700 * kMillisecond));
     host.set_paused(false);
   }
-  if (skews_clock) host.set_clock_rate(random.draw_element({1, 10, 100, 100}));
+  host.set_clock_rate(random.draw_element({1, 10, 100, 100}));
   cluster.run_for(random.draw_between(100 * kMillisecond, kSecond));
   host.set_clock_rate(100);
 }
@@ -158,7 +157,7 @@ void lose_uncommitted_writes(SimulatedCluster& cluster, Random& random) {
   for (const ServerId member : entry.members) cluster.restart_server(member);
 }
 
-void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clock) {
+void run_seed(uint64_t seed, const ReplicationSettings& settings) {
   Random random(seed);
   ClusterOptions options = make_scripted_options();
   options.seed = seed;
@@ -180,7 +179,7 @@ void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clo
   for (int round = 0; round < 3; ++round) {
     cluster.run_for(random.draw_between(10 * kMillisecond, 100 * kMillisecond));
     if (random.draw_percent(60)) {
-      depose_primary(cluster, random, isolated_reader.get_node(), skews_clock);
+      depose_primary(cluster, random, isolated_reader.get_node());
     } else {
       lose_uncommitted_writes(cluster, random);
     }
@@ -195,38 +194,23 @@ void run_seed(uint64_t seed, const ReplicationSettings& settings, bool skews_clo
 
 class RandomStaleReadTest : public testing::TestWithParam<uint64_t> {
  protected:
-  static void run_seeds(uint64_t seed_count, const ReplicationSettings& settings,
-                        bool skews_clock) {
+  static void run_seeds(uint64_t seed_count, const ReplicationSettings& settings) {
     for (uint64_t seed = GetParam(); seed < GetParam() + seed_count && !HasFailure(); ++seed) {
       SCOPED_TRACE(fmt::format("seed={}", seed));
-      run_seed(seed, settings, skews_clock);
+      run_seed(seed, settings);
     }
   }
 };
 
-TEST_P(RandomStaleReadTest, CountersNeverDecrease) {
-  run_seeds(kSeedsPerTest, {}, /*skews_clock=*/true);
-}
+TEST_P(RandomStaleReadTest, CountersNeverDecrease) { run_seeds(kSeedsPerTest, {}); }
 
 TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithoutRelay) {
-  run_seeds(kSeedsPerTest / 2, {.relays_reads = false}, /*skews_clock=*/true);
+  run_seeds(kSeedsPerTest / 2, {.relays_reads = false});
 }
 
-// The lease outlasts a failover, so the new primary has to wait for its end.
-TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseAndCorrectClocks) {
-  run_seeds(kSeedsPerTest / 2, {.read_lease_ns = 2 * kSecond}, /*skews_clock=*/false);
-}
-
-// Shows that these seeds detect a stale read, and why the lease is off by default.
-TEST(StaleReadDetectionTest, WrongClockBreaksTheLease) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    for (uint64_t seed = 0; seed < 6 * kSeedsPerTest && failures.size() == 0; ++seed)
-      run_seed(seed, {.read_lease_ns = 200 * kMillisecond}, /*skews_clock=*/true);
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("stale read of"));
+// Release 0.2 fails for these seeds, because it answers reads under that lease.
+TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseSetting) {
+  run_seeds(kSeedsPerTest, {.read_lease_ns = 200 * kMillisecond});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStaleReadTest,

@@ -20,7 +20,7 @@ The pauses used `PTRACE_INTERRUPT`, because `SIGCONT` would end the pauses that 
 | --- | --- | --- |
 | `AdminCommandsTest.MoveSkipsNestedPin` | Shard N stays on server N. | The fixture compares shards, and waits where it needs a server. |
 | `HttpEndpointsTest.UnfinishedScrapesDoNotStallServer` | Only the scrapes can cause a failover. | One of three attempts must have none. A stall would cause one in each. |
-| `Deployment.OperationsGuide` | The cluster is healthy within 120 s. | `adaptive_failover = false`, as in the C++ fixture. Its logs showed repeated false failovers, and the backoff of a slow server doubles from 30 s. That cause is inferred; a timeout now prints the status. |
+| `Deployment.OperationsGuide` | The cluster is healthy within 120 s. | `adaptive_failover = false`, as in the C++ fixture. Its logs showed repeated false failovers, and the backoff of a slow server doubles from 30 s. That cause is inferred; a timeout now prints the status. [The default is back](bug-repeated-false-failovers.md). |
 
 A test of real processes must tolerate a failover at any time.
 

@@ -26,6 +26,21 @@ constexpr uint32_t kForecastJobCount = 8;
 constexpr uint64_t kDirectoryPieceFactor = 2;
 // A burst moves more than two such pieces only from the owner of this fraction of its directory.
 constexpr double kMinOwnedFraction = 0.75;
+// Records are large if this many of a range's entries and of its inodes exceed the size.
+constexpr size_t kSampledRecordCount = 64;
+constexpr size_t kMaxSampledBytes = 128 << 10;
+
+bool has_large_records(const StateStore& state, const KeyRange& range) {
+  size_t byte_count = 0;
+  for (const Table table : {Table::kEntry, Table::kInode}) {
+    size_t record_count = 0;
+    state.scan_range(table, range.begin, range.end, [&](std::string_view, std::string_view value) {
+      byte_count += value.size();
+      return ++record_count < kSampledRecordCount;
+    });
+  }
+  return byte_count > kMaxSampledBytes;
+}
 
 // The fraction of the name hashes of the directory `placement` that the shard owns.
 double compute_owned_fraction(const BalancerContext& context, std::string_view placement) {
@@ -95,6 +110,10 @@ void SpreadPolicy::spread_burst(Nanoseconds now_ns) {
     mark_trace_point("balancer.burst_in_divided_directory");
     return;
   }
+  // A few writes do not justify moving megabytes. On a slow link, the writes that such a move
+  // delays would arrive together, as the next burst. HeatPolicy measures whether a move is needed.
+  if (has_large_records(context_.state, range))
+    return mark_trace_point("balancer.burst_in_large_records");
   std::vector<size_t> depths;  // Of the directories that are written to.
   const auto placements = list_enclosing_placements(placement);
   for (const std::string_view slot : find_samples(slots, range.begin, range.end)) {

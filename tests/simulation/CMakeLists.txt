@@ -55,3 +55,7 @@ foreach(first_seed RANGE 1 2000 250)
   add_test(NAME RandomSimulation.Seeds${first_seed}To${last_seed}
            COMMAND canopy_simulator --seeds ${first_seed}..${last_seed} --jobs 1)
 endforeach()
+if(NOT CANOPY_SANITIZERS)
+  add_test(NAME RandomSimulation.CongestedSeeds1To40
+           COMMAND canopy_simulator --congested --seeds 1..40 --jobs 1)
+endif()

@@ -71,6 +71,66 @@ TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
   EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
+// As in `canopy_simulator --congested`: a server receives 1.3 MB/s, and records have 10 kB.
+class SlowLinkLatencyTest : public testing::Test, public ScriptedCluster {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.server_count = 5, .records_history = false};
+    options.server.replication.fragment_bytes = 200;
+    options.server_cpu.message_ns = 150 * kMicrosecond;
+    options.server.balancer.burst_write_count = 8;  // Such a server runs 26 writes in its window.
+    return options;
+  }
+
+  SlowLinkLatencyTest() : ScriptedCluster(make_options()) {
+    require_success(make_mkdir("/small"));
+    require_success(make_mkdir("/large"));
+    for (int index = 0; index < 200; ++index) {
+      const std::string path = fmt::format("/large/{}", index);
+      require_success(make_create(path));
+      require_success(make_set_xattr(path, 10'000));
+    }
+    run_for(2 * kSecond);
+  }
+
+  // 64 clients create a file at once, and then one does every 10 ms.
+  Nanoseconds measure_max_latency_ns(const std::string& directory) {
+    constexpr int kClientCount = 64;
+    constexpr int kWriteCount = 160;
+    Nanoseconds max_latency_ns = 0;
+    int response_count = 0;
+    for (int index = 0; index < kWriteCount; ++index) {
+      const auto record_response = [&, start_ns = get_now_ns()](const Response& response) {
+        EXPECT_EQ(response.error, 0);
+        max_latency_ns = std::max(max_latency_ns, get_now_ns() - start_ns);
+        ++response_count;
+      };
+      get_client().submit_request(make_create(fmt::format("{}/new-{}", directory, index)),
+                                  record_response, index % kClientCount);
+      if (index >= kClientCount) run_for(10 * kMillisecond);
+    }
+    EXPECT_TRUE(run_until([&] { return response_count == kWriteCount; }));
+    return max_latency_ns;
+  }
+  uint64_t count_burst_splits() const { return get_trace_point_count("balancer.split_by_burst"); }
+};
+
+TEST_F(SlowLinkLatencyTest, BurstSplitsSmallRecords) {
+  EXPECT_LT(measure_max_latency_ns("/small"), kMaxWriteLatencyNs);
+  EXPECT_GT(count_burst_splits(), 0);
+}
+
+TEST_F(SlowLinkLatencyTest, BurstDoesNotSplitLargeRecords) {
+  EXPECT_LT(measure_max_latency_ns("/large"), kMaxWriteLatencyNs);
+  EXPECT_EQ(count_burst_splits(), 0);
+}
+
+TEST_F(SlowLinkLatencyTest, WritesMeetBoundDuringMoveOfLargeRecords) {
+  start_move(fetch_subtree_range("/large"), kSpareShard);
+  const Nanoseconds latency_ns = measure_max_latency_ns("/large");
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
 class RetransmissionLatencyTest : public ScriptedTest {
  protected:
   // Drops the messages from kShardA to `destination`, which block the request that `make_request`

@@ -16,7 +16,7 @@ With the lowest burst thresholds forced on every congested seed, 4 of about the 
 | No split at a commit latency above 100 ms | One seed still exceeded 60 s, and four took over 40 s. The mean rises too late. |
 | No split to an importer with 64 KiB unacknowledged | 21 to 53 s in those four seeds |
 | No burst split at all | 1 to 6 s in those four |
-| Chosen | At most 26 s in 79 seeds. One more, whose first wait took 5 s, exceeded the limit of CPU time in an unoptimized build, and was not traced. |
+| Chosen | At most 26 s in 79 seeds. In one more, the calls finished in 5 s, but the check of a history with unknown outcomes was inconclusive. |
 
 **Still open.** A move by command or by heat sends up to a window of handoffs, and the writes of both shards queue behind their replication. Avoiding that needs a
 budget per link, which was not built.

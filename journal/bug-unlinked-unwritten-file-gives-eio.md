@@ -6,9 +6,9 @@ Found by a model that tested the mount.
 
 **Cause.** The servers erase such an inode with its last link, and an open for reading registers only after a few seconds.
 
-**Fix.** A mount registers such an open file before it unlinks or replaces it, for one commit.
+**Fix.** A read-only open registers such a file at once. If its tree was sealed then, the mount does so before it unlinks or replaces the file.
+Locks local to the mount would have had two holders.
 
-**What remains.** A removal by another client within those seconds still gives EIO. Neither option was built: locks local to the mount would have two holders, and
-registering each such open would make the library lose `set_size` of every file that was ever read.
+**Cost.** Two commits for each such open, which also waits for the session's lease.
 
-**Test.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount`; `UnwrittenFileOutlivesItsRemovalOnAnotherMount` is expected to fail.
+**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount` and `UnwrittenFileOutlivesItsRemovalOnAnotherMount`.

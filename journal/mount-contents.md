@@ -121,6 +121,6 @@ at their old path after one failed open, which is tried only if the data directo
 ## What remains
 
 - A create that is interrupted but takes effect leaves its writer until the session ends. That costs each `stat` of the file a request.
-- A crashed mount's short-lived files are settled only when someone looks at them. Scanning all entries after each crash would cost too much.
+- A crashed mount's short-lived files are settled only when someone looks at them. [Fixed since](bug-crashed-mount-escapes-quota.md).
 - The refusal of an NFS mount with `nolock` or `local_lock` is untested, because NFS 4.2 ignores those options.
 - Keeping very small files in the inode was not tried.

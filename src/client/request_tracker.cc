@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/request_limits.h"
+#include "model/file_state.h"
 #include "model/record.h"
 #include "runtime/trace_point.h"
 
@@ -23,6 +24,13 @@ constexpr size_t kMaxPlacementLookupCount = 16;
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
          request.credentials.groups.size() * sizeof(uint32_t);
+}
+
+// Only the object's mtime then shows that a mount's write follows `request`, so the storage's clock
+// must tick before it returns. FileWriter::set_attributes does that for a mount's own request.
+bool has_set_mtime_of_written_file(const Request& request, const Response& response) {
+  return request.operation == Operation::kSetattr && (request.flags & kWithContents) == 0 &&
+         (request.flags & (kSetMtime | kSetMtimeNow)) != 0 && response.attributes.writer_count > 0;
 }
 
 }  // namespace
@@ -365,11 +373,16 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
   if (lane.unanswered_count > 0 && is_mutation(lane.message.request.operation)) {
     lane.message.id.request.client = random_();
   }
-  const Callback callback = std::exchange(lane.callback, nullptr);
+  Callback callback = std::exchange(lane.callback, nullptr);
   lane.state = LaneState::kIdle;
   lane.cache.reset();
   idle_lanes_.push_back(&lane);
-  callback(std::move(response));
+  if (has_set_mtime_of_written_file(lane.message.request, response)) {
+    delayed_results_.push_back(
+        {clock_.get_monotonic_ns() + kObjectClockTickNs, std::move(callback), std::move(response)});
+  } else {
+    callback(std::move(response));
+  }
 }
 
 void RequestTracker::handle_disconnect(ServerId server) {
@@ -397,6 +410,7 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
 }
 
 void RequestTracker::abandon_requests() {
+  for (DelayedResult& result : delayed_results_) result.due_ns = 0;
   for (auto& [shard, large] : large_requests_)
     std::ranges::move(std::exchange(large.waiting, {}), std::back_inserter(queued_requests_));
   for (QueuedRequest& queued : std::exchange(queued_requests_, {})) {
@@ -435,6 +449,11 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
 void RequestTracker::run_timers(Nanoseconds now_ns) {
   for (const Refusal& refusal : std::exchange(refusals_, {})) {
     refusal.callback({.error = refusal.error});
+  }
+  while (!delayed_results_.empty() && now_ns >= delayed_results_.front().due_ns) {
+    DelayedResult result = std::move(delayed_results_.front());
+    delayed_results_.pop_front();
+    result.callback(std::move(result.response));
   }
   if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
   while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {

@@ -39,7 +39,11 @@ class RequestTracker {
   // Makes every outstanding request time out in the next `run_timers`.
   void abandon_requests();
   void run_timers(Nanoseconds now_ns);
-  Nanoseconds get_next_timer_ns() const { return refusals_.empty() ? next_scan_ns_ : 0; }
+  Nanoseconds get_next_timer_ns() const {
+    if (!refusals_.empty()) return 0;
+    return delayed_results_.empty() ? next_scan_ns_
+                                    : std::min(next_scan_ns_, delayed_results_.front().due_ns);
+  }
 
   Nanoseconds get_hybrid_time_ns() const { return hybrid_time_ns_; }
   const ClientCounters& get_counters() const { return counters_; }
@@ -96,6 +100,12 @@ class RequestTracker {
     Callback callback;
   };
 
+  struct DelayedResult {
+    Nanoseconds due_ns = 0;
+    Callback callback;
+    Response response;
+  };
+
   size_t get_busy_lane_count() const { return lanes_.size() - idle_lanes_.size(); }
   void start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                      Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns);
@@ -135,6 +145,7 @@ class RequestTracker {
   std::vector<Lane*> idle_lanes_;  // A stack, so that few lanes have retry records.
   std::deque<QueuedRequest> queued_requests_;
   std::vector<Refusal> refusals_;
+  std::deque<DelayedResult> delayed_results_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
   std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
   std::map<ShardId, LargeRequests> large_requests_;

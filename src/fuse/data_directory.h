@@ -46,7 +46,7 @@ class DataDirectory {
   // 0 if the mounts set an object's mtime after each write. That would double the requests to a
   // network file system, which instead takes it from a clock that ticks at least this often.
   uint32_t get_time_granularity_ns() const {
-    return storage_kind_ == StorageKind::kLocal ? 0 : 10 * kMillisecond;
+    return storage_kind_ == StorageKind::kLocal ? 0 : kObjectClockTickNs;
   }
 
   // Fails with ENOENT for a file that was never written.

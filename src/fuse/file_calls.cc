@@ -2,6 +2,13 @@
 
 namespace canopy::fuse {
 
+namespace {
+
+// A key that the cluster rejects makes every outcome unknown.
+constexpr int kMaxAttemptCount = 3;
+
+}  // namespace
+
 Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
   Lock lock(mutex_, std::defer_lock);
   // ThreadSanitizer does not intercept the wait on a steady clock that try_lock_for makes.
@@ -17,9 +24,17 @@ Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
 Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller, Request request) {
   request.location.base = handle_;
   const uint64_t sequence = services.session.get_status().sequence;
-  pending_response_ = services.metadata.start_request(std::move(request));
-  Result<Response> result =
-      services.metadata.wait_for_response(caller, pending_response_, /*is_repeatable=*/false);
+  const auto execute_attempt = [&] {
+    pending_response_ = services.metadata.start_request(request);
+    return services.metadata.wait_for_response(caller, pending_response_, /*is_repeatable=*/false);
+  };
+  Result<Response> result = execute_attempt();
+  // An outcome is unknown after a partition that outlasts the retry records. The calls on one file
+  // are idempotent, or have a conflict if they are repeated.
+  for (int count = 1; count < kMaxAttemptCount && result.get_status().error == EIO &&
+                      request.operation == Operation::kMountCall;
+       ++count)
+    result = execute_attempt();
   if (result.get_status().error == ESTALE) return mark_lost();
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;

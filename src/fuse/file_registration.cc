@@ -17,10 +17,33 @@ class NonRepeatableCaller : public Caller {
   Caller& caller_;
 };
 
+// Also ends each wait of `caller` once `wait`, which may be null, is cancelled.
+class CancellableCaller : public Caller {
+ public:
+  CancellableCaller(Caller& caller, const LockWait* wait) : caller_(caller), wait_(wait) {}
+  bool is_interrupted(bool is_repeatable) override {
+    return (wait_ != nullptr && wait_->is_cancelled()) || caller_.is_interrupted(is_repeatable);
+  }
+
+ private:
+  Caller& caller_;
+  const LockWait* wait_;
+};
+
 }  // namespace
 
-Status FileRegistration::register_if_older(Caller& caller, uint64_t sequence) {
+Result<FileCalls::Lock> FileRegistration::begin_calls(Caller& caller) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  if (!interrupted_lock_ || is_released_) return std::move(call_lock);
+  const auto [unlock, description] = *interrupted_lock_;
+  if (set_lock(call_lock, caller, unlock, description, nullptr).get_status().error == EINTR)
+    return Status{EINTR};
+  interrupted_lock_.reset();
+  return std::move(call_lock);
+}
+
+Status FileRegistration::register_if_older(Caller& caller, uint64_t sequence) {
+  ASSIGN_OR_RETURN(call_lock, begin_calls(caller));
   return is_released_ ? Status{} : join_session(call_lock, caller, sequence);
 }
 
@@ -46,9 +69,16 @@ Status FileRegistration::join_session(const FileCalls::Lock& call_lock, Caller& 
   if (result.get_status().error == ENFILE) return calls_.mark_lost();
   ASSIGN_OR_RETURN(response, std::move(result));
   // Between the two sessions, the reclamation of an orphan may have begun.
-  if (linked_sequence_ < session && response.attributes.link_count == 0) return calls_.mark_lost();
+  if (response.attributes.link_count == 0 && find_latest_linked_sequence() < session)
+    return calls_.mark_lost();
   is_registered_ = true;
   return {};
+}
+
+uint64_t FileRegistration::find_latest_linked_sequence() const {
+  Result<KnownInode> inode = calls_.services.inodes.find_inode(calls_.inode_number);
+  return std::max(linked_sequence_,
+                  inode.get_status().is_ok() ? inode.get_value().linked_sequence : 0);
 }
 
 void FileRegistration::assign_flock_id(OwnerState& owner, const FileLock& lock) {
@@ -91,8 +121,30 @@ void FileRegistration::OwnerState::record_range(const FileLock& lock, Descriptio
 Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileLock lock,
                                                            Description description,
                                                            LockWait* wait) {
-  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
-  return set_lock(call_lock, caller, lock, description, wait);
+  CancellableCaller cancellable(caller, wait);
+  ASSIGN_OR_RETURN(call_lock, begin_calls(cancellable));
+  // An unlock cannot undo a conversion.
+  if (wait == nullptr || may_overlap_own_lock(lock))
+    return set_lock(call_lock, caller, lock, description, wait);
+  RETURN_IF_ERROR(join_session(call_lock, cancellable));
+  auto result = set_lock(call_lock, cancellable, lock, description, wait);
+  if (result.get_status().error == EINTR) {
+    lock.type = LockType::kUnlocked;
+    interrupted_lock_.emplace(lock, description);
+  }
+  return result;
+}
+
+bool FileRegistration::may_overlap_own_lock(const FileLock& lock) {
+  const std::lock_guard owner_lock(owner_mutex_);
+  const auto owner = lock_owners_.find(lock.owner);
+  if (owner == lock_owners_.end()) return false;
+  const auto overlaps_lock = [&](const FileLock& range) {
+    return range.first_offset <= lock.last_offset && lock.first_offset <= range.last_offset;
+  };
+  return std::ranges::any_of(owner->second.ranges, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second, overlaps_lock);
+  });
 }
 
 Result<std::optional<FileLock>> FileRegistration::set_lock(const FileCalls::Lock& call_lock,
@@ -131,14 +183,14 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(const FileCalls::Lock
 }
 
 Result<std::optional<FileLock>> FileRegistration::test_lock(Caller& caller, FileLock lock) {
-  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  ASSIGN_OR_RETURN(call_lock, begin_calls(caller));
   RETURN_IF_ERROR(join_session(call_lock, caller));
   ASSIGN_OR_RETURN(result, execute_lock_call(call_lock, caller, {.lock = lock, .is_test = true}));
   return result.conflict;
 }
 
 Status FileRegistration::unlock_description(Caller& caller, Description description) {
-  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  ASSIGN_OR_RETURN(call_lock, begin_calls(caller));
   Status result;
   for (const LockOwner& owner : list_lock_owners(description)) {
     std::unique_lock owner_lock(owner_mutex_);
@@ -222,12 +274,31 @@ Result<LockResult> FileRegistration::execute_in_current_session(const FileCalls:
   }
 }
 
+Result<bool> FileRegistration::evict_ended_lock_holder(const FileCalls::Lock& call_lock,
+                                                       Caller& caller) {
+  Result<Response> listing = calls_.execute_call(call_lock, caller, ListLockingSessions{});
+  if (listing.get_status().error == EOPNOTSUPP) return false;  // A server of release 0.2.
+  RETURN_IF_ERROR(listing.get_status());
+  for (const SessionId session : decode<std::vector<SessionId>>(listing.get_value().value)) {
+    if (session == registration_.session) continue;
+    ASSIGN_OR_RETURN(is_evicted, calls_.services.metadata.evict_ended_session(
+                                     caller, calls_.get_handle(call_lock), session));
+    if (is_evicted) return true;
+  }
+  return false;
+}
+
 Result<LockResult> FileRegistration::execute_lock_call(const FileCalls::Lock& call_lock,
                                                        Caller& caller, SetFileLock call) {
   call.lock.registration = registration_;
   call.must_exist = is_registered_;
   while (true) {
-    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
+    Result<Response> outcome = calls_.execute_call(call_lock, caller, call);
+    if (outcome.get_status().error == ENOLCK) {
+      ASSIGN_OR_RETURN(has_evicted, evict_ended_lock_holder(call_lock, caller));
+      if (has_evicted) continue;
+    }
+    ASSIGN_OR_RETURN(response, std::move(outcome));
     auto result = decode<LockResult>(response.value);
     if (!result.conflict || result.conflict->registration.session == registration_.session)
       return result;

@@ -25,7 +25,8 @@ class FileRegistration {
   Status release_registration(Caller& caller);
 
   // Returns the conflicting lock, if any, and does not wait for it; `wait` then tells when to
-  // repeat the call. Sets `lock.registration`.
+  // repeat the call. Sets `lock.registration`. After EINTR with a `wait`, the next lock call or
+  // register_if_older removes the lock, unless it was a conversion.
   Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
                                            LockWait* wait = nullptr);
   Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
@@ -56,15 +57,22 @@ class FileRegistration {
     void record_range(const FileLock& lock, Description description, bool is_applied);
   };
 
+  // FileCalls::lock_calls, and then undoes `interrupted_lock_`.
+  Result<FileCalls::Lock> begin_calls(Caller& caller);
+  bool may_overlap_own_lock(const FileLock& lock);
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
                       uint64_t min_linked_sequence = 0);
+  // Includes the lookups since the open, such as that of an unlink on this mount.
+  uint64_t find_latest_linked_sequence() const;
   std::vector<LockOwner> list_lock_owners(Description description);
   Result<std::optional<FileLock>> set_lock(const FileCalls::Lock& call_lock, Caller& caller,
                                            FileLock lock, Description description, LockWait* wait);
   // Repeats a granted `call` whose session has ended meanwhile.
   Result<LockResult> execute_in_current_session(const FileCalls::Lock& call_lock, Caller& caller,
                                                 const SetFileLock& call);
+  // Returns whether it has found one.
+  Result<bool> evict_ended_lock_holder(const FileCalls::Lock& call_lock, Caller& caller);
   Result<LockResult> execute_lock_call(const FileCalls::Lock& call_lock, Caller& caller,
                                        SetFileLock call);
   // These require the FileCalls::Lock.
@@ -83,6 +91,8 @@ class FileRegistration {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
+  // The unlock for a request that may have been granted although its call has failed.
+  std::optional<std::pair<FileLock, Description>> interrupted_lock_;
   // The owners of shared flocks have one lock in the cluster, so that each mount counts only once.
   uint64_t shared_flock_id_ = 0;  // 0 if there is none.
   std::pair<uint64_t, uint64_t> shared_flock_range_;

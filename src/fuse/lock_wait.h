@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 
 namespace canopy::fuse {
@@ -36,6 +37,9 @@ class LockWait {
   void set_retry_delay(std::chrono::milliseconds delay) { retry_time_ = Clock::now() + delay; }
   // Returns whether the next attempt is due, or false after `timeout`.
   bool wait_until_due(std::chrono::milliseconds timeout);
+
+  // Whether an attempt that is waiting for the cluster should be undone, and fail with EINTR.
+  std::function<bool()> is_cancelled = [] { return false; };
 
  private:
   friend class LockWaitTable;

@@ -22,6 +22,30 @@ Status OpenFile::prepare_reading(Caller& caller) {
                                  : writer.settle_object(caller, WriterRelease::kNever).get_status();
 }
 
+Status OpenFile::register_if_unwritten(Caller& caller) {
+  const Attributes attributes = get_attributes();
+  if (attributes.content_version > 0 || attributes.writer_count > 0 || attributes.sealed_tree != 0)
+    return {};
+  return registration.register_if_older(caller, UINT64_MAX);
+}
+
+Status OpenFile::create_readable_object(Caller& caller, bool is_new) {
+  const Attributes attributes = get_attributes();
+  if (object.is_open() || attributes.sealed_tree != 0 ||
+      (!is_new && attributes.content_version == 0 && attributes.writer_count == 0))
+    return {};
+  const auto create_object = [&] {
+    const auto writable_use = retain_writable_object();
+    RETURN_IF_ERROR(prepare_writing(caller));
+    return open_writable_object(caller);
+  };
+  const Status status = create_object();
+  close_writable_object();
+  if (writable_description_count == 0)
+    RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kAlways));
+  return status;
+}
+
 Status OpenFile::prepare_writing(Caller& caller) {
   const Attributes attributes = get_attributes();
   const bool has_file_state = attributes.content_version > 0 || attributes.writer_count > 0;

@@ -45,6 +45,11 @@ class OpenFile {
 
   // Opens the object, if the inode in the InodeTable can have one. Settles a size that differs.
   Status prepare_reading(Caller& caller);
+  // Registers a file that was never written, which would be erased with its last link.
+  Status register_if_unwritten(Caller& caller);
+  // Follows prepare_reading. Creates a missing object, unless that would newly keep the library
+  // from setting the size of a file that is not `is_new`.
+  Status create_readable_object(Caller& caller, bool is_new);
   // Keeps the inode from being erased with its last link, and the library from setting its size.
   Status prepare_writing(Caller& caller);
   // Opens the object for writing, and creates it if the file was never written. Follows

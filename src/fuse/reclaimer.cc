@@ -14,6 +14,24 @@ constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a
 }  // namespace
 
 Result<bool> Reclaimer::scan_page(Caller& caller) {
+  RETURN_IF_ERROR(scan_orphan_page(caller));
+  // A failure, as at a shard's disk limit, must not slow the scan of the orphans.
+  const bool has_entry_page = scan_entry_page(caller).is_ok() && !entry_cursor_.empty();
+  return has_entry_page || !cursor_.empty();
+}
+
+Status Reclaimer::scan_entry_page(Caller& caller) {
+  if (entry_cursor_.empty()) {
+    if (!std::exchange(is_entry_scan_due_, false)) return {};
+    entry_cursor_ = get_first_orphan_cursor();
+  }
+  ASSIGN_OR_RETURN(response,
+                   services_.metadata.execute_call(caller, entry_cursor_, SeparateWrittenFiles{}));
+  entry_cursor_ = decode<Handle>(response.value);
+  return {};
+}
+
+Status Reclaimer::scan_orphan_page(Caller& caller) {
   const Status writability = services_.data.check_writable();
   const bool has_declined = services_.session.set_declines_reclamation(!writability.is_ok());
   if (!writability.is_ok() && !has_declined) {
@@ -26,7 +44,7 @@ Result<bool> Reclaimer::scan_page(Caller& caller) {
     inspected_sequence_ = session.sequence;
     if (may_start && cursor_.empty()) cursor_ = get_first_orphan_cursor();
   }
-  if (cursor_.empty()) return false;
+  if (cursor_.empty()) return {};
   ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
   auto page = decode<OrphanPage>(response.value);
   if (writability.is_ok()) RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
@@ -36,7 +54,7 @@ Result<bool> Reclaimer::scan_page(Caller& caller) {
   }
   if (page.next_cursor.empty()) RETURN_IF_ERROR(finish_scan(caller));
   cursor_ = std::move(page.next_cursor);
-  return !cursor_.empty();
+  return {};
 }
 
 Result<PartitionStatus> Reclaimer::inspect_partition(Caller& caller, uint32_t partition) {
@@ -67,6 +85,8 @@ Status Reclaimer::finish_scan(Caller& caller) {
   for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
     ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
     scan_end_sequences_[partition] = status.sequence;
+    is_entry_scan_due_ |=
+        std::exchange(expiry_counts_[partition], status.expiry_count) != status.expiry_count;
     if (!status.has_other_partitions) break;
   }
   previous_orphans_ = std::exchange(current_orphans_, {});

@@ -14,7 +14,8 @@ namespace canopy::fuse {
 // partition scans, but concurrent scans are safe too. If none can, the oldest of all scans, and
 // only settles. A scan reclaims the unregistered orphans that the previous scan found as well.
 // Between the two, every session has acknowledged a new sequence number of its partition (see
-// open_file_table.h). Not thread-safe.
+// open_file_table.h). After the expiry of a session, the same mount also scans all entries, and has
+// those with writers made separate. Not thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}
@@ -23,6 +24,8 @@ class Reclaimer {
   Result<bool> scan_page(Caller& caller);
 
  private:
+  Status scan_orphan_page(Caller& caller);
+  Status scan_entry_page(Caller& caller);
   Result<PartitionStatus> inspect_partition(Caller& caller, uint32_t partition);
   // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
   // in which no mount renews.
@@ -31,7 +34,10 @@ class Reclaimer {
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
 
   const MountServices services_;
-  Handle cursor_;  // Empty between scans.
+  Handle cursor_;        // Empty between scans.
+  Handle entry_cursor_;  // Likewise.
+  bool is_entry_scan_due_ = false;
+  std::array<uint64_t, kSessionPartitionCount> expiry_counts_{};  // When the previous scan ended.
   absl::flat_hash_set<uint64_t> previous_orphans_;
   absl::flat_hash_set<uint64_t> current_orphans_;
   // The last one that each partition had issued when the previous scan ended.

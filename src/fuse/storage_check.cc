@@ -16,6 +16,10 @@ namespace {
 constexpr auto kKnownTypes =
     std::to_array<std::string_view>({"nfs", "nfs4", "ceph", "gfs2", "gpfs", "lustre", "ramfs"});
 
+// Their WRITE names no lock, and their directories have no change counter. See
+// journal/bug-nfs3-loses-appends.md.
+constexpr auto kUnsafeNfsVersions = std::to_array<std::string_view>({"vers=2", "vers=3"});
+
 struct UnsafeOption {
   std::string_view name;
   std::string_view effect;
@@ -60,7 +64,14 @@ void check_shared_mount(std::istream& mount_table, uint64_t mount_id, bool trust
           "the data directory's file system has the option {}, so {}; mount it without that option",
           option.name, option.effect));
     }
-    if (trusts_unknown_type || std::ranges::count(kKnownTypes, type) > 0) return;
+    if (trusts_unknown_type) return;
+    if (type == "nfs" && std::ranges::find_first_of(options, kUnsafeNfsVersions) != options.end()) {
+      throw std::runtime_error(
+          "the data directory is on NFS before version 4, where a write can overwrite another "
+          "host's after a server restart, and a new file can stay invisible; mount it with vers=4 "
+          "or, if all mounts run on this host, use --unknown-storage trust");
+    }
+    if (std::ranges::count(kKnownTypes, type) > 0) return;
     throw std::runtime_error(
         fmt::format("the data directory's file system has the type {}, whose fcntl locks and cache "
                     "may not be coherent across hosts; if they are, or if all mounts run on this "

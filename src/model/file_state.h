@@ -61,6 +61,9 @@ struct Writer {
 };
 CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups)
 
+// The clock from which a file system takes an object's mtime ticks at least this often.
+inline constexpr Nanoseconds kObjectClockTickNs = 10 * kMillisecond;
+
 struct ObjectState {
   uint64_t size = 0;
   uint64_t block_count = 0;

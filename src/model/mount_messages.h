@@ -105,9 +105,10 @@ struct PartitionStatus {
   std::optional<uint64_t> min_acknowledged_sequence;  // std::nullopt without sessions.
   bool has_other_partitions = false;
   bool declines_reclamation = false;  // Whether it has sessions, and all of them do.
+  uint64_t expiry_count = 0;          // Changes whenever a session ends without CloseSession.
 };
 CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, has_other_partitions,
-                         declines_reclamation)
+                         declines_reclamation, expiry_count)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
@@ -179,7 +180,8 @@ struct EvictSession {
 CANOPY_EXTENSIBLE_FIELDS(EvictSession, session)
 
 // F_SETLK or, with `is_test`, F_GETLK. A granted lock implies RegisterFile. Returns LockResult.
-// Fails with ENOLCK beyond a limit on locks.
+// Fails with ENOLCK beyond a limit on locks. A test of LockType::kUnlocked finds the owner's own
+// lock.
 struct SetFileLock {
   FileLock lock;
   bool must_exist = false;  // As in RegisterFile.
@@ -196,6 +198,9 @@ struct LockResult {
   uint64_t retry_delay_ms = 0;  // After which a waiter repeats the call without a notification.
 };
 CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
+
+// Returns a std::vector<SessionId> of some sessions with locks on the file, most locks first.
+struct ListLockingSessions {};
 
 // Fails with EBUSY if the inode has a link, a Retention or a registration.
 struct EraseOrphan {};
@@ -223,12 +228,17 @@ struct OrphanPage {
 };
 CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor, written_files)
 
+// Scans a bounded number of entries, and makes those inodes in them separate that have writers, so
+// that ListOrphans finds them. Has the cursors of that call. Returns the next one as a Handle.
+struct SeparateWrittenFiles {};
+
 // The numbers 3 and 4 are retired.
 using MountCall = NumberedVariant<
     Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
     Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
     Alternative<8, SetFileLock>, Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>,
     Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
+    Alternative<21, ListLockingSessions>, Alternative<22, SeparateWrittenFiles>,
     Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,

@@ -139,20 +139,27 @@ Result<Nanoseconds> Execution::read_directory_time(std::string_view key, const I
 Result<std::string> Execution::scan_inode_table(
     std::string_view begin, size_t limit,
     absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+  return scan_table(Table::kInode, begin, limit, [&](std::string_view key, std::string_view value) {
+    if (!sources_.records.find_lock_holder(key)) visit(key, value);
+  });
+}
+
+Result<std::string> Execution::scan_table(
+    Table table, std::string_view begin, size_t limit,
+    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
   if (!transport_.ownership.owns_key(begin))
     return block_execution({Blocker::Kind::kRemoteRecord, std::string(begin)});
   const std::string_view range_end = transport_.ownership.get_map().find_row(begin).end;
   std::string end(range_end);
   size_t byte_count = 0;
-  transport_.context.get_state().scan_range(Table::kInode, begin, range_end,
+  transport_.context.get_state().scan_range(table, begin, range_end,
                                             [&](std::string_view key, std::string_view value) {
                                               if (limit-- == 0 || byte_count >= kMaxScannedBytes) {
                                                 end = key;
                                                 return false;
                                               }
                                               byte_count += value.size();
-                                              if (!sources_.records.find_lock_holder(key))
-                                                visit(key, value);
+                                              visit(key, value);
                                               return true;
                                             });
   transport_.context.budget.add_work(byte_count);

@@ -86,8 +86,15 @@ class Execution {
   Result<std::string> scan_inode_table(
       std::string_view begin, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
-  // The same for the keys in `range` that have the placement of `range.begin`, so without those of
-  // subdirectories. Waits for their locks, because a lock may stand for an acknowledged write.
+  // The same for Table::kEntry. Also visits the locked records, whose values may be outdated.
+  Result<std::string> scan_entry_table(
+      std::string_view begin, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+    return scan_table(Table::kEntry, begin, limit, visit);
+  }
+  // Like scan_inode_table, for the keys in `range` that have the placement of `range.begin`, so
+  // without those of subdirectories. Waits for their locks, because a lock may stand for an
+  // acknowledged write.
   Result<std::string> scan_directory_inodes(
       const KeyRange& range, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
@@ -163,6 +170,9 @@ class Execution {
 
  private:
   Status block_execution(Blocker blocker);
+  Result<std::string> scan_table(
+      Table table, std::string_view begin, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
   Result<std::string_view> find_shared_record(std::string_view key);
   std::string_view record_read(std::string_view key, std::string_view value);
   void add_dependency(EntryNumber write);

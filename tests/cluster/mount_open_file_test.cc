@@ -1,10 +1,10 @@
 // Opens and changes of files that meet a lease, a running program, a removal or a signal.
 #include <sys/file.h>
+#include <sys/xattr.h>
 
 #include <thread>
 
 #include "cluster/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -65,7 +65,7 @@ TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnAnotherMount) {
     fs::remove(second / "lock");
     error = get_errno(flock(file.get(), LOCK_EX));
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  EXPECT_EQ(error, 0);
 }
 
 TEST_F(MountOpenFileTest, LibraryTruncatesUnwrittenFileAfterUnlinkWhileOpen) {
@@ -99,6 +99,42 @@ TEST_F(MountOpenFileTest, StopSignalDoesNotFailWriteThatWaitsForTheLease) {
   start_cluster(3);
   EXPECT_EQ(writer.wait_for_exit().exit_code, 0);
   EXPECT_EQ(read_small_file(first / "log"), "b\nb\n");
+}
+
+TEST_F(MountOpenFileTest, OfdQueryWithoutTypeFindsOwnLock) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "requires Linux 6.6";
+  const FileDescriptor file = open_file(first / "file", O_RDWR | O_CREAT);
+  const struct flock lock { .l_type = F_WRLCK, .l_start = 5, .l_len = 2 };
+  ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
+  const auto query_type = [](const FileDescriptor& description, off_t offset) {
+    struct flock query {
+      .l_type = F_UNLCK, .l_start = offset, .l_len = 1
+    };
+    check_system_call(fcntl(description.get(), F_OFD_GETLK, &query), "F_OFD_GETLK");
+    return query.l_type;
+  };
+  EXPECT_EQ(query_type(file, 6), F_WRLCK);
+  EXPECT_EQ(query_type(file, 7), F_UNLCK);
+  EXPECT_EQ(query_type(open_file(first / "file", O_RDWR), 6), F_UNLCK);
+}
+
+TEST_F(MountOpenFileTest, RenamedInodeHasItsCurrentMaskAndDefaultAcl) {
+  const auto read_xattr = [](const fs::path& path, const char* name) {
+    std::string value(256, '\0');
+    value.resize(check_system_call(getxattr(path.c_str(), name, value.data(), value.size()), name));
+    return value;
+  };
+  run_script(
+      second,
+      "touch file; mkdir directory; setfacl -m u:4001:rw file; setfacl -dm u:4001:rw directory");
+  for (const auto& [name, xattr, change] :
+       {std::tuple("file", "system.posix_acl_access", "chmod 700"),
+        std::tuple("directory", "system.posix_acl_default", "setfacl -dm u:4002:r")}) {
+    const std::string previous = read_xattr(first / name, xattr);
+    const std::string new_name = fmt::format("{}.new", name);
+    run_script(second, fmt::format("{0} {1}; mv {1} {2}", change, name, new_name));
+    EXPECT_NE(read_xattr(first / new_name, xattr), previous) << name;
+  }
 }
 
 }  // namespace

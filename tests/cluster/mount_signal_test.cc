@@ -1,6 +1,5 @@
 // Signals that do not terminate their process, while its call waits for an outage to end.
 #include <sys/file.h>
-#include <sys/wait.h>
 
 #include <thread>
 
@@ -12,49 +11,101 @@ namespace {
 
 using namespace std::chrono_literals;
 
-using MountSignalTest = MountTest;
+class MountSignalTest : public MountTest {
+ protected:
+  CommandResult run_signalled_mkdir_during_outage(const std::filesystem::path& mount_point) {
+    stop_cluster();
+    Subprocess process({"python3", "-c", R"(
+import os, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+print("started", file=sys.stderr, flush=True)
+os.mkdir(sys.argv[1])
+signal.setitimer(signal.ITIMER_REAL, 0))",
+                        mount_point / "directory"});
+    EXPECT_TRUE(process.wait_for_error_text("started"));
+    std::this_thread::sleep_for(7s);
+    start_cluster(server_count);
+    return process.wait_for_exit();
+  }
 
+  // Returns whether signals end a wait for an exclusive lock within an outage of `timeout`.
+  bool interrupt_flock_during_outage(const FileDescriptor& file, std::chrono::seconds timeout) {
+    stop_cluster();
+    struct sigaction action {};  // Without SA_RESTART.
+    action.sa_handler = [](int /*signal*/) {};
+    struct sigaction previous_action {};
+    check_system_call(sigaction(SIGUSR1, &action, &previous_action), "sigaction");
+    std::atomic<int> error = -1;
+    std::jthread waiter([&] { error = get_errno(flock(file.get(), LOCK_EX)); });
+    const auto interrupt_waiter = [&] {
+      pthread_kill(waiter.native_handle(), SIGUSR1);
+      return error != -1;
+    };
+    for (auto waited = 0ms; waited < timeout && !interrupt_waiter(); waited += 100ms)
+      std::this_thread::sleep_for(100ms);
+    const bool is_interrupted = error == EINTR;
+    start_cluster(server_count);
+    EXPECT_TRUE(wait_until(interrupt_waiter));
+    waiter.join();
+    EXPECT_EQ(error, EINTR);
+    check_system_call(sigaction(SIGUSR1, &previous_action, nullptr), "sigaction");
+    return is_interrupted;
+  }
+};
+
+// A signal ends the wait of a call that changes nothing after 5 s.
 TEST_F(MountSignalTest, StoppedAndContinuedMkdirKeepsWaiting) {
   stop_cluster();
   Subprocess process({"env", "LC_ALL=C", "mkdir", first / "directory"});
-  std::ignore = wait_until([&] {
+  for (int count = 0; count < 70; ++count) {
     for (const int signal : {SIGSTOP, SIGCONT}) {
       check_system_call(kill(process.get_pid(), signal), "kill");
       std::this_thread::sleep_for(50ms);
     }
-    siginfo_t status{};
-    check_system_call(waitid(P_PID, process.get_pid(), &status, WEXITED | WNOHANG | WNOWAIT),
-                      "waitid");
-    return status.si_pid != 0;
-  });
+  }
   start_cluster(server_count);
-  const CommandResult result = process.wait_for_exit();
-  EXPECT_KNOWN_BUG(EXPECT_THAT(result, testing::Not(fails_with(1, "Interrupted system call"))));
+  EXPECT_EQ(process.wait_for_exit().exit_code, 0);
+}
+
+TEST_F(MountSignalTest, HandledSignalDoesNotFailWaitingMkdir) {
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
+  EXPECT_EQ(run_signalled_mkdir_during_outage(first).exit_code, 0);
+}
+
+TEST_F(MountSignalTest, HandledSignalDoesNotFailUntraceableMkdir) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const CommandResult result = run_signalled_mkdir_during_outage(
+      add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}));
+  EXPECT_KNOWN_BUG(EXPECT_THAT(result, testing::Not(fails_with(1, "InterruptedError"))));
 }
 
 TEST_F(MountSignalTest, SignalEndsLockWaitDuringOutage) {
   const FileDescriptor holder = open_file(second / "file", O_RDONLY | O_CREAT);
   const FileDescriptor contender = open_file(first / "file", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  stop_cluster();
-  struct sigaction action {};  // Without SA_RESTART.
-  action.sa_handler = [](int /*signal*/) {};
-  struct sigaction previous_action {};
-  ASSERT_EQ(sigaction(SIGUSR1, &action, &previous_action), 0);
-  std::atomic<int> error = -1;
-  std::jthread waiter([&] { error = get_errno(flock(contender.get(), LOCK_EX)); });
-  const auto interrupt_waiter = [&] {
-    pthread_kill(waiter.native_handle(), SIGUSR1);
-    return error != -1;
+  EXPECT_TRUE(interrupt_flock_during_outage(contender, 60s));
+}
+
+TEST_F(MountSignalTest, InterruptedLockIsNotHeldAfterOutage) {
+  const FileDescriptor other = open_file(second / "file", O_RDONLY | O_CREAT);
+  const FileDescriptor contender = open_file(first / "file", O_RDONLY);
+  ASSERT_TRUE(interrupt_flock_during_outage(contender, 60s));
+  // This follows the interrupted request, which is granted.
+  struct flock probe {
+    .l_type = F_WRLCK
   };
-  for (int count = 0; count < 30 && !interrupt_waiter(); ++count)
-    std::this_thread::sleep_for(100ms);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EINTR));
-  start_cluster(server_count);
-  EXPECT_TRUE(wait_until(interrupt_waiter));
-  waiter.join();
-  EXPECT_EQ(error, EINTR);
-  EXPECT_EQ(sigaction(SIGUSR1, &previous_action, nullptr), 0);
+  ASSERT_EQ(fcntl(contender.get(), F_GETLK, &probe), 0);
+  EXPECT_EQ(get_errno(flock(other.get(), LOCK_EX | LOCK_NB)), 0);
+}
+
+TEST_F(MountSignalTest, SignalEndsLockConversionDuringOutage) {
+  const FileDescriptor holder = open_file(second / "file", O_RDONLY | O_CREAT);
+  const FileDescriptor contender = open_file(first / "file", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_SH), 0);
+  ASSERT_EQ(flock(contender.get(), LOCK_SH), 0);
+  const bool is_interrupted = interrupt_flock_during_outage(contender, 3s);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted));
 }
 
 }  // namespace

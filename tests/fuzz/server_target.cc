@@ -64,6 +64,8 @@ void run_mount_calls(SimulatedCluster& cluster) {
       {file, SetFileLock{{registration, {}, LockType::kShared, 5, 9}}},
       {file, RegisterWriter{registration, Credentials{}}},
       {file, SettleContents{0, ObjectState{100}, LastWrite{}, {registration}}},
+      {file, ListLockingSessions{}},
+      {get_first_orphan_cursor(), SeparateWrittenFiles{}},
       {get_first_orphan_cursor(), ListOrphans{}},
       {get_session_table_handle(), CloseSession{1}},
       {file, EvictSession{1}},

@@ -19,6 +19,38 @@ class MountExpiryTest : public SimulatedMountTest {
           return make_mount_test_options(settings);
         }()) {}
 
+  // Drops the requests of `client` until the retry record of its next one would have expired.
+  std::function<void()> begin_long_partition(const SimulatedClient& client) {
+    filter_messages(FilterAction::kDrop, [node = client.get_node()](const MessageView& message) {
+      return message.sender == node;
+    });
+    return make_one_shot_hook([this] {
+      run_for(kSecond);
+      // The second request has a later logical time than the client's, and its retry record
+      // expires.
+      for (const char* path : {"/a/g", "/a/h"}) require_success(make_create(path));
+      run_for(2 * kRetentionNs);
+      release_messages();
+    });
+  }
+
+  // Returns the error of a write to an open file that `remover` has unlinked just after `first` has
+  // replaced its session.
+  int write_after_unlink_in_new_session(SimulatedMount& remover) {
+    first.on_request = make_one_shot_hook([&] { run_mounts({&second}); });
+    const SessionId old_session = first.session.get_status().session;
+    const auto file = require_value(first.create_empty_file("/a/temporary"));
+    EXPECT_EQ(first.session.renew_session(first).error, 0);
+    EXPECT_NE(first.session.get_status().session, old_session);
+    // The kernel looks up a name before it unlinks it.
+    const uint64_t sequence = remover.session.get_status().sequence;
+    const Response found =
+        require_value(remover.execute_request(remover, make_stat("/a/temporary")));
+    remover.inodes.add_reference({found.handle, found.attributes, sequence});
+    require_value(remover.execute_request(remover, make_unlink("/a/temporary")));
+    return first.write_text(*file, "text").error;
+  }
+
   // For SimulatedMount::on_request.
   static std::function<void()> make_one_shot_hook(std::function<void()> action) {
     return [action = std::move(action)]() mutable {
@@ -65,45 +97,52 @@ TEST_F(MountExpiryTest, FsyncWaitsOutLongPartition) {
   SimulatedClient& client = add_client();
   SimulatedMount isolated{*this, client, data};
   const auto file = require_value(isolated.create_file("/a/f"));
-  ASSERT_EQ(isolated.write_text(*file, "text").error, 0);
-  filter_messages(FilterAction::kDrop, [node = client.get_node()](const MessageView& message) {
-    return message.sender == node;
-  });
-  isolated.on_request = make_one_shot_hook([&] {
-    run_for(kSecond);
-    // The second request has a later logical time than the fsync, and its retry record expires.
-    for (const char* path : {"/a/g", "/a/h"}) require_success(make_create(path));
-    run_for(2 * kRetentionNs);
-    release_messages();
-  });
-  const int error = file->sync_contents(isolated).error;
+  ASSERT_EQ(isolated.write_text(*file, "text", 100).error, 0);
+  isolated.on_request = begin_long_partition(client);
+  EXPECT_EQ(file->sync_contents(isolated).error, 0);
+  EXPECT_EQ(fetch_attributes("/a/f").size, 104);
+}
+
+TEST_F(MountExpiryTest, UnlinkWaitsOutLongPartition) {
+  SimulatedClient& client = add_client();
+  SimulatedMount isolated{*this, client, data};
+  require_value(isolated.create_file("/a/f"));
+  isolated.on_request = begin_long_partition(client);
+  const int error = isolated.execute_request(isolated, make_unlink("/a/f")).get_status().error;
   ASSERT_THAT(error, AnyOf(0, EIO));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
 TEST_F(MountExpiryTest, FileThatIsUnlinkedInTheNewSessionIsWritable) {
-  first.on_request = make_one_shot_hook([&] { run_mounts({&second}); });
-  const SessionId old_session = first.session.get_status().session;
-  const auto file = require_value(first.create_empty_file("/a/temporary"));
-  ASSERT_EQ(first.session.renew_session(first).error, 0);
-  ASSERT_NE(first.session.get_status().session, old_session);
-  require_value(first.execute_request(first, make_unlink("/a/temporary")));
-  const int error = first.write_text(*file, "text").error;
+  EXPECT_EQ(write_after_unlink_in_new_session(first), 0);
+}
+
+TEST_F(MountExpiryTest, FileThatAnotherMountUnlinksInTheNewSessionIsWritable) {
+  const int error = write_after_unlink_in_new_session(second);
   ASSERT_THAT(error, AnyOf(0, EIO));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
 // Quotas count the size in the inode, and `seal` refuses an inode that has a writer.
 TEST_F(MountExpiryTest, NewFileOfCrashedMountIsSettledWithoutAStat) {
-  const auto file = require_value(first.create_empty_file("/a/f"));
-  ASSERT_EQ(first.write_text(*file, "text").error, 0);
+  // The scan needs several pages for each of its two limits.
+  std::vector<Future<Response>> creations(2500);
+  for (size_t index = 0; index < creations.size(); ++index)
+    creations[index] = get_client().start_request(make_create(fmt::format("/b/{}", index)));
+  for (const Future<Response>& creation : creations)
+    ASSERT_EQ(wait_for_response(creation).error, 0);
+  std::vector<std::string> paths(80);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    paths[index] = fmt::format("/{}/f{}", index % 2 == 0 ? "a" : "b", index);
+    ASSERT_EQ(first.session.renew_session(first).error, 0);
+    ASSERT_EQ(first.write_text(*require_value(first.create_empty_file(paths[index])), "text").error,
+              0);
+  }
   run_mounts({&second}, 4 * kSessionTimeout);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/f").size, 4));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0));
-  require_value(second.stat_file("/a/f"));
-  run_mounts({&second});
-  EXPECT_EQ(fetch_attributes("/a/f").size, 4);
-  EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
+  for (const std::string& path : paths) {
+    EXPECT_EQ(fetch_attributes(path).size, 4) << path;
+    EXPECT_EQ(fetch_attributes(path).writer_count, 0) << path;
+  }
 }
 
 TEST_F(MountExpiryTest, LocksOfCrashedMountDoNotCountTowardTheLimit) {
@@ -116,12 +155,14 @@ TEST_F(MountExpiryTest, LocksOfCrashedMountDoNotCountTowardTheLimit) {
     if (index % 32 == 0) first.run_periodic_tasks();
     ASSERT_FALSE(require_value(file->set_lock(first, make_lock(index), nullptr)));
   }
-  run_mounts({&second}, 4 * kSessionTimeout);
+  second.run_periodic_tasks();
   const auto remote = require_value(second.open_file(make_stat("/a/f")));
-  const int error =
-      remote->set_lock(second, make_lock(kMaxExclusiveLockCount), nullptr).get_status().error;
-  ASSERT_THAT(error, AnyOf(0, ENOLCK));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  const auto lock_remotely = [&] {
+    return remote->set_lock(second, make_lock(kMaxExclusiveLockCount), nullptr).get_status().error;
+  };
+  EXPECT_EQ(lock_remotely(), ENOLCK);
+  run_mounts({&second}, 4 * kSessionTimeout);
+  EXPECT_EQ(lock_remotely(), 0);
 }
 
 }  // namespace

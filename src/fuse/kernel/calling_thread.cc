@@ -106,6 +106,18 @@ constexpr auto kSignatures = std::to_array<Signature>({
 #endif
 });
 
+// The calls other than opens whose lookups and getattrs precede a change.
+constexpr auto kMutatingCalls = std::to_array<int64_t>({
+    SYS_mkdirat,   SYS_mknodat,   SYS_unlinkat,    SYS_symlinkat,    SYS_linkat,       SYS_renameat,
+    SYS_renameat2, SYS_fchmodat,  SYS_fchownat,    SYS_utimensat,    SYS_truncate,     SYS_setxattr,
+    SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_fchmod,
+    SYS_fchown,    SYS_ftruncate,
+#ifdef SYS_open
+    SYS_creat,     SYS_chmod,     SYS_chown,       SYS_lchown,       SYS_mkdir,        SYS_mknod,
+    SYS_rmdir,     SYS_unlink,    SYS_symlink,     SYS_link,         SYS_rename,
+#endif
+});
+
 // Returns fewer than `size` bytes if the rest is not mapped.
 std::string read_memory(pid_t thread, uint64_t address, size_t size) {
   std::string bytes(size, '\0');
@@ -342,7 +354,16 @@ bool is_link_of_entry(const SystemCall& call) {
   return call.number == SYS_linkat && static_cast<uint32_t>(call.arguments[4]) == 0;
 }
 
-bool has_termination_signal(pid_t thread) {
+namespace {
+
+constexpr uint64_t make_signal_mask(std::initializer_list<int> signals) {
+  uint64_t mask = 0;
+  for (const int signal : signals) mask |= uint64_t{1} << (signal - 1);
+  return mask;
+}
+
+// Those that are not blocked; 0 if `thread` cannot be read.
+uint64_t read_pending_signals(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));
   uint64_t pending = 0;
   for (std::string line; std::getline(status, line);) {
@@ -350,10 +371,34 @@ bool has_termination_signal(pid_t thread) {
     if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending |= parse_mask();
     if (line.starts_with("SigBlk:")) pending &= ~parse_mask();
   }
-  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) {
-    if ((pending >> (signal - 1) & 1) != 0) return true;
-  }
-  return false;
+  return pending;
+}
+
+}  // namespace
+
+bool has_termination_signal(pid_t thread) {
+  return (read_pending_signals(thread) &
+          make_signal_mask({SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM})) != 0;
+}
+
+bool has_interrupting_signal(pid_t thread) {
+  if (access(fmt::format("/proc/{}/status", thread).c_str(), R_OK) != 0) return true;
+  return (read_pending_signals(thread) &
+          ~make_signal_mask({SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT})) != 0;
+}
+
+bool is_in_mutating_call(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  if (!call) return false;
+  const auto is_mutating_open = [&](size_t flags_index) {
+    return (call->arguments[flags_index] & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0;
+  };
+#ifdef SYS_open
+  if (call->number == SYS_open) return is_mutating_open(1);
+#endif
+  if (call->number == SYS_openat) return is_mutating_open(2);
+  return std::ranges::count(kMutatingCalls, call->number) > 0;
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file) {

@@ -15,6 +15,11 @@ namespace canopy::fuse {
 
 // Whether SIGHUP, SIGINT, SIGQUIT, SIGTERM or a fatal signal is pending.
 bool has_termination_signal(pid_t thread);
+// Whether a signal is pending that neither stops nor continues `thread`. True if it cannot be read.
+bool has_interrupting_signal(pid_t thread);
+// Whether `thread` is in a system call that changes a name or an attribute, or opens for writing.
+// False if it cannot be read.
+bool is_in_mutating_call(pid_t thread);
 
 struct SystemCallPath {
   int directory = 0;  // A descriptor of the caller, or AT_FDCWD.

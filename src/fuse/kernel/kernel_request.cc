@@ -8,6 +8,7 @@
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
+#include "model/acl.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -49,6 +50,13 @@ bool needs_new_owner(const KernelRequest& request, const Attributes& previous,
   });
 }
 
+// The summary covers neither the entries that mirror the mode nor the value of a default ACL.
+bool may_acls_differ(const Attributes& previous, const Attributes& current) {
+  return previous.acl_summary != current.acl_summary ||
+         (current.acl_summary != 0 && previous.mode != current.mode) ||
+         (has_default_acl(current) && previous.ctime_ns != current.ctime_ns);
+}
+
 }  // namespace
 
 KernelConnection& get_connection(fuse_req_t request) {
@@ -88,7 +96,8 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
   if (!has_signal()) return false;
   return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
          (is_repeatable && !is_change_ &&
-          read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs);
+          read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs &&
+          has_interrupting_signal(get_thread()) && !is_in_mutating_call(get_thread()));
 }
 
 void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
@@ -257,8 +266,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   KnownInode& inode = found.inode;
   inode.parent_inode_number = nodes.get_inode_number(name.parent);
   const Attributes previous = file_system.inodes.find_attributes(inode.attributes.inode_number);
-  const bool has_acl_changed =
-      previous.mode != 0 && previous.acl_summary != inode.attributes.acl_summary;
+  const bool has_acl_changed = previous.mode != 0 && may_acls_differ(previous, inode.attributes);
   const KernelNodeId named_node = has_acl_changed ? nodes.find_named_node(name) : 0;
   file_system.inodes.add_reference(inode);
   Result<struct stat> attributes = make_stat(inode.attributes.inode_number);

@@ -12,6 +12,8 @@ constexpr std::chrono::milliseconds kMinPollInterval{1};
 // The kernel reports the last close of a file only after close(2) has returned. A non-blocking
 // flock polls this often, 15 ms in all, so that it rarely meets a lock that is being released.
 constexpr int kFlockAttemptCount = 5;
+// Otherwise a periodic signal with SA_RESTART could cancel every attempt on a slow cluster.
+constexpr Nanoseconds kMinCancellableWaitNs = kSecond;
 
 FileLock convert_lock(const struct flock& lock, const fuse_file_info* info) {
   const auto first_offset = static_cast<uint64_t>(lock.l_start);
@@ -28,7 +30,13 @@ FileLock convert_lock(const struct flock& lock, const fuse_file_info* info) {
 Status wait_for_lock(KernelRequest& request, const FileDescription& description,
                      const FileLock& lock) {
   LockWait wait(request.file_system.metadata.lock_waits);
+  Nanoseconds attempt_start_ns = 0;
+  wait.is_cancelled = [&] {
+    return request.has_signal() &&
+           read_system_clock(CLOCK_MONOTONIC) - attempt_start_ns > kMinCancellableWaitNs;
+  };
   while (true) {
+    attempt_start_ns = read_system_clock(CLOCK_MONOTONIC);
     ASSIGN_OR_RETURN(conflict, description.file->set_lock(request, lock, &description, &wait));
     if (!conflict) return {};
     for (bool is_due = false; !is_due;) {

@@ -124,16 +124,15 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
   return {request.execute_as_caller(stat).get_status().error == ESTALE ? ENOENT : ESTALE};
 }
 
-// The servers erase a file that was never written or registered with its last link.
+// The open has not registered a file that was sealed at that time.
 Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
   const KernelNodeId node = request.nodes.find_named_node(name);
   if (node == 0) return {};
   const uint64_t inode_number = request.nodes.get_inode_number(node);
   const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
-  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
-  if (!file || attributes.content_version > 0 || attributes.writer_count > 0) return {};
+  if (!file) return {};
   request.begin_change();
-  const Status result = file->registration.register_if_older(request, UINT64_MAX);
+  const Status result = file->register_if_unwritten(request);
   return result.error == EINTR ? result : Status{};
 }
 

@@ -72,6 +72,17 @@ Result<std::optional<FileLock>> FileHolders::find_conflict(const FileLock& reque
   return conflict;
 }
 
+Result<std::map<SessionId, size_t>> FileHolders::count_locks_by_session() {
+  std::map<SessionId, size_t> counts;
+  for (const FileLock& lock : get_state().locks) ++counts[lock.registration.session];
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    if (index == bucket_index_ || sizes_[index].lock_count == 0) continue;
+    ASSIGN_OR_RETURN(bucket, read_mount_record<Bucket>(context_.execution, make_key(index)));
+    for (const FileLock& lock : bucket.locks) ++counts[lock.registration.session];
+  }
+  return counts;
+}
+
 Status FileHolders::store_bucket(size_t index) {
   FileState& state = get_state();
   Bucket bucket;

@@ -1,6 +1,8 @@
 // The registrations and locks of one regular file. See journal/many-mounts.md.
 #pragma once
 
+#include <map>
+
 #include "namespace/operations/mount_calls.h"
 
 namespace canopy {
@@ -27,6 +29,8 @@ class FileHolders {
   FileState& get_state() { return get_file_state(node_); }
   // Considers all buckets.
   Result<std::optional<FileLock>> find_conflict(const FileLock& requested);
+  // Considers all buckets.
+  Result<std::map<SessionId, size_t>> count_locks_by_session();
   // Makes the inode separate if it has a registration, and stores and describes it. Fails with
   // ENFILE or ENOLCK beyond a limit. Must be the last call.
   Status store_file();

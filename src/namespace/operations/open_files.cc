@@ -7,6 +7,8 @@
 namespace canopy {
 namespace {
 
+constexpr size_t kMaxListedSessionCount = 1024;
+
 bool is_registered(const FileState& state, const Registration& registration) {
   return std::count(state.registrations.begin(), state.registrations.end(), registration) > 0;
 }
@@ -34,6 +36,14 @@ std::vector<FileLock> list_owned_locks(const FileState& state, const FileLock& l
   std::ranges::copy_if(state.locks, std::back_inserter(locks),
                        [&](const FileLock& held) { return held.has_same_owner(lock); });
   return locks;
+}
+
+std::optional<FileLock> find_overlapping_lock(const std::vector<FileLock>& locks,
+                                              const FileLock& range) {
+  const auto found = std::ranges::find_if(locks, [&](const FileLock& lock) {
+    return lock.first_offset <= range.last_offset && range.first_offset <= lock.last_offset;
+  });
+  return found == locks.end() ? std::nullopt : std::optional(*found);
 }
 
 bool is_valid_lock(const FileLock& lock) {
@@ -87,6 +97,20 @@ Status execute_call(OperationContext& context, const EvictSession& call) {
   return {};
 }
 
+Status execute_call(OperationContext& context, const ListLockingSessions& /*call*/) {
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, /*session=*/0));
+  ASSIGN_OR_RETURN(lock_counts, holders.count_locks_by_session());
+  std::vector<SessionId> sessions;
+  sessions.reserve(lock_counts.size());
+  for (const auto& entry : lock_counts) sessions.push_back(entry.first);
+  std::ranges::stable_sort(sessions, std::greater(),
+                           [&](SessionId session) { return lock_counts.at(session); });
+  sessions.resize(std::min(sessions.size(), kMaxListedSessionCount));
+  context.response.value = encode(sessions);
+  describe_node(holders.get_node(), context.response);
+  return {};
+}
+
 Status execute_call(OperationContext& context, const SetFileLock& call) {
   const FileLock& lock = call.lock;
   if (!is_valid_lock(lock)) return {EINVAL};
@@ -97,7 +121,9 @@ Status execute_call(OperationContext& context, const SetFileLock& call) {
 
   const std::vector<FileLock> previous_locks = list_owned_locks(state, lock);
   ASSIGN_OR_RETURN(conflict, holders.find_conflict(lock));
-  if (!call.is_test && !conflict) {
+  if (call.is_test && lock.type == LockType::kUnlocked) {
+    conflict = find_overlapping_lock(previous_locks, lock);
+  } else if (!call.is_test && !conflict) {
     apply_lock(state.locks, lock);
   } else if (!call.is_test && lock.owner.kind == LockKind::kFlock) {
     // flock(2): a conversion first removes the old lock.

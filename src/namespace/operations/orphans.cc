@@ -6,6 +6,26 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxVisitedCount = 1024;  // Keeps one page well below a millisecond.
+constexpr size_t kMaxSeparatedCount = 16;
+
+// Returns std::nullopt unless `value` is an inode with writers.
+std::optional<Inode> decode_written_inode(std::string_view value) {
+  if (value.empty()) return std::nullopt;
+  Record record = decode_record(value);
+  auto* inode = std::get_if<Inode>(&record);
+  if (inode == nullptr || inode->attributes.writer_count == 0) return std::nullopt;
+  return std::move(*inode);
+}
+
+// Omits the name in `next_key`, which the caller may have no right to learn, unless the scan would
+// then not advance beyond `previous_key`.
+Handle make_entry_cursor(std::string_view previous_key, std::string next_key) {
+  if (is_record_key(next_key) && get_record_boundary(next_key) > previous_key)
+    next_key.resize(get_record_boundary(next_key).size());
+  // A hash boundary is no record key, and no name is less than this one.
+  if (!is_record_key(next_key) && is_record_key(next_key + '\0')) next_key += '\0';
+  return make_orphan_cursor(std::move(next_key));
+}
 
 }  // namespace
 
@@ -30,6 +50,31 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
                    context.execution.scan_inode_table(cursor->key, kMaxVisitedCount, add_orphan));
   page.next_cursor = make_orphan_cursor(std::move(next_key));
   context.response.value = encode(page);
+  return {};
+}
+
+Status execute_call(OperationContext& context, const SeparateWrittenFiles& /*call*/) {
+  const std::optional<InodeAddress> cursor = decode_handle(context.request.location.base);
+  if (!cursor) return {EBADF};
+  Execution& execution = context.execution;
+  std::vector<std::string> keys;
+  const auto add_key = [&](std::string_view key, std::string_view value) {
+    if (keys.size() <= kMaxSeparatedCount && decode_written_inode(value)) keys.emplace_back(key);
+  };
+  ASSIGN_OR_RETURN(next_key, execution.scan_entry_table(cursor->key, kMaxVisitedCount, add_key));
+  if (keys.size() > kMaxSeparatedCount) {
+    next_key = std::move(keys.back());
+    keys.pop_back();
+  }
+  for (std::string& key : keys) {
+    ASSIGN_OR_RETURN(value, execution.read_record(key));
+    std::optional<Inode> inode = decode_written_inode(value);
+    if (!inode) continue;
+    Node node{std::move(*inode), std::move(key)};
+    RETURN_IF_ERROR(separate_node(execution, node));
+    execution.write_record(node.key, encode_record(node.inode));
+  }
+  context.response.value = encode(make_entry_cursor(cursor->key, std::move(next_key)));
   return {};
 }
 

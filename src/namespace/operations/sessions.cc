@@ -33,6 +33,7 @@ struct Header {
   uint64_t start_sequence = 0;
   std::vector<TimeoutGroup> timeout_groups;
   std::vector<SessionId> declining_sessions;  // See RenewSession::declines_reclamation.
+  uint64_t expiry_count = 0;
 
   // An outage of the partition, during which no session could be renewed, counts only this much.
   uint64_t get_max_time_step_ms() const {
@@ -40,7 +41,8 @@ struct Header {
   }
 };
 CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
-                     has_other_partitions, start_sequence, timeout_groups, declining_sessions)
+                     has_other_partitions, start_sequence, timeout_groups, declining_sessions,
+                     expiry_count)
 
 struct Session {
   SessionId id = 0;
@@ -122,10 +124,11 @@ class Partition {
   }
 
   // Stores `renewed`, if any, and removes the overdue sessions. Returns those that remain. The
-  // caller stores `header`.
+  // caller stores `header`; this call does so only after a removal.
   Result<std::vector<Session>> update_sessions(Header& header,
                                                const std::optional<Session>& renewed = {}) {
     std::vector<Session> sessions;
+    const uint64_t previous_expiry_count = header.expiry_count;
     for (uint64_t index = 1; index <= kSessionBucketCount; ++index) {
       ASSIGN_OR_RETURN(bucket, read_record<Bucket>(index));
       const bool holds_renewed = renewed && index == get_bucket_index(renewed->id);
@@ -136,10 +139,12 @@ class Partition {
       const size_t expired_count = std::erase_if(
           bucket, [&](const Session& session) { return session.deadline_ms < header.time_ms; });
       if (expired_count > 0) mark_trace_point("session.expired");
+      header.expiry_count += expired_count;
       if (holds_renewed || expired_count > 0) write_record(index, bucket);
       sessions.insert(sessions.end(), bucket.begin(), bucket.end());
     }
     erase_empty_timeout_groups(header, sessions);
+    if (header.expiry_count != previous_expiry_count) write_record(kHeaderIndex, header);
     return sessions;
   }
 
@@ -347,9 +352,9 @@ Status execute_call(OperationContext& context, const InspectPartition& call) {
   header.has_other_partitions |= is_flag_lost;
   if (is_flag_lost || (is_clock_stale && !sessions.empty()))
     partition.write_record(kHeaderIndex, header);
-  PartitionStatus status{
-      .sequence = header.sequence,
-      .has_other_partitions = call.partition != 0 || header.has_other_partitions};
+  PartitionStatus status{.sequence = header.sequence,
+                         .has_other_partitions = call.partition != 0 || header.has_other_partitions,
+                         .expiry_count = header.expiry_count};
   if (!sessions.empty()) {
     status.min_acknowledged_sequence = find_min_acknowledged_sequence(sessions);
     status.declines_reclamation = find_reclaiming_session(header, sessions) == 0;

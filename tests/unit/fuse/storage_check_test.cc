@@ -40,6 +40,12 @@ TEST(StorageCheckTest, RefusesUnknownTypeUnlessTrusted) {
   EXPECT_EQ(get_refusal("fuse.sshfs host:/ rw", true), "");
 }
 
+TEST(StorageCheckTest, RefusesNfs3UnlessTrusted) {
+  EXPECT_THAT(get_refusal("nfs host:/ rw,vers=3,hard"), HasSubstr("NFS before version 4"));
+  EXPECT_EQ(get_refusal("nfs host:/ rw,vers=3,hard", true), "");
+  EXPECT_EQ(get_refusal("nfs4 host:/ rw,vers=4.2,hard"), "");
+}
+
 TEST(StorageCheckTest, RefusesMountThatIsNotListed) {
   EXPECT_THAT(get_refusal("nfs host:/ rw", true, 5), HasSubstr("no mount id 5"));
 }

@@ -378,6 +378,7 @@ TEST(GoldenBytesTest, ModelLayer) {
       PartitionStatus{.sequence = 1, .min_acknowledged_sequence = 2, .has_other_partitions = true});
   expect_bytes("050000000001", RenewSession{.declines_reclamation = true});
   expect_bytes("0400000001", PartitionStatus{.declines_reclamation = true});
+  expect_bytes("050000000005", PartitionStatus{.expiry_count = 5});
   expect_bytes("0101", CloseSession{.session = 1});
   expect_bytes("0101", CheckSession{.session = 1});
   expect_bytes("09020000010400000000", RegisterWriter{.registration = {}, .user = Credentials{}});
@@ -779,6 +780,7 @@ TEST(GoldenBytesTest, Alternatives) {
                list_numbers<MountCall, RenewSession, CloseSession, CheckSession, RegisterFile,
                             ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans,
                             RegisterWriter, SettleContents, InspectPartition>());
+  expect_bytes("021516", list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles>());
   expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
   expect_bytes("0700010203040506",
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,

@@ -6,7 +6,7 @@ list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 if(CANOPY_SANITIZERS STREQUAL thread)
   # The simulator has one thread. Only the mount's and the importer's code can start another.
   foreach(source ${test_sources})
-    file(STRINGS ${source} includes REGEX "^#include \"(fuse/|import/|simulation/.*mount)")
+    file(STRINGS ${source} includes REGEX "^#include \"(fuse/|import/|simulation/(.*mount|recovery))")
     if(NOT includes)
       list(REMOVE_ITEM test_sources ${source})
     endif()

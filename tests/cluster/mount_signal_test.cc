@@ -29,15 +29,16 @@ signal.setitimer(signal.ITIMER_REAL, 0))",
     return process.wait_for_exit();
   }
 
-  // Returns whether signals end a wait for an exclusive lock within an outage of `timeout`.
-  bool interrupt_flock_during_outage(const FileDescriptor& file, std::chrono::seconds timeout) {
+  // Returns whether signals end a flock with `operation` within an outage of `timeout`.
+  bool interrupt_flock_during_outage(const FileDescriptor& file, std::chrono::seconds timeout,
+                                     int operation = LOCK_EX) {
     stop_cluster();
     struct sigaction action {};  // Without SA_RESTART.
     action.sa_handler = [](int /*signal*/) {};
     struct sigaction previous_action {};
     check_system_call(sigaction(SIGUSR1, &action, &previous_action), "sigaction");
     std::atomic<int> error = -1;
-    std::jthread waiter([&] { error = get_errno(flock(file.get(), LOCK_EX)); });
+    std::jthread waiter([&] { error = get_errno(flock(file.get(), operation)); });
     const auto interrupt_waiter = [&] {
       pthread_kill(waiter.native_handle(), SIGUSR1);
       return error != -1;
@@ -48,7 +49,7 @@ signal.setitimer(signal.ITIMER_REAL, 0))",
     start_cluster(server_count);
     EXPECT_TRUE(wait_until(interrupt_waiter));
     waiter.join();
-    EXPECT_EQ(error, EINTR);
+    EXPECT_EQ(error, operation == LOCK_UN ? 0 : EINTR);
     check_system_call(sigaction(SIGUSR1, &previous_action, nullptr), "sigaction");
     return is_interrupted;
   }
@@ -106,6 +107,11 @@ TEST_F(MountSignalTest, SignalEndsLockConversionDuringOutage) {
   ASSERT_EQ(flock(contender.get(), LOCK_SH), 0);
   const bool is_interrupted = interrupt_flock_during_outage(contender, 3s);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted));
+}
+
+TEST_F(MountSignalTest, SignalDoesNotEndUnlockDuringOutage) {
+  const FileDescriptor file = open_file(first / "file", O_RDONLY | O_CREAT);
+  EXPECT_FALSE(interrupt_flock_during_outage(file, 3s, LOCK_UN));
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ Status try_lock(KernelRequest& request, const FileDescription& description, cons
 Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
-  if (lock.type == LockType::kUnlocked || !is_blocking) request.begin_change();
+  is_blocking &= lock.type != LockType::kUnlocked;
+  if (!is_blocking) request.begin_change();
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   const bool ends_exclusion =
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);

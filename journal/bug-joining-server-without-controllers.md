@@ -12,3 +12,4 @@ different views do not cancel and restart the change in turns. After an outage o
 **Limit.** If no other server can join, the change waits: a member that no controller hears could not take part in a failover.
 
 **Tests.** `ReplicaPlacementTest`: `ReplacesJoiningServerWithoutControllers` and `KeepsCaughtUpJoiningServerDuringOutageOfControllers`.
+`DisasterRecoveryTest.KeepsCaughtUpJoiningServerDuringOutageOfEtcd`.

@@ -11,6 +11,6 @@ operator [accepts the loss](bug-rebuild-ignores-last-replica.md). Recording the 
 
 Absent servers may be drained ones, so there the operator's statement counts. As a check of it, each shard then needs two intact replicas of its last epoch.
 
-**Cost.** Two lost disks need `--accept-data-loss` and a repair even if they shared no shard. A server reports damage only in the process that found it.
+**Cost.** Two lost disks need `--accept-data-loss` and a repair even if they shared no shard.
 
 **Tests.** `DisasterRecoveryTest`: `RebuildCountsNoReplicaOfFormerMember`, `RebuildCountsDamagedDiskAsLost` and `RebuildWithoutTwoMembersCountsNoReplicaOfEarlierEpoch`.

@@ -10,7 +10,8 @@ Found by a model that tested the operator's tools.
 the shards stay frozen for the longest lease that the session table shows, and at least the 15 s of a default one, plus 4 s. Old locks now conflict for up to a session timeout after a repair.
 
 Nothing records the timeout of a lost session, and the longest possible lease would stop every salvage for 30 minutes. So no mount's lease exceeds 15 s. That costs availability: with a
-`--session-timeout` above 30 s, writes wait after 15 s without contact. Locks still last for the whole timeout. A mount of 0.2 keeps its longer lease.
+`--session-timeout` above 30 s, writes wait after 15 s without contact. Locks still last for the whole timeout. A mount of 0.2 keeps its longer lease;
+`SalvageWaitsForALongLeaseOfALostSessionOfRelease02` shows that, and is expected to fail.
 
 An attempt counted every unknown id as open for 30 s instead. That revived ended sessions, and did not cover a lost lock record.
 

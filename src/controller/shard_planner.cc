@@ -173,6 +173,23 @@ bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
          });
 }
 
+bool ShardPlanner::shares_old_disks(ShardId shard, bool is_absent_old) const {
+  const ShardEntry& entry = map_.shards[shard];
+  std::vector<ServerId> remaining = entry.members;
+  for (ShardId other = 0; other < map_.shards.size(); ++other) {
+    if (other != shard && has_old_disks(other, is_absent_old))
+      remaining = exclude_servers(std::move(remaining), map_.shards[other].members);
+  }
+  return entry.members.size() - remaining.size() >= get_majority(entry.members.size());
+}
+
+size_t ShardPlanner::count_restarted_members(const ShardEntry& entry) const {
+  return absl::c_count_if(entry.members, [&](ServerId member) {
+    return map_.servers[member].is_up &&
+           map_.servers[member].changed_version > entry.changed_version;
+  });
+}
+
 // Such a shard may lack commits after its recorded one, and any new commit would make its current
 // disks old ones. A suspension lasts while the operator stops the servers to replace their disks.
 bool ShardPlanner::needs_suspension(ShardId shard) const {
@@ -184,12 +201,11 @@ bool ShardPlanner::needs_suspension(ShardId shard) const {
   // The candidate of a shard with old disks refuses them itself, and names them.
   if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
     return false;
-  std::vector<ServerId> remaining = entry.members;
-  for (ShardId other = 0; other < map_.shards.size(); ++other) {
-    if (other != shard && has_old_disks(other, is_suspended(entry)))
-      remaining = exclude_servers(std::move(remaining), map_.shards[other].members);
-  }
-  return entry.members.size() - remaining.size() >= get_majority(entry.members.size());
+  if (shares_old_disks(shard, /*is_absent_old=*/is_suspended(entry))) return true;
+  // One current disk ends the other shard's refusal, but the members still have their old ones.
+  return is_suspended(entry) && !has_unrepaired_salvage(map_) &&
+         entry.members.size() - count_restarted_members(entry) >=
+             get_majority(entry.members.size());
 }
 
 ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
@@ -454,7 +470,12 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
   if (needs_suspension(shard)) {
-    if (is_suspended(entry)) return std::nullopt;
+    if (is_suspended(entry)) {
+      // The decision advances `changed_version`, so that this restart no longer counts.
+      if (count_restarted_members(entry) > 0 && shares_old_disks(shard, /*is_absent_old=*/false))
+        return "still suspended, because its servers have restarted with old data directories";
+      return std::nullopt;
+    }
     raise_epoch(entry, entry.primary);
     entry.primary_incarnation = 0;
     return "suspended, because its servers have old copies of their data directories";

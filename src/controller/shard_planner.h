@@ -30,6 +30,10 @@ class ShardPlanner {
   // Whether the logs of all members end before the recorded commit. `is_absent_old` is the
   // assumption for a member that is not up.
   bool has_old_disks(ShardId shard, bool is_absent_old) const;
+  // Whether a majority of the members belong to other shards that have old disks.
+  bool shares_old_disks(ShardId shard, bool is_absent_old) const;
+  // The members that are up, and whose server entries have changed after the shard's entry.
+  size_t count_restarted_members(const ShardEntry& entry) const;
   // Whether the shard recovers from a restart of all members, of which a majority have old disks.
   bool needs_suspension(ShardId shard) const;
   Decision plan_failover(ShardId shard);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "replication/backup.h"
+#include "replication/membership.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -59,6 +60,8 @@ void Replica::apply_entry(const ShardEntry& entry) {
   process.is_report_stale = true;
   // A shard that has never served has nothing that an empty disk could have lost.
   if (entry.members.empty() || entry.salvaged_epoch == entry.epoch) context_.store.mark_intact();
+  // A rebuild of the cluster map must see that this member has lost its data.
+  if (contains_server(entry.members, process.server)) process.log_store.add_replica(context_.shard);
 
   if (entry.epoch == context_.epoch) {
     if (primary_ != nullptr) primary_->set_members(entry);

@@ -147,7 +147,8 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                                                                : std::vector<uint64_t>(),
                           .load = std::move(load),
                           .has_used_directory = log_store_.is_directory_used(),
-                          .has_damaged_directory = !log_store_.get_damage_report().empty()});
+                          .has_damaged_directory = log_store_.is_directory_damaged(),
+                          .has_empty_directory = !log_store_.is_directory_used()});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

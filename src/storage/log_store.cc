@@ -151,9 +151,14 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
                              {cluster_id, server, static_cast<uint64_t>(clock_.get_wall_ns())});
   RecoveredLog log = recover_log(directory);
   damage_report_ = log.damage_report;
+  is_directory_damaged_ =
+      !damage_report_.empty() || (log.replicas.empty() && directory.has_quarantined_files());
   is_directory_used_ = log.has_records;
   state_ = std::make_unique<State>(settings_, clock_, std::move(directory), log);
-  for (const ShardId shard : log.damaged_shards) state_->add_catalog(shard, {});
+  for (const ShardId shard : log.damaged_shards) {
+    state_->get_replica(shard);  // Later starts return it as not intact.
+    state_->add_catalog(shard, {});
+  }
   if (!damage_report_.empty()) mark_directory_used();
   state_->writer.start_sync();  // Replaces a torn frame.
   return std::move(log.replicas);
@@ -173,6 +178,12 @@ LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t
     }
   }
   return state_->add_entry({shard, position, committed_index, redo});
+}
+
+void LogStore::add_replica(ShardId shard) {
+  if (state_->replicas.contains(shard)) return;
+  state_->get_replica(shard);
+  state_->add_catalog(std::nullopt, {});
 }
 
 LogSequence LogStore::mark_intact(ShardId shard) {

@@ -69,6 +69,8 @@ class LogStore {
   std::vector<RecoveredReplica> recover_replicas(uint64_t cluster_id, ServerId server);
   // Describes, for the operator, the damage that recover_replicas found. Empty if there was none.
   const std::string& get_damage_report() const { return damage_report_; }
+  // Whether it found damage, or an earlier start did and has left no replica.
+  bool is_directory_damaged() const { return is_directory_damaged_; }
 
   // Whether recover_replicas found any record or damage, so that the cluster is not new.
   bool is_directory_used() const { return is_directory_used_; }
@@ -82,6 +84,8 @@ class LogStore {
   // segment. The entries through `committed_index` < `position.index` are committed.
   LogSequence append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
                            std::string_view redo);
+  // Makes recover_replicas return the replica even while it is empty. Adds no record if it would.
+  void add_replica(ShardId shard);
   // The replica has caught up for the first time; see RecoveredReplica::is_intact.
   LogSequence mark_intact(ShardId shard);
   // Deletes the replica's entries, checkpoints (a running one too) and intact mark.
@@ -144,6 +148,7 @@ class LogStore {
   const Clock& clock_;
   Disk& disk_;
   std::string damage_report_;
+  bool is_directory_damaged_ = false;
   bool is_directory_used_ = false;
   bool is_space_low_ = false;
   std::unique_ptr<State> state_;  // Created by recover_replicas.

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kFormatVersion = 3;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kTemporaryIdentityName = "identity.tmp";
+constexpr const char* kQuarantinePrefix = "damaged-";
 constexpr std::string_view kChecksumLabel = "checksum=";
 
 // The decimal number after the first `label` in `text`, or 0.
@@ -89,6 +90,11 @@ std::map<uint64_t, uint64_t> StorageDirectory::list_files(DataFileKind kind) con
   return sizes;
 }
 
+bool StorageDirectory::has_quarantined_files() const {
+  const auto file = file_sizes_.lower_bound(kQuarantinePrefix);
+  return file != file_sizes_.end() && file->first.starts_with(kQuarantinePrefix);
+}
+
 uint64_t StorageDirectory::get_file_seed(DataFileKind kind, uint64_t number) const {
   return compute_checksum(encode(stored_identity_.value(), kind, number), 0);
 }
@@ -100,7 +106,7 @@ DiskFrameReader StorageDirectory::open_file(DataFileKind kind, uint64_t number) 
 void StorageDirectory::quarantine_file(const std::string& name) {
   if (file_sizes_.erase(name) == 0) return;
   disk_.rename_file(DiskQueue::kLog, name,
-                    fmt::format("damaged-{}-{}", new_identity_.created_ns, name));
+                    fmt::format("{}{}-{}", kQuarantinePrefix, new_identity_.created_ns, name));
   disk_.sync_directory(DiskQueue::kLog);
 }
 

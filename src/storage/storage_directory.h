@@ -35,6 +35,8 @@ class StorageDirectory {
   bool has_identity() const { return stored_identity_.has_value(); }
   // The sizes, by file number, of the files that existed at start-up and are not quarantined.
   std::map<uint64_t, uint64_t> list_files(DataFileKind kind) const;
+  // Whether an earlier process has quarantined a file that still exists.
+  bool has_quarantined_files() const;
   uint64_t get_file_seed(DataFileKind kind, uint64_t number) const;
   DiskFrameReader open_file(DataFileKind kind, uint64_t number) const;
 

@@ -52,7 +52,7 @@ class DisasterRecoveryTest : public OperatorFixture {
   }
 
   // Server 4 is the third member of shard 0. Servers 0 and 2 have the replicas of former members.
-  void lose_etcd_data_after_write_that_only_servers_1_and_3_have() {
+  void commit_write_that_only_servers_1_and_3_have() {
     options.controller.replacement_delay_ns = kSecond;
     start_with_client(5);
     cluster->require_success(make_create("/early"));
@@ -66,6 +66,10 @@ class DisasterRecoveryTest : public OperatorFixture {
     cluster->run_for(kSecond);
     cluster->crash_server(4);
     cluster->require_success(make_create("/acknowledged"));
+  }
+
+  void lose_etcd_data_after_write_that_only_servers_1_and_3_have() {
+    commit_write_that_only_servers_1_and_3_have();
     lose_etcd_data();
   }
 
@@ -92,14 +96,32 @@ TEST_F(DisasterRecoveryTest, RebuildCountsNoReplicaOfFormerMember) {
   EXPECT_THAT(cluster->list_directory("/"), ElementsAre("early"));
 }
 
+TEST_F(DisasterRecoveryTest, RebuildCountsDiskAsLostUntilItHasCaughtUp) {
+  commit_write_that_only_servers_1_and_3_have();
+  for (const ServerId server : {1, 3}) cluster->crash_server(server);
+  for (const ServerId server : {1, 3}) restart_with_disk(server, {});
+  cluster->run_for(3 * kSecond);
+  lose_etcd_data();
+  restart_all_servers();
+  EXPECT_THAT(get_refusal(RebuildMap{5}), HasSubstr("shard 0 may be those of former members"));
+
+  call_controller(*client, RebuildMap{5, {}, true});
+  repair_cluster(*client);
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("early"));
+}
+
 TEST_F(DisasterRecoveryTest, RebuildCountsDamagedDiskAsLost) {
   lose_etcd_data_after_write_that_only_servers_1_and_3_have();
   cluster->get_disk(1).wipe();
   SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();
   ASSERT_EQ(files.erase("identity"), 1);
   cluster->get_disk(3).restore_snapshot(files);
-  restart_all_servers();
-  EXPECT_THAT(get_refusal(RebuildMap{5}), HasSubstr("servers 1, 3 are empty or damaged"));
+  // Only the first process of server 3 finds the damage.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (ServerId server = 0; server < 5; ++server) cluster->crash_server(server);
+    restart_all_servers();
+    EXPECT_THAT(get_refusal(RebuildMap{5}), HasSubstr("servers 1, 3 are empty or damaged"));
+  }
 }
 
 TEST_F(DisasterRecoveryTest, RebuildWithoutTwoMembersCountsNoReplicaOfEarlierEpoch) {
@@ -220,6 +242,53 @@ TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithMajorityOfOldDisks) {
   for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
   wait_until_restored();
   EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+TEST_F(DisasterRecoveryTest, SuspensionLastsWhileDisksAreReplacedOneByOne) {
+  const DiskCopies old_disks = start_and_copy_old_disks(6);
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  restart_all_servers();
+  for (const ServerId server : {1, 2}) {
+    restart_with_disk(server, old_disks[server]);
+    cluster->run_for(3 * kSecond);
+  }
+  // The members of shard 1 are servers 1, 2 and 3.
+  for (const ServerId server : {0, 1, 2}) {
+    cluster->crash_server(server);
+    cluster->run_for(3 * kSecond);
+    EXPECT_TRUE(is_suspended(cluster->get_cluster_map().shards[1])) << "server=" << server;
+    restart_with_disk(server, current_disks[server]);
+    cluster->run_for(5 * kSecond);
+  }
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+TEST_F(DisasterRecoveryTest, RestartOfMembersEndsSuspensionOnceNoShardRefusesItsDisks) {
+  const DiskCopies old_disks = start_and_copy_old_disks();
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  restart_all_servers();
+  restart_with_disk(0, current_disks[0]);
+  cluster->run_for(5 * kSecond);
+  EXPECT_TRUE(is_suspended(cluster->get_cluster_map().shards[1]));
+  cluster->crash_server(1);
+  cluster->restart_server(1);
+  wait_until_restored();
+}
+
+TEST_F(DisasterRecoveryTest, KeepsCaughtUpJoiningServerDuringOutageOfEtcd) {
+  start_with_client(6);
+  call_controller(*client, SetServerMode{2, ServerMode::kDrained});
+  wait_until([&] { return get_entry().change.has_value(); });
+  cluster->run_for(100 * kMillisecond);  // Until the primary has the map.
+  ASSERT_EQ(get_entry().change, (MemberChange{.leaving = 2, .joining = 3}));
+  set_etcd_down(true);
+  cluster->run_for(10 * kSecond);
+  set_etcd_down(false);
+  wait_until([&] { return !get_entry().change; });
+  EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
 }
 
 TEST_F(DisasterRecoveryTest, SalvageEndsSuspension) {

@@ -22,14 +22,25 @@ class DrainedServerTest : public OperatorFixture {
     cluster->run_for(kSecond);
   }
 
-  void expect_no_map_before_rebuild() {
+  void expect_no_map_before_rebuild(bool has_damaged_disks = false) {
     for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
     cluster->run_for(3 * kSecond);
     ASSERT_EQ(cluster->get_cluster_map().version, 0);
     for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
     cluster->run_for(kSecond);
-    call_controller(*client, RebuildMap{6});
+    RebuildMap request{6};
+    if (has_damaged_disks) {
+      // Only the operator knows that those servers were drained.
+      EXPECT_THAT([&] { call_controller(*client, request); },
+                  testing::ThrowsMessage<std::runtime_error>(
+                      testing::HasSubstr("servers 0, 1, 2 are empty or damaged")));
+      request.absent_servers = {0, 1, 2};
+      for (const ServerId server : request.absent_servers) cluster->crash_server(server);
+      cluster->run_for(3 * kSecond);
+    }
+    call_controller(*client, request);
     EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+    for (const ServerId server : request.absent_servers) cluster->restart_server(server);
   }
 };
 
@@ -84,7 +95,7 @@ TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
     cluster->run_for(kSecond);
     cluster->crash_server(server);
   }
-  expect_no_map_before_rebuild();
+  expect_no_map_before_rebuild(/*has_damaged_disks=*/true);
 }
 
 TEST_F(DrainedServerTest, NewServerWithDamagedDirectoryJoins) {

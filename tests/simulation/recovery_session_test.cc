@@ -109,6 +109,12 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
   EXPECT_FALSE(session.has_lease(holder));
 }
 
+// Such a mount's lease lasts for half of its session's timeout, without a limit.
+TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSessionOfRelease02) {
+  const bool is_granted = is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
+}
+
 TEST_F(RecoverySessionTest, LostSessionTableRefusesAnotherDataDirectory) {
   renew_session();
   salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});

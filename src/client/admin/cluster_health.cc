@@ -66,8 +66,10 @@ void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& status
          fmt::format("shard {} does not serve: it shares servers with a shard that has refused "
                      "their data directories as old copies",
                      shard),
-         "start the servers of that shard with their current data directories, or see `canopy "
-         "shard salvage`"});
+         fmt::format("stop all servers of that shard and then start them with their current data "
+                     "directories, or see `canopy shard salvage`; if no shard refuses any more, "
+                     "restart servers {}",
+                     fmt::join(entry.members, ", "))});
     return;
   }
   const std::string cause = primary != nullptr && !primary->problem.empty()

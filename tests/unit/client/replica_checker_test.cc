@@ -28,7 +28,8 @@ class ReplicaStatusTest : public testing::Test {
     return false;
   }
 
-  ClusterMap map{1, {3, {.is_up = true}}, {{.epoch = 1, .members = {0, 1, 2}}}};
+  ClusterMap map{
+      1, {3, {.is_up = true}}, {{.epoch = 1, .members = {0, 1, 2}, .primary_incarnation = 1}}};
   std::vector<std::optional<ServerStatus>> statuses{
       3,
       ServerStatus{{{.state = ReplicaState::kBackup, .applied_index = 10, .namespace_digest = 1}}}};

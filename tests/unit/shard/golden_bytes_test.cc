@@ -580,6 +580,7 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0f000000000000000000000000000001", ReplicaReport{.needs_freeze = true});
   expect_bytes("0c000000000000000000000001", ServerReport{.has_used_directory = true});
   expect_bytes("0d00000000000000000000000001", ServerReport{.has_damaged_directory = true});
+  expect_bytes("0e0000000000000000000000000001", ServerReport{.has_empty_directory = true});
   expect_bytes("03000001", RebuildMap{.accepts_loss = true});
   expect_bytes("0101", ServerStatusRequest{.requests_sync = true});
   expect_bytes(

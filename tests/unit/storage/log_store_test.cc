@@ -214,7 +214,12 @@ TEST_F(LogStoreTest, CorruptCheckpointDiscardsOnlyItsReplica) {
   EXPECT_THAT(log->get_damage_report(), HasSubstr("checkpoint-000000000001 is corrupt"));
   run_until_idle();
   EXPECT_TRUE(has_quarantined_file("checkpoint-000000000001"));
-  EXPECT_EQ(crash_and_recover().size(), 1);
+  const std::vector<RecoveredReplica> later_replicas = crash_and_recover();
+  ASSERT_EQ(later_replicas.size(), 2);
+  EXPECT_FALSE(later_replicas[0].is_intact);
+  EXPECT_EQ(later_replicas[0].committed, LogPosition{});
+  EXPECT_TRUE(later_replicas[0].entries.empty());
+  EXPECT_EQ(later_replicas[1].committed, replicas[0].committed);
   EXPECT_EQ(log->get_damage_report(), "");
 }
 

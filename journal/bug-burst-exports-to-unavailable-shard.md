@@ -1,4 +1,4 @@
-# A burst exports to an unavailable shard
+# A burst exports to an unavailable shard (open)
 
 Found by a model that recorded histories under faults.
 
@@ -12,4 +12,4 @@ With over 16 peers the silence must last one round of the ordinary reports, at m
 
 **Cost.** With up to 17 shards, an idle pair exchanges two more messages every 3 to 4 s.
 
-**Test.** `BurstDuringOutageTest.ExportsNothingToASilentShard`.
+**Tests.** `BurstDuringOutageTest.ExportsNothingToASilentShard`; `ExportsNothingToAShardThatHasJustFailed`, which is expected to fail.

@@ -26,6 +26,14 @@ size_t count_request_bytes(const Request& request) {
          request.credentials.groups.size() * sizeof(uint32_t);
 }
 
+size_t find_first_component_end(std::string_view path) {
+  return path.find('/', path.find_first_not_of('/'));
+}
+
+bool has_several_components(std::string_view path) {
+  return path.find_first_not_of('/', find_first_component_end(path)) != std::string_view::npos;
+}
+
 // Only the object's mtime then shows that a mount's write follows `request`, so the storage's clock
 // must tick before it returns. FileWriter::set_attributes does that for a mount's own request.
 bool has_set_mtime_of_written_file(const Request& request, const Response& response) {
@@ -199,15 +207,14 @@ void RequestTracker::look_up_placement(Lane& stalled_lane, Nanoseconds now_ns) {
     if (std::exchange(stalled_lane.message.anchor, anchor) != anchor) return;
   }
   if (stall_ns < stalled_lane.lookup_delay_ns ||
-      placement_lookup_count_ == kMaxPlacementLookupCount ||
-      get_busy_lane_count() >= kMaxLaneCount) {
+      placement_lookup_count_ == kMaxPlacementLookupCount) {
     return;
   }
   Request lookup{Operation::kAccess, get_anchor_location(request)};
   std::string& path = lookup.location.path;
   if (request.operation == Operation::kReaddir && !path.empty()) path += "/name";
-  const size_t first_end = path.find('/', path.find_first_not_of('/'));
-  if (path.find_first_not_of('/', first_end) == std::string::npos) return;
+  if (!has_several_components(path)) return;
+  const size_t first_end = find_first_component_end(path);
   std::string anchor;
   cache->predict_anchor({Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}},
                         anchor);
@@ -218,9 +225,24 @@ void RequestTracker::look_up_placement(Lane& stalled_lane, Nanoseconds now_ns) {
   mark_trace_point("client.looked_up_placement");
   stalled_lane.lookup_delay_ns = 4 * stall_ns;
   lookup.credentials = request.credentials;
+  send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+}
+
+// Takes a lane beyond kMaxLaneCount if necessary, because all others may wait for this lookup.
+void RequestTracker::send_placement_lookup(const std::shared_ptr<LocationCache>& cache,
+                                           Request lookup, std::string anchor) {
+  // A path whose parent does not resolve brings no hint, so the lookup repeats with that parent.
+  Callback callback = [this, cache, lookup, anchor](const Response& response) mutable {
+    --placement_lookup_count_;
+    if (response.error != ENOENT && response.error != ENOTDIR && response.error != EACCES) return;
+    std::string& path = lookup.location.path;
+    path.resize(trim_trailing_slashes(path).rfind('/') + 1);
+    if (has_several_components(path))
+      send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+  };
   ++placement_lookup_count_;
-  Lane& lane = acquire_lane(
-      cache, std::move(lookup), [this](const Response&) { --placement_lookup_count_; }, now_ns);
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  Lane& lane = acquire_lane(cache, std::move(lookup), std::move(callback), now_ns);
   lane.is_placement_lookup = true;
   lane.message.anchor = std::move(anchor);
   send_attempt(lane, now_ns);

@@ -129,6 +129,8 @@ class RequestTracker {
   void exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns);
   void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
   void look_up_placement(Lane& stalled_lane, Nanoseconds now_ns);
+  void send_placement_lookup(const std::shared_ptr<LocationCache>& cache, Request lookup,
+                             std::string anchor);
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);
 

@@ -1,4 +1,5 @@
 // An unavailable shard must block only the operations that need it.
+#include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
 #include "support/known_bug.h"
 
@@ -6,10 +7,11 @@ namespace canopy::simulation {
 namespace {
 
 // Without a controller, the shards of `servers` do not fail over.
-void start_outage(SimulatedCluster& cluster, const std::vector<ServerId>& servers) {
+void start_outage(SimulatedCluster& cluster, const std::vector<ServerId>& servers,
+                  Nanoseconds duration_ns = 10 * kSecond) {
   cluster.crash_controller(0);
   for (const ServerId server : servers) cluster.crash_server(server);
-  cluster.run_for(10 * kSecond);
+  cluster.run_for(duration_ns);
 }
 
 bool is_answered(SimulatedCluster& cluster, const Future<Response>& call) {
@@ -24,6 +26,18 @@ class OutageIsolationTest : public ScriptedTest {
           options.records_history = false;
           return options;
         }()) {}
+
+  // Returns a client that predicts the placement of the previous "/c", whose shard is down.
+  SimulatedClient& reuse_name_and_start_outage() {
+    require_success(make_rename("/c", "/previous"));
+    require_success(make_mkdir("/c"));
+    require_success(make_create("/c/file"));
+    EXPECT_THAT(fetch_owners(fetch_subtree_range("/c")), ElementsAre(kRootShard));
+    SimulatedClient& client = add_client();
+    EXPECT_EQ(client.execute_request(make_stat("/a")).error, 0);
+    start_outage(*this, {kShardC});
+    return client;
+  }
 };
 
 TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
@@ -52,19 +66,35 @@ TEST_F(OutageIsolationTest, RenameAtTheStartOfTheOutageDoesNotBlockItsSourceDire
 }
 
 TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDirectory) {
-  require_success(make_rename("/c", "/previous"));
-  require_success(make_mkdir("/c"));
-  require_success(make_create("/c/file"));
-  ASSERT_THAT(fetch_owners(fetch_subtree_range("/c")), ElementsAre(kRootShard));
-  SimulatedClient& client = add_client();
-  ASSERT_EQ(client.execute_request(make_stat("/a")).error, 0);
-  start_outage(*this, {kShardC});
+  SimulatedClient& client = reuse_name_and_start_outage();
   const Future<Response> stat = client.start_request(make_stat("/c/file"));
   const Future<Response> create = client.start_request(make_create("/c/early"));
   run_for(20 * kSecond);
   EXPECT_TRUE(stat->has_value());
   EXPECT_TRUE(is_answered(*this, client.start_request(make_create("/c/late"))));
   EXPECT_KNOWN_BUG(EXPECT_TRUE(create->has_value()));
+}
+
+TEST_F(OutageIsolationTest, ReadBelowAReusedNameLooksUpItsPlacement) {
+  const Future<Response> stat = reuse_name_and_start_outage().start_request(make_stat("/c/file"));
+  ASSERT_TRUE(run_until([&] { return stat->has_value(); }, 20 * kSecond));
+  EXPECT_EQ(wait_for_error(stat), 0);
+}
+
+TEST_F(OutageIsolationTest, ReadWithAbsentParentsBelowAReusedNameLooksUpItsPlacement) {
+  const Future<Response> stat =
+      reuse_name_and_start_outage().start_request(make_stat("/c/absent/absent/file"));
+  ASSERT_TRUE(run_until([&] { return stat->has_value(); }, 20 * kSecond));
+  EXPECT_EQ(wait_for_error(stat), ENOENT);
+}
+
+TEST_F(OutageIsolationTest, ReadsOnAllLanesBelowAReusedNameLookUpTheirPlacement) {
+  SimulatedClient& client = reuse_name_and_start_outage();
+  Future<Response> stat;
+  for (size_t index = 0; index < RequestTracker::kMaxLaneCount; ++index)
+    stat = client.start_request(make_stat("/c/file"));
+  ASSERT_TRUE(run_until([&] { return stat->has_value(); }, 20 * kSecond));
+  EXPECT_EQ(wait_for_error(stat), 0);
 }
 
 TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
@@ -94,11 +124,13 @@ TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
     EXPECT_THAT(request.awaited_shards, ElementsAre(kShardC));
 }
 
-TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
+// Starts a burst `delay_ns` after three shards have failed. Returns the number of its creates that
+// have not succeeded 20 s later.
+int count_blocked_creates(Nanoseconds delay_ns) {
   SimulatedCluster cluster({.server_count = 9, .records_history = false});
   cluster.require_success(make_mkdir("/job"));
   cluster.run_for(2 * kSecond);
-  start_outage(cluster, {2, 5, 8});  // A split takes six of the eight peers.
+  start_outage(cluster, {2, 5, 8}, delay_ns);  // A split takes six of the eight peers.
   cluster.require_success(make_create("/job/first"));
   constexpr int kCreateCount = 200;
   int success_count = 0;
@@ -109,8 +141,17 @@ TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
     cluster.run_for(20 * kMicrosecond);
   }
   cluster.run_for(20 * kSecond);
-  ASSERT_GT(cluster.get_trace_point_count("balancer.split_by_burst"), 0);
-  EXPECT_EQ(success_count, kCreateCount);
+  EXPECT_GT(cluster.get_trace_point_count("balancer.split_by_burst"), 0);
+  return kCreateCount - success_count;
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
+  EXPECT_EQ(count_blocked_creates(10 * kSecond), 0);
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToAShardThatHasJustFailed) {
+  const int blocked_count = count_blocked_creates(10 * kMillisecond);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(blocked_count, 0));
 }
 
 TEST_F(OutageIsolationTest, ReadThroughASymlinkLeavesNoDependencyOnItsShard) {

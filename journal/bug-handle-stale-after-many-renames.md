@@ -12,4 +12,4 @@ refused by 0.2, so each primary counts one rename in 16 in memory. Such a chain 
 **Cost.** Such a file stays tied to the slot in which it was separated, so its later renames can involve one more shard. A file that is renamed fewer than four times, or
 back and forth, is never affected.
 
-**Test.** `HandleLifetimeTest.FollowsOver1024Renames`.
+**Tests.** `HandleLifetimeTest.FollowsOver1024Renames`, `ForwardingChainTest.HandleFollows8192Records`.

@@ -1,4 +1,5 @@
 // The handle of a file follows its renames for the retention of forwarding records.
+#include "namespace/rename_counter.h"
 #include "simulation/scripted_fixture.h"
 #include "support/known_bug.h"
 
@@ -42,6 +43,28 @@ TEST_F(HandleLifetimeTest, FollowsOver1024Renames) {
   require_success(make_rename("/a/1024", "/a/last"));
   EXPECT_EQ(get_error(stat), 0);
   EXPECT_LT(count_records(kShardA, Table::kInode), 512);
+}
+
+TEST(ForwardingChainTest, HandleFollows8192Records) {
+  constexpr int kRenameCount = 8192;
+  ClusterOptions options = make_scripted_options();
+  options.records_history = false;
+  ScriptedCluster cluster(options);
+  const Handle handle = cluster.require_success(make_create("/a/0")).handle;
+  // Only a sampled ctime makes a rename count, so a chmod replaces each such ctime.
+  const auto is_sampled = [](const Attributes& attributes) {
+    RenameCounter counter;
+    for (int count = 0; count < 3; ++count) counter.record_rename(attributes);
+    return counter.record_rename(attributes);
+  };
+  for (int index = 0; index < kRenameCount; ++index) {
+    const std::string path = fmt::format("/a/{}", index);
+    while (is_sampled(cluster.fetch_attributes(path)))
+      cluster.require_success(make_chmod(path, 0644));
+    cluster.require_success(make_rename(path, fmt::format("/a/{}", index + 1)));
+  }
+  EXPECT_EQ(cluster.get_error({Operation::kStat, {handle, {}}}), 0);
+  EXPECT_GE(cluster.get_trace_point_count("namespace.followed_forwarding"), kRenameCount);
 }
 
 TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {

@@ -164,6 +164,7 @@ TEST(GoldenBytesTest, MigrationLayer) {
 
 TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("00000162", Pin{.range = {}, .path = "b"});
+  expect_bytes("000001620163", Pin{.range = {}, .path = "b", .placement = "c"});
   expect_bytes("0000016203010506070801", Export{.range = {},
                                                 .cursor = "b",
                                                 .importer = 3,

@@ -388,9 +388,8 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   } else {
     const bool relays_reply = transaction.is_registered && transaction.is_distributed &&
                               !direct_reply_tokens_.take_token(context_.clock.get_monotonic_ns());
-    // A read needs no retry record, even if it has stored a directory time.
-    gate_.finish_transaction(transaction, response, has_writes && transaction.is_mutation(),
-                             execution.get_reply_hint(), relays_reply);
+    gate_.finish_transaction(transaction, response, has_writes, execution.get_reply_hint(),
+                             relays_reply);
   }
   if (!task.queued_key.empty()) scheduler_.notify_decision(task.queued_key);
 

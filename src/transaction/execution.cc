@@ -1,6 +1,7 @@
 #include "transaction/execution.h"
 
 #include "base/check.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -105,35 +106,6 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
   }
   read.previous_gather = std::exchange(read.gather, nullptr);
   return block_execution({Blocker::Kind::kRunAgain});
-}
-
-Result<Nanoseconds> Execution::read_directory_time(std::string_view key, const Inode& directory) {
-  const Attributes& attributes = directory.attributes;
-  const FutureTime future = task_.future_time;
-  if (future.inode_number != attributes.inode_number) {
-    ASSIGN_OR_RETURN(scan, scan_directory(key, {QueryKind::kTime, directory.placement}));
-    if (!has_used_probe_ || transaction_.is_mutation() || scan.time_ns <= attributes.ctime_ns ||
-        scan.time_ns <= transport_.context.clock.get_latest_wall_ns() + kWrongHybridLeadNs) {
-      return scan.time_ns;
-    }
-    // The maximum may have been reported before the change that a lower part stands for.
-    const bool hides_change =
-        std::ranges::any_of(task_.optimistic_read.gather->segments, [&](const Segment& segment) {
-          return segment.time_ns > attributes.ctime_ns && segment.time_ns < scan.time_ns;
-        });
-    task_.future_time = {attributes.inode_number, scan.time_ns + (hides_change ? 1 : 0)};
-    task_.optimistic_read = {};
-    return block_execution({Blocker::Kind::kRunAgain});
-  }
-  // One write serves all the readers that have shared a gather.
-  if (future.time_ns <= attributes.ctime_ns) return future.time_ns;
-  mark_trace_point("transaction.stored_future_time");
-  is_read_only_ = false;
-  RETURN_IF_ERROR(read_record(key).get_status());
-  Inode stored = directory;
-  stored.mtime_set_ns = stored.attributes.mtime_ns = stored.attributes.ctime_ns = future.time_ns;
-  write_record(key, encode_record(stored));
-  return future.time_ns;
 }
 
 Result<std::string> Execution::scan_inode_table(
@@ -284,7 +256,7 @@ void Execution::report_renamed_directory(std::string_view placement) {
 // Grants and probe replies are committed by their senders, except for the grants that an exporter
 // takes for itself. The epoch is confirmed after this run, which has validated the probe's reads.
 bool Execution::is_committed_read() const {
-  return !transaction_.is_mutation() && is_read_only_ && !transaction_.is_durable() &&
+  return !transaction_.is_mutation() && !transaction_.is_durable() &&
          transport_.context.store.get_writes().is_committed(last_write_) &&
          transport_.context.output.is_ownership_committed();
 }

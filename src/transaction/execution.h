@@ -8,7 +8,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/result.h"
-#include "model/record.h"
 #include "transaction/client_limiter.h"
 #include "transaction/directory_time.h"
 #include "transaction/grant_cache.h"
@@ -77,10 +76,6 @@ class Execution {
   // Reads the entries of the directory whose inode was read from `directory_key`. Must be the
   // operation's last read. An empty result of a kEmptiness query holds until the commit.
   Result<DirectoryScan> scan_directory(std::string_view directory_key, const Query& query);
-  // The DirectoryScan::time_ns of `directory`, which was read from `key`. Must be the operation's
-  // last read. A shard dates a change of an entry after the directory's ctime, but does not know
-  // the other shards' times. So a read stores their maximum in the inode if it is in the future.
-  Result<Nanoseconds> read_directory_time(std::string_view key, const Inode& directory);
   // Moves to the owner of the record key `begin`, and visits the unlocked ones among at most
   // `limit` records of Table::kInode in that range. Returns the key at which the scan ended.
   Result<std::string> scan_inode_table(

@@ -20,12 +20,6 @@ struct OptimisticRead {
   std::shared_ptr<Gather> previous_gather;  // An equal one confirms a listing that spans shards.
 };
 
-// See Execution::read_directory_time.
-struct FutureTime {
-  uint64_t inode_number = 0;
-  Nanoseconds time_ns = 0;
-};
-
 // What a waiting task counts against the limits of its client.
 struct WaitCharge {
   uint64_t byte_count = 0;
@@ -40,7 +34,6 @@ struct Task {
   Nanoseconds expiry_ns = 0;  // See TransactionDriver::expire_waiting_tasks.
   Nanoseconds revocation_deadline_ns = 0;
   OptimisticRead optimistic_read;
-  FutureTime future_time;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
   WaitId wait_id = 0;                        // Of the current or last suspension.
@@ -60,7 +53,6 @@ struct Task {
     is_parked = false;
     expiry_ns = revocation_deadline_ns = first_wait_ns = 0;
     optimistic_read = {};
-    future_time = {};
     fetched_key_hashes.clear();
     queued_key.clear();
   }

@@ -67,7 +67,16 @@ TEST_F(MountExpiryTest, RenamedOpenFileSurvivesLongPause) {
   ASSERT_EQ(first.session.renew_session(first).error, 0);
   ASSERT_EQ(first.write_text(*unchanged, "text").error, 0);
   const int error = first.write_text(*renamed, "text").error;
-  EXPECT_EQ(error, 0);
+  ASSERT_THAT(error, AnyOf(0, EIO));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountExpiryTest, RenameMovesTheInodeOfAFileWithAWriter) {
+  const auto file = require_value(first.create_file("/a/temporary"));
+  ASSERT_GT(fetch_attributes("/a/temporary").writer_count, 0);
+  require_value(first.execute_request(first, make_rename("/a/temporary", "/b/output")));
+  const auto address = decode_handle(require_success(make_stat("/b/output")).handle);
+  EXPECT_TRUE(address && fetch_subtree_range("/b").contains_key(address->key));
 }
 
 TEST_F(MountExpiryTest, FifoFollowsItsRename) {

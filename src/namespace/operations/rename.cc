@@ -68,11 +68,8 @@ Status check_permissions(const OperationContext& context, const Side& source,
 // which keeps its handles valid for good, but ties it to its former slot.
 bool is_inode_carried(OperationContext& context, const Node& node, std::string_view entry_key) {
   const Attributes& attributes = node.inode.attributes;
-  // A mount may not have registered an open file yet, and never learns that a FIFO is open.
-  if (!node.is_inline() || node.inode.is_directory() || attributes.writer_count > 0 ||
-      S_ISFIFO(attributes.mode)) {
-    return false;
-  }
+  // A mount never learns that a FIFO is open, so it cannot register it.
+  if (!node.is_inline() || node.inode.is_directory() || S_ISFIFO(attributes.mode)) return false;
   // A return to an earlier name replaces a forwarding record, so the chain does not grow.
   return context.execution.was_present(make_inode_key(entry_key, attributes.inode_number)) ||
          !context.rename_counter.record_rename(attributes);

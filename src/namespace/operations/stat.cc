@@ -6,9 +6,9 @@ namespace canopy {
 Status add_entry_times(Execution& execution, Node& node) {
   Inode& inode = node.inode;
   if (!inode.is_directory()) return {};
-  ASSIGN_OR_RETURN(time_ns, execution.read_directory_time(node.key, inode));
-  if (time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = time_ns;
-  inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, time_ns);
+  ASSIGN_OR_RETURN(scan, execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
+  if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.time_ns;
+  inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
   return {};
 }
 

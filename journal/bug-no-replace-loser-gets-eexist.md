@@ -6,4 +6,5 @@ Found by a model that [checked the mount](independent-check.md). With `RENAME_NO
 
 **Fix.** If the destination of such a rename is its source with another ctime, the mount reports it as absent. The kernel then sends the rename, and the cluster decides. This needs the caller's system call.
 
-**Test.** `MountRemoteRenameTest.LoserOfIdenticalNoReplaceRenamesFindsNoSource`.
+**Tests.** `MountRemoteRenameTest.LoserOfIdenticalNoReplaceRenamesFindsNoSource` blocks the loser between its two paths, and failed in 30 of 30 runs without the fix.
+`ConcurrentNoReplaceRenamesNeverFindBothNames` runs the race, which does not always show the bug.

@@ -39,7 +39,9 @@ void NodeTable::begin_getattr(pid_t thread, KernelNodeId node, std::optional<int
   ThreadLookups& lookups = begin_request(thread, node);
   end_lookups(lookups);
   lookups.call_number = call_number;
-  if (is_new_call) lookups.unconfirmed_move.reset();
+  if (!is_new_call) return;
+  lookups.unconfirmed_move.reset();
+  lookups.has_started_move = false;
 }
 
 void NodeTable::begin_other_request(pid_t thread, KernelNodeId node) {
@@ -83,7 +85,8 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
   // A moved dentry corrects getcwd and "..". If the move fails, the retry gets a new node.
   if (node == 0 && is_directory && context.is_retriable && !lookups.unconfirmed_move &&
       !inode.nodes.empty() &&
-      can_move_directory(inode.nodes.back(), name.parent, context.version)) {
+      can_move_directory(inode.nodes.back(), name.parent, context.version,
+                         /*may_repeat_move=*/!lookups.has_started_move)) {
     node = inode.nodes.back();
     start_move(lookups, {name, node, attributes.ctime_ns});
   } else {
@@ -274,11 +277,12 @@ KernelNodeId NodeTable::create_node(InodeNodes& inode, const Attributes& attribu
 }
 
 // Refuses a move below `node` itself, which fails with ELOOP, and below a superseded node.
-bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent,
-                                   uint64_t version) const {
+bool NodeTable::can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version,
+                                   bool may_repeat_move) const {
   const Node& moved = nodes_.at(node);
   // If an unconfirmed move has succeeded, its repetition is a revalidation.
-  const bool is_repetition = moved.is_move_repeatable && moved.unconfirmed_parent == new_parent;
+  const bool is_repetition =
+      may_repeat_move && moved.is_move_repeatable && moved.unconfirmed_parent == new_parent;
   if ((moved.name.parent == 0 && !is_repetition) || moved.name_version > version) return false;
   KernelNodeId ancestor = new_parent;
   for (int depth = 0; depth < kMaxMoveDepth && ancestor != kRootNode; ++depth) {
@@ -303,6 +307,7 @@ void NodeTable::start_move(ThreadLookups& lookups, const Lookup& move) {
   moved.unconfirmed_parent = move.name.parent;
   moved.is_move_repeatable = true;
   lookups.unconfirmed_move = move;
+  lookups.has_started_move = true;
   lookups.placements.push_back({move.node});
 }
 

@@ -157,6 +157,9 @@ class NodeTable {
     // The directory whose dentry the kernel was asked to move. Until the thread continues there,
     // it may be in the call's only retry. The node is 0 once the thread has continued elsewhere.
     std::optional<Lookup> unconfirmed_move;
+    // Whether the current system call may have started a move. Outlasts requests such as READLINK,
+    // which a retry sends before it repeats the lookup.
+    bool has_started_move = false;
   };
 
   // These require `mutex_`. The selections return 0 if the inode needs a new node.
@@ -167,7 +170,8 @@ class NodeTable {
   static bool conflicts_with_source(const InodeNodes& inode, KernelNodeId node,
                                     const Attributes& attributes, const Lookup& previous);
   KernelNodeId create_node(InodeNodes& inode, const Attributes& attributes);
-  bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version) const;
+  bool can_move_directory(KernelNodeId node, KernelNodeId new_parent, uint64_t version,
+                          bool may_repeat_move) const;
   void start_move(ThreadLookups& lookups, const Lookup& move);
   bool has_pending_placement(KernelNodeId node, KernelNodeId new_parent) const;
   ThreadLookups& begin_request(pid_t thread, KernelNodeId node);

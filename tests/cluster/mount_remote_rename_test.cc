@@ -1,4 +1,7 @@
 // Calls that the kernel decides from dentries which another mount's rename or removal has outdated.
+#include <sys/mount.h>
+
+#include <future>
 #include <thread>
 
 #include "cluster/mount_fixture.h"
@@ -29,6 +32,52 @@ TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMove) {
   EXPECT_EQ(state, "done");
 }
 
+// The mkdir gives the directory a second node, so no lookup moves the dentry of the first.
+TEST_F(MountRemoteRenameTest, SymlinkReachesCommonAncestorFromOutdatedDentry) {
+  run_script(first, "mkdir -p queued/job done; ln -s ../../shared queued/job/link; touch shared");
+  const FileDescriptor job = open_file(first / "queued/job", O_RDONLY);
+  fs::rename(second / "queued/job", second / "done/job");
+  ASSERT_EQ(get_errno(mkdir((first / "done/job/output").c_str(), 0777)), 0);
+  EXPECT_EQ(get_errno(faccessat(job.get(), "link", F_OK, 0)), 0);
+}
+
+TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMoveAfterMkdirInNewPath) {
+  run_script(first, R"(mkdir -p queued/job done; ln -s ../state queued/job/link
+                       printf queued > queued/state; printf done > done/state)");
+  const FileDescriptor job = open_file(first / "queued/job", O_RDONLY);
+  fs::rename(second / "queued/job", second / "done/job");
+  ASSERT_EQ(get_errno(mkdir((first / "done/job/output").c_str(), 0777)), 0);
+  const std::string state =
+      read_text(FileDescriptor(openat(job.get(), "link", O_RDONLY | O_CLOEXEC)));
+  ASSERT_THAT(state, AnyOf("done", "queued"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+}
+
+TEST_F(MountRemoteRenameTest, DotDotAfterSymlinkFollowsMove) {
+  run_script(first, R"(mkdir -p queued/job done; ln -s . queued/job/link
+                       printf queued > queued/state; printf done > done/state)");
+  const std::string state =
+      run_script(first / "queued/job",
+                 fmt::format("mv {0}/queued/job {0}/done; cat link/../state", second.native()));
+  ASSERT_THAT(state, AnyOf("done", "queued"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+}
+
+TEST_F(MountRemoteRenameTest, SymlinkLeavesBindMountBelowUnsearchableDirectory) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "mkdir -p tenants/alice; ln -s ../../settings tenants/alice/link");
+  run_script(get_scratch().get_path(), "mkdir -p container/volume; touch settings");
+  const fs::path source =
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}) /
+      "tenants/alice";
+  const fs::path volume = get_scratch().get_path() / "container/volume";
+  if (mount(source.c_str(), volume.c_str(), nullptr, MS_BIND, nullptr) < 0)
+    GTEST_SKIP() << "cannot create a bind mount";
+  EXPECT_EQ(get_errno(chmod((first / "tenants").c_str(), 0700)), 0);
+  EXPECT_EQ(get_errno(access((volume / "link").c_str(), F_OK)), 0);
+  EXPECT_EQ(get_errno(umount2(volume.c_str(), MNT_DETACH)), 0);
+}
+
 // The source exists at all times. The set-up is a race, so it is repeated.
 TEST_F(MountRemoteRenameTest, LinkFindsSourceThatIsBeingReplaced) {
   write_text(second / "source", "");
@@ -44,6 +93,28 @@ TEST_F(MountRemoteRenameTest, LinkFindsSourceThatIsBeingReplaced) {
   }
 }
 
+// The source exists at all times. The set-up is a race, so it is repeated.
+TEST_F(MountRemoteRenameTest, LinkFindsSymlinkThatIsBeingReplaced) {
+  fs::create_symlink("target", second / "source");
+  const std::jthread replacer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      fs::create_symlink("target", second / "next");
+      fs::rename(second / "next", second / "source");
+    }
+  });
+  int link_count = 0;
+  int error = 0;
+  std::ignore = wait_until([&] {
+    for (int attempt = 0; attempt < 100 && error == 0; ++attempt) {
+      const fs::path destination = first / std::to_string(link_count++);
+      error = get_errno(link((first / "source").c_str(), destination.c_str()));
+    }
+    return error != 0;
+  });
+  ASSERT_THAT(error, AnyOf(0, ENOENT, ESTALE));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
 TEST_F(MountRemoteRenameTest, LinkOfDescriptorDoesNotFindItsReplacement) {
   write_text(second / "source", "old");
   const FileDescriptor file = open_file(first / "source", O_RDONLY);
@@ -54,21 +125,59 @@ TEST_F(MountRemoteRenameTest, LinkOfDescriptorDoesNotFindItsReplacement) {
             ENOENT);
 }
 
-// The two names never exist at the same time. The set-up is a race, so it is repeated.
+// The loser's destination path traverses a stopped mount, so the winner renames after the loser's
+// mount has fetched the source, and before it fetches the destination. Any other order also has
+// the result ENOENT.
 TEST_F(MountRemoteRenameTest, LoserOfIdenticalNoReplaceRenamesFindsNoSource) {
+  run_script(first, "mkdir queued done");
+  const fs::path stopped = add_mount("stopped");
+  fs::create_symlink(first / "done", stopped / "link");
+  const FileDescriptor queued = open_file(first / "queued", O_RDONLY);
+  for (int round = 0; round < 5; ++round) {
+    const std::string name = std::to_string(round);
+    write_text(second / "queued" / name, "");
+    signal_mount(stopped, SIGSTOP);
+    auto loser_error = std::async(std::launch::async, [&] {
+      return get_errno(renameat2(queued.get(), name.c_str(), AT_FDCWD,
+                                 (stopped / "link" / name).c_str(), RENAME_NOREPLACE));
+    });
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    EXPECT_EQ(get_errno(renameat2(AT_FDCWD, (second / "queued" / name).c_str(), AT_FDCWD,
+                                  (second / "done" / name).c_str(), RENAME_NOREPLACE)),
+              0);
+    signal_mount(stopped, SIGCONT);
+    EXPECT_EQ(loser_error.get(), ENOENT) << "round=" << round;
+  }
+}
+
+// The two names never exist at the same time. The set-up is a race, so it is repeated.
+TEST_F(MountRemoteRenameTest, ConcurrentNoReplaceRenamesNeverFindBothNames) {
   write_text(second / "a", "");
-  const auto try_rename = [](const fs::path& source, const fs::path& destination) {
-    return get_errno(
-        renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE));
-  };
+  // A rename is lost only if the other thread has renamed since this thread's previous call.
+  constexpr int kLossCount = 200;
+  std::atomic<int> loss_count = 0;
+  std::atomic<int> unexpected_error = 0;
   const auto rename_repeatedly = [&](const fs::path& mount) {
-    for (int round = 0; round < 300; ++round) {
-      ASSERT_THAT(try_rename(mount / "a", mount / "b"), AnyOf(0, ENOENT));
-      ASSERT_THAT(try_rename(mount / "b", mount / "a"), AnyOf(0, ENOENT));
+    fs::path source = mount / "a";
+    fs::path destination = mount / "b";
+    for (; loss_count < kLossCount && unexpected_error == 0; source.swap(destination)) {
+      const auto start_time = std::chrono::steady_clock::now();
+      const int error = get_errno(
+          renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE));
+      if (error == ENOENT) {
+        // A commit ends both calls at once. Without a varying delay, the next lookups of both
+        // threads can always precede the next commit.
+        const auto duration = std::chrono::steady_clock::now() - start_time;
+        std::this_thread::sleep_for(duration * (++loss_count % 16) / 16);
+      } else if (error != 0) {
+        unexpected_error = error;
+      }
     }
   };
-  const std::jthread other(rename_repeatedly, second);
+  std::jthread other(rename_repeatedly, second);
   rename_repeatedly(first);
+  other.join();
+  EXPECT_EQ(unexpected_error.load(), 0) << "loss_count=" << loss_count.load();
 }
 
 TEST_F(MountRemoteRenameTest, RenameOfFileOntoItsNewAncestorFailsAsOnExt4) {

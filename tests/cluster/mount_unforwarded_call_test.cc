@@ -38,31 +38,44 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInInotifyWatch) {
   EXPECT_EQ(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)), 0);
 }
 
-TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnect) {
+// The mount cannot tell where such a path enters it.
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughProc) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "touch file; chmod 600 file");
+  const FileDescriptor root = open_file(
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}),
+      O_PATH);
+  const std::string path = fmt::format("/proc/self/fd/{}/file", root.get());
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  const int error = get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY));
+  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+}
+
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnectAndSendmsg) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
   ASSERT_EQ(mknod((first / "socket").c_str(), S_IFSOCK | 0600, 0), 0);
   const FileDescriptor root = open_file(
       add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}),
       O_PATH);
-  const auto connect_socket = [&] {
-    // The scratch directory's path may exceed sun_path.
-    return std::async(
-               std::launch::async,
-               [&] {
-                 check_system_call(unshare(CLONE_FS), "unshare");
-                 check_system_call(fchdir(root.get()), "fchdir");
-                 const sockaddr_un address{AF_UNIX, "socket"};
-                 const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-                 const int error = get_errno(connect(
-                     client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address));
-                 check_system_call(chdir("/"), "chdir");
-                 return error;
-               })
-        .get();
+  // The scratch directory's path may exceed sun_path, so a thread gets its own working directory.
+  const auto get_socket_errors = [&] {
+    check_system_call(unshare(CLONE_FS), "unshare");
+    check_system_call(fchdir(root.get()), "fchdir");
+    sockaddr_un address{AF_UNIX, "socket"};
+    const msghdr message{.msg_name = &address, .msg_namelen = sizeof address};
+    const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const std::array errors{
+        get_errno(
+            connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address)),
+        get_errno(sendmsg(sender.get(), &message, 0))};
+    check_system_call(chdir("/"), "chdir");
+    return errors;
   };
-  EXPECT_EQ(connect_socket(), EACCES);
+  EXPECT_THAT(std::async(std::launch::async, get_socket_errors).get(), testing::Each(EACCES));
   run_script(first, "chmod 602 socket");
-  EXPECT_EQ(connect_socket(), ECONNREFUSED);
+  EXPECT_THAT(std::async(std::launch::async, get_socket_errors).get(), testing::Each(ECONNREFUSED));
 }
 
 }  // namespace

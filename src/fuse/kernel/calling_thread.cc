@@ -31,7 +31,7 @@ constexpr int kMaxPathAttemptCount = 8000;
 constexpr std::chrono::microseconds kRunningPollInterval{50};
 constexpr size_t kMinPageSize = 4096;
 
-enum SignatureFlag : uint8_t {
+enum SignatureFlag : uint16_t {
   kHasDirectories = 1 << 0,  // A descriptor precedes each path.
   kHasTwoPaths = 1 << 1,
   kFollows = 1 << 2,
@@ -40,6 +40,7 @@ enum SignatureFlag : uint8_t {
   kIsReadlink = 1 << 5,
   kReadsXattr = 1 << 6,
   kHasSocketAddress = 1 << 7,  // The path is in a sockaddr_un, whose size is the next argument.
+  kHasMessageHeader = 1 << 8,  // The path is in the address of a msghdr.
 };
 
 struct Signature {
@@ -86,6 +87,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_fanotify_mark, kHasDirectories | kFollows, 3, 1, FAN_MARK_DONT_FOLLOW},
     {SYS_connect, kFollows | kHasSocketAddress, 1},
     {SYS_sendto, kFollows | kHasSocketAddress, 4},
+    {SYS_sendmsg, kFollows | kHasMessageHeader, 1},
 #ifdef SYS_open
     {SYS_stat, kFollows | kIsStat | kIsRetriable},
     {SYS_lstat, kIsStat | kIsRetriable},
@@ -194,6 +196,14 @@ std::vector<Element> read_array(pid_t thread, uint64_t address, size_t count) {
   std::vector<Element> elements(count);
   std::memcpy(elements.data(), bytes.data(), bytes.size());
   return elements;
+}
+
+// Returns "" unless the msghdr at `address` has a sockaddr_un with a path.
+std::string read_message_path(pid_t thread, uint64_t address) {
+  const std::vector<msghdr> headers = read_array<msghdr>(thread, address, 1);
+  if (headers.empty()) return {};
+  return read_socket_path(thread, reinterpret_cast<uintptr_t>(headers[0].msg_name),
+                          headers[0].msg_namelen);
 }
 
 std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) {
@@ -321,6 +331,7 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
       return R_OK;
     case SYS_connect:
     case SYS_sendto:
+    case SYS_sendmsg:
       return S_ISSOCK(mode) ? W_OK : 0;
     case SYS_chdir:
       return X_OK;
@@ -421,9 +432,13 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
     argument.directory =
         has_flag(kHasDirectories) ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
     const uint64_t address = call.arguments[index++];
-    argument.path = has_flag(kHasSocketAddress)
-                        ? read_socket_path(thread, address, call.arguments[index])
-                        : read_path(thread, address);
+    if (has_flag(kHasSocketAddress)) {
+      argument.path = read_socket_path(thread, address, call.arguments[index]);
+    } else if (has_flag(kHasMessageHeader)) {
+      argument.path = read_message_path(thread, address);
+    } else {
+      argument.path = read_path(thread, address);
+    }
   }
   return result;
 }

@@ -144,7 +144,13 @@ Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlin
                                [&](const InnerPath& path) { return path.directory != root; });
   });
   if (!is_needed) return {};
-  return update_ancestor_dentries(request, request.nodes.get_name(request.node).parent, target);
+  const Status status =
+      update_ancestor_dentries(request, request.nodes.get_name(request.node).parent, target);
+  // The kernel's walk may still be right: it can leave a bind mount below the failed level, or
+  // reach a common ancestor of both parents. It also checks the search permissions itself.
+  const bool is_unrepairable =
+      status.error == ESTALE || status.error == ENOENT || status.error == EACCES;
+  return is_unrepairable ? Status{} : status;
 }
 
 uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory) {

@@ -11,6 +11,7 @@ namespace canopy::fuse {
 // has left the mounted subtree.
 Status update_parent_dentries(KernelRequest& request, std::string path);
 // The same for the target of `symlink`, which is the node of `request`, if the caller follows it.
+// Succeeds also if a dentry cannot be moved.
 Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink);
 // The st_ino of the parent of the request's dentry, for the entry ".." of its listing. A request
 // for the current parent would make the listing depend on the shard of that inode.

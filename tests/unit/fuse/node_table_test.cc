@@ -88,6 +88,23 @@ TEST_F(NodeTableTest, RetryAfterFailedMoveGetsANewNode) {
   EXPECT_NE(lookup_name({parent_, "job"}, directory_, 1), node);
 }
 
+TEST_F(NodeTableTest, RetryThroughASymlinkAfterFailedMoveGetsANewNode) {
+  const KernelNodeId symlink =
+      stat_name({kRootNode, "link"}, {.inode_number = 13, .mode = S_IFLNK});
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+  nodes_.begin_getattr(1, kRootNode, std::nullopt, /*is_new_call=*/false);
+  nodes_.begin_other_request(1, symlink);
+  EXPECT_NE(lookup_name({parent_, "job"}, directory_, 1), node);
+}
+
+TEST_F(NodeTableTest, NewCallRepeatsAnUnconfirmedMove) {
+  const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
+  ASSERT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+  nodes_.begin_getattr(1, kRootNode, std::nullopt, /*is_new_call=*/true);
+  EXPECT_EQ(lookup_name({parent_, "job"}, directory_, 1), node);
+}
+
 TEST_F(NodeTableTest, DirectoryKeepsItsNodeAfterSuccessfulMove) {
   const KernelNodeId node = stat_name({kRootNode, "job"}, directory_);
   ASSERT_EQ(stat_name({parent_, "job"}, directory_), node);

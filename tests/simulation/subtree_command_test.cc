@@ -100,6 +100,32 @@ TEST_F(SubtreeCommandTest, IdentifiesTheDirectoryOfAPinOfRelease02) {
   EXPECT_TRUE(is_pinned("/a/project"));
 }
 
+TEST_F(SubtreeCommandTest, UnpinRemovesThePinOfAPathThatNoLongerResolves) {
+  for (const std::string& target : {std::string("job"), std::string(300, 'x')}) {
+    make_pinned_directory("/a/job");
+    require_success(make_rmdir("/a/job"));
+    require_success(make_symlink(target, "/a/job"));
+    EXPECT_TRUE(unpin_subtree(client, "/a/job"));
+    EXPECT_THAT(fetch_shard_status(kShardA).pins, IsEmpty());
+    require_success(make_unlink("/a/job"));
+  }
+}
+
+// While a server of release 0.2 runs, `subtree pin` stores no Pin::placement.
+TEST_F(SubtreeCommandTest, RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade) {
+  const auto make_directory_and_pin_by_path = [&] {
+    require_success(make_mkdir("/a/current"));
+    client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), "/a/current"}, true});
+  };
+  make_directory_and_pin_by_path();
+  require_success(make_rename("/a/current", "/a/previous"));
+  make_directory_and_pin_by_path();
+  ASSERT_TRUE(is_pinned("/a/previous"));
+  pin_subtree(client, "/a/current", std::nullopt);
+  EXPECT_TRUE(is_pinned("/a/current"));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/previous")));
+}
+
 TEST_F(SubtreeCommandTest, PinAtDepth33CoversALaterDirectory) {
   std::string path = "/a";
   for (int depth = 2; depth <= 33; ++depth) require_success(make_mkdir(path += "/d"));

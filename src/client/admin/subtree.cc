@@ -78,7 +78,8 @@ std::optional<std::string> find_placement_if_present(BlockingClient& client,
   try {
     return find_directory_placement(client, path);
   } catch (const std::filesystem::filesystem_error& error) {
-    if (error.code().value() != ENOENT && error.code().value() != ENOTDIR) throw;
+    const int code = error.code().value();
+    if (code != ENOENT && code != ENOTDIR && code != ELOOP && code != ENAMETOOLONG) throw;
     return std::nullopt;
   }
 }

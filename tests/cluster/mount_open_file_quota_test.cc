@@ -43,7 +43,7 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterRemovalOfTheFormerDirectory) {
   fs::rename(first / "project/staging/log", first / "project/log");
   ASSERT_TRUE(fs::remove(first / "project/staging"));
   exceed_byte_limit();
-  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+  EXPECT_TRUE(is_write_refused(file));
 }
 
 TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheFormerDirectory) {

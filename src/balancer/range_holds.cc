@@ -7,6 +7,8 @@ namespace {
 
 // Outlasts the interval at which a running `canopy subtree move` renews its hold.
 constexpr Nanoseconds kOverloadedOperatorHoldNs = 50 * kMillisecond;
+// A search of all holds would make the import of a move with thousands of ranges quadratic.
+constexpr size_t kMaxSearchedHoldCount = 256;
 
 }  // namespace
 
@@ -59,7 +61,9 @@ void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds 
                   [&](const Hold& hold) { return !is_binding(hold, Urgency::kMerge, now_ns); });
     next_expiry_ns_ = now_ns + settings_.idle_interval_ns;
   }
-  for (size_t index = holds_.size(); index-- > 0;) {  // The handoffs of a migration share a hold.
+  // The handoffs of a migration share a hold.
+  const size_t first_index = holds_.size() - std::min(holds_.size(), kMaxSearchedHoldCount);
+  for (size_t index = holds_.size(); index-- > first_index;) {
     Hold& hold = holds_[index];
     if (hold.reason == reason && hold.range.begin <= range.begin && range.begin <= hold.range.end) {
       hold.range.end = std::max(hold.range.end, range.end);

@@ -112,9 +112,15 @@ void run_cancel(ClientSession& session, const SubtreeArguments& arguments) {
   if (!placement.empty() && sample.list_silent_shards().empty()) {
     KeyRangeSet renamed_ranges = find_subtree_ranges(client, placement);
     renamed_ranges.remove_range(get_prefix_range(placement));
+    std::vector<ShardCall> calls;
     for (const KeyRange& range : renamed_ranges.list_ranges()) {
-      absl::c_copy(list_recent_moves(session.take_sample({CancelMoves{range}}), SIZE_MAX),
-                   std::back_inserter(moves));
+      for (ShardId shard = 0; shard < sample.shards.size(); ++shard)
+        calls.push_back({shard, CancelMoves{range}});
+    }
+    const std::vector<AdminReply> replies = client.call_shards(calls);
+    for (size_t index = 0; index < calls.size(); ++index) {
+      for (const Export& migration : std::get<ShardStatus>(replies[index]).exports)
+        moves.push_back({calls[index].shard, migration});
     }
   }
   print_moves(session, arguments, sample, std::move(moves));

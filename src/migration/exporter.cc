@@ -1,5 +1,7 @@
 #include "migration/exporter.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -13,6 +15,8 @@ namespace {
 constexpr uint64_t kHandoffOverheadRecordCount = 32;
 // A handoff has at most this many retry records per `handoff_record_count`.
 constexpr size_t kRetryRecordFactor = 4;
+// Queued exports start in groups of this size, because each group repeats the retry index's scan.
+constexpr size_t kExportGroupSize = 64;
 
 }  // namespace
 
@@ -30,17 +34,25 @@ Exporter::Exporter(ShardTransport& transport, const MigrationSettings& settings,
       grant_cache_(grant_cache),
       retries_(retries),
       take_evictions_(std::move(take_evictions)) {
-  context_.get_state().scan_table(Table::kExport, {},
-                                  [&](std::string_view, std::string_view value) {
-                                    mark_trace_point("migration.recovered");
-                                    exports_.push_back(decode<Export>(value));
-                                    unindexed_exports_.insert(exports_.back().range.end);
-                                    return true;
-                                  });
+  context_.get_state().scan_table(
+      Table::kExport, {}, [&](std::string_view, std::string_view value) {
+        mark_trace_point("migration.recovered");
+        auto migration = decode<Export>(value);
+        if (exports_.size() >= kExportGroupSize && migration.reason == MoveReason::kOperator &&
+            migration.cursor == migration.range.begin) {
+          queue_.add_export(std::move(migration));
+        } else {
+          run_export(std::move(migration));
+        }
+        return true;
+      });
 }
 
 void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason reason,
                             uint64_t move_id) {
+  // The balancer does not see the queue.
+  if (reason != MoveReason::kOperator && queue_.overlaps_range(range)) return;
+  dequeue_exports(range);
   const auto owned_part = transport_.ownership.find_owned_part(range.begin, range.end);
   const bool is_running =
       std::any_of(exports_.begin(), exports_.end(), [&](const Export& migration) {
@@ -55,7 +67,62 @@ void Exporter::start_export(const KeyRange& range, ShardId importer, MoveReason 
   add_export({range, range.begin, importer, reason, 0, context_.clock.get_wall_ns(), 0, move_id});
 }
 
+void Exporter::queue_export(const KeyRange& range, ShardId importer, uint64_t move_id) {
+  stop_exports(range, ExportState::kReplaced);
+  if (importer == context_.shard || !transport_.ownership.find_owned_part(range.begin, range.end))
+    return;
+  mark_trace_point("migration.started");
+  Export migration{.range = range,
+                   .cursor = range.begin,
+                   .importer = importer,
+                   .started_ns = context_.clock.get_wall_ns(),
+                   .move_id = move_id};
+  log_export(migration);
+  queue_.add_export(std::move(migration));
+}
+
+void Exporter::run_queued_exports() {
+  for (const ShardId importer : queue_.list_importers()) {
+    const size_t running_count = std::ranges::count(exports_, importer, &Export::importer);
+    if (running_count >= kExportGroupSize) continue;
+    for (Export& migration : queue_.take_first(importer, kExportGroupSize))
+      run_export(std::move(migration));
+  }
+}
+
+void Exporter::dequeue_exports(const KeyRange& range) {
+  absl::flat_hash_set<uint64_t> move_ids;
+  for (Export& migration : queue_.take_overlapping(range)) {
+    const bool is_contained = range.begin <= migration.cursor && migration.range.end <= range.end;
+    if (is_contained && !move_ids.insert(migration.move_id).second) {
+      context_.store.erase_record(Table::kExport, migration.range.end);
+    } else {
+      run_export(std::move(migration));
+    }
+  }
+}
+
+std::vector<Export> Exporter::cancel_move(uint64_t move_id) {
+  bool is_running = std::ranges::count(exports_, move_id, &Export::move_id) > 0;
+  for (Export& migration : queue_.take_move(move_id)) {
+    if (std::exchange(is_running, true)) {
+      context_.store.erase_record(Table::kExport, migration.range.end);
+    } else {
+      run_export(std::move(migration));
+    }
+  }
+  std::vector<Export> stopped_exports;
+  for (const Export& migration : std::vector(exports_)) {
+    if (migration.move_id != move_id || migration.cursor == migration.range.end) continue;
+    absl::c_move(stop_exports({migration.cursor, migration.range.end}, ExportState::kCancelled),
+                 std::back_inserter(stopped_exports));
+  }
+  return stopped_exports;
+}
+
 void Exporter::cancel_exports_to(ShardId importer) {
+  for (const Export& migration : queue_.take_first(importer, SIZE_MAX))
+    context_.store.erase_record(Table::kExport, migration.range.end);
   for (const Export& migration : std::vector(exports_)) {
     if (migration.importer == importer && migration.cursor < migration.range.end)
       stop_exports({migration.cursor, migration.range.end}, ExportState::kReplaced);
@@ -63,13 +130,14 @@ void Exporter::cancel_exports_to(ShardId importer) {
 }
 
 bool Exporter::send_handoffs() {
+  run_queued_exports();
   if (exports_.empty()) return false;
   // A running scan is not restarted, so that frequent new exports do not starve the earlier ones.
   if (!unindexed_exports_.empty() && retries_.is_index_complete()) update_retry_index();
   retries_.advance_index(settings_.retry_scan_record_count);
   if (!retries_.is_index_complete()) return true;
   TurnUsage usage;
-  bool has_more_work = !unindexed_exports_.empty();
+  bool has_more_work = false;
   for (const ScheduledExport& scheduled :
        schedule_exports(context_.get_state(), settings_, exports_)) {
     if (unindexed_exports_.contains(exports_[scheduled.index].range.end)) continue;
@@ -80,8 +148,9 @@ bool Exporter::send_handoffs() {
   }
   std::erase_if(exports_,
                 [](const Export& migration) { return migration.state == ExportState::kFinished; });
+  run_queued_exports();
   if (exports_.empty()) update_retry_index();
-  return has_more_work;
+  return has_more_work || !unindexed_exports_.empty();
 }
 
 bool Exporter::has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const {
@@ -109,6 +178,7 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
 }
 
 std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {
+  dequeue_exports(range);
   const auto is_unaffected = [&](const Export& migration) {
     return migration.cursor < migration.range.end &&
            (range.end <= migration.cursor || migration.range.end <= range.begin);
@@ -149,6 +219,10 @@ std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState st
 
 void Exporter::add_export(Export migration) {
   log_export(migration);
+  run_export(std::move(migration));
+}
+
+void Exporter::run_export(Export migration) {
   unindexed_exports_.insert(migration.range.end);
   exports_.push_back(std::move(migration));
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "migration/export_history.h"
+#include "migration/export_queue.h"
 #include "migration/export_schedule.h"
 #include "transaction/grant_cache.h"
 #include "transaction/grant_issuer.h"
@@ -31,12 +32,18 @@ class Exporter {
   // shard as `importer`, only cancels those.
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason,
                     uint64_t move_id = 0);
+  // Like start_export for an operator, but the export may wait for earlier ones to `importer`.
+  void queue_export(const KeyRange& range, ShardId importer, uint64_t move_id);
   // Stops exporting the keys in `range`. Returns the affected exports, and records them as `state`.
+  // Of the queued exports of one move that lie within `range`, only the first counts as affected.
   std::vector<Export> stop_exports(const KeyRange& range, ExportState state);
+  // Like stop_exports with kCancelled, for the exports with `move_id`.
+  std::vector<Export> cancel_move(uint64_t move_id);
   // Sends a bounded number of handoffs. Returns whether more could be sent at once.
   bool send_handoffs();
 
-  // The parts [cursor, range.end) are disjoint.
+  // The running exports, whose parts [cursor, range.end) are disjoint. After send_handoffs, some
+  // export to an importer is running if any is queued.
   const std::vector<Export>& get_exports() const { return exports_; }
   const std::deque<Export>& get_history() const { return history_.get_exports(); }
 
@@ -48,6 +55,10 @@ class Exporter {
   };
 
   void add_export(Export migration);
+  void run_export(Export migration);
+  void run_queued_exports();
+  // Runs those that stop_exports counts as affected, and erases the other ones within `range`.
+  void dequeue_exports(const KeyRange& range);
   void log_export(const Export& migration);
   void advance_export(const ScheduledExport& scheduled, TurnUsage& usage);
   bool has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const;
@@ -75,6 +86,7 @@ class Exporter {
   RetryTable& retries_;
   EvictionSource take_evictions_;
   std::vector<Export> exports_;
+  ExportQueue queue_;  // Also in Table::kExport, and disjoint from `exports_`.
   ExportHistory history_{context_};
   // The `range.end` of the exports that have started since update_retry_index.
   absl::flat_hash_set<std::string> unindexed_exports_;

@@ -83,12 +83,25 @@ struct GetShardStatus {};  // Returns ShardStatus.
 struct MoveRange {
   KeyRange range;
   ShardId importer = 0;
-  // Unless 0, identifies the operator's command. Once CancelMoves has stopped an export with this
-  // id, the request starts nothing, and returns that export. Likewise, it returns a kReplaced
-  // export if a command with a higher id has moved any of `range` to another shard.
+  // Unless 0, identifies the operator's command. Once CancelMoves has covered a key of that
+  // command, the request starts nothing, and returns a kCancelled export. Likewise, it returns a
+  // kReplaced export if a command with a higher id has moved any of `range` to another shard.
   uint64_t move_id = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(MoveRange, range, importer, move_id)
+
+// Like a MoveRange for each of `ranges`, but the shard runs a bounded number of their exports at a
+// time. Returns a ShardStatus whose only export, if any, is the kCancelled or kReplaced one.
+struct QueueMove {
+  static constexpr size_t kMaxRangeCount = 512;
+
+  std::vector<KeyRange> ranges;  // Empty while the command still searches for them.
+  ShardId importer = 0;
+  uint64_t move_id = 0;
+  // The range of the moved directory. A CancelMoves that contains it stops the whole move.
+  KeyRange scope;
+};
+CANOPY_EXTENSIBLE_FIELDS(QueueMove, ranges, importer, move_id, scope)
 
 // Starts to divide what the shard owns of a directory among its peers, for new entries `depth`
 // levels below it. Returns what MoveRange does.
@@ -149,7 +162,7 @@ using AdminRequest = NumberedVariant<
     Alternative<9, CancelMoves>, Alternative<10, GetExportHistory>,
     Alternative<11, GetShardActivity>, Alternative<12, GetBlockedRequests>,
     Alternative<13, SetBalancerPaused>, Alternative<14, EvictClient>,
-    Alternative<15, DumpOwnedRecords>, Alternative<17, SpreadDirectory>,
+    Alternative<15, DumpOwnedRecords>, Alternative<17, SpreadDirectory>, Alternative<18, QueueMove>,
     Alternative<20, RestoreRecordsPart>, Alternative<21, EraseRestoredRecords>,
     Alternative<22, RaiseInodeCounter>, Alternative<30, RepairShard>>;
 

@@ -1,5 +1,6 @@
 #include "shard/admin_service.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 #include <set>
@@ -43,13 +44,12 @@ AdminReply AdminService::execute_request(const GetShardStatus& /*request*/) cons
   return status;
 }
 
-AdminReply AdminService::execute_request(const MoveRange& request) {
-  if (!is_valid_range(request.range)) return make_range_error(request.range);
-  if (request.importer >= context_.shard_count) {
-    return AdminError{false, fmt::format("server {} does not exist: the ids are 0 to {}",
-                                         request.importer, context_.shard_count - 1)};
+std::optional<AdminReply> AdminService::check_move(ShardId importer, uint64_t move_id) const {
+  if (importer >= context_.shard_count) {
+    return AdminError{false, fmt::format("server {} does not exist: the ids are 0 to {}", importer,
+                                         context_.shard_count - 1)};
   }
-  if (request.importer == context_.shard && context_.capacity_level >= CapacityLevel::kShedding) {
+  if (importer == context_.shard && context_.capacity_level >= CapacityLevel::kShedding) {
     return AdminError{
         false,
         fmt::format(
@@ -57,20 +57,49 @@ AdminReply AdminService::execute_request(const MoveRange& request) {
             context_.shard)};
   }
   for (const Export& migration : exporter_.get_history()) {
-    if (migration.state == ExportState::kCancelled && migration.move_id != 0 &&
-        migration.move_id == request.move_id) {
+    if (migration.state == ExportState::kCancelled && move_id != 0 && migration.move_id == move_id)
       return ShardStatus{.exports = {migration}};
-    }
   }
-  if (const std::optional<ShardId> importer = moves_.find_later_importer(request)) {
-    return ShardStatus{
-        .exports = {
-            {.range = request.range, .importer = *importer, .state = ExportState::kReplaced}}};
-  }
+  if (!moves_.is_cancelled(move_id)) return std::nullopt;
+  return ShardStatus{
+      .exports = {{.importer = importer, .move_id = move_id, .state = ExportState::kCancelled}}};
+}
+
+std::optional<AdminReply> AdminService::check_range(const MoveRange& request) const {
+  if (!is_valid_range(request.range)) return make_range_error(request.range);
+  const std::optional<ShardId> importer = moves_.find_later_importer(request);
+  if (!importer) return std::nullopt;
+  return ShardStatus{
+      .exports = {
+          {.range = request.range, .importer = *importer, .state = ExportState::kReplaced}}};
+}
+
+AdminReply AdminService::execute_request(const MoveRange& request) {
+  if (auto refusal = check_move(request.importer, request.move_id)) return *std::move(refusal);
+  if (auto refusal = check_range(request)) return *std::move(refusal);
   moves_.add_move(request);
   exporter_.start_export(request.range, request.importer, MoveReason::kOperator, request.move_id);
   balancer_.record_operator_move(request.range);
   return describe_range(request.range);
+}
+
+AdminReply AdminService::execute_request(const QueueMove& request) {
+  if (!is_valid_range(request.scope)) return make_range_error(request.scope);
+  if (request.ranges.size() > QueueMove::kMaxRangeCount) {
+    return AdminError{false, fmt::format("range_count={} exceeds {}", request.ranges.size(),
+                                         QueueMove::kMaxRangeCount)};
+  }
+  if (auto refusal = check_move(request.importer, request.move_id)) return *std::move(refusal);
+  for (const KeyRange& range : request.ranges) {
+    if (auto refusal = check_range({range, request.importer, request.move_id}))
+      return *std::move(refusal);
+  }
+  moves_.set_scope(request.move_id, request.importer, request.scope);
+  for (const KeyRange& range : request.ranges) {
+    moves_.add_move({range, request.importer, request.move_id});
+    exporter_.queue_export(range, request.importer, request.move_id);
+  }
+  return ShardStatus{};
 }
 
 AdminReply AdminService::execute_request(const SpreadDirectory& request) {
@@ -149,6 +178,8 @@ AdminReply AdminService::execute_request(const DumpOwnedRecords& request) const 
 AdminReply AdminService::execute_request(const CancelMoves& request) {
   if (!is_valid_range(request.range)) return make_range_error(request.range);
   ShardStatus status{.exports = exporter_.stop_exports(request.range, ExportState::kCancelled)};
+  for (const uint64_t move_id : moves_.cancel_moves(request.range))
+    absl::c_move(exporter_.cancel_move(move_id), std::back_inserter(status.exports));
   // Otherwise the balancer would start the same export again.
   for (const Export& migration : status.exports) balancer_.record_operator_move(migration.range);
   return status;

@@ -30,6 +30,7 @@ class AdminService {
 
   AdminReply execute_request(const GetShardStatus& request) const;
   AdminReply execute_request(const MoveRange& request);
+  AdminReply execute_request(const QueueMove& request);
   AdminReply execute_request(const SpreadDirectory& request);
   AdminReply execute_request(const SetPin& request);
   AdminReply execute_request(const DumpRecords& request) const;
@@ -47,6 +48,9 @@ class AdminService {
   ShardMetrics get_metrics() const;
 
  private:
+  // Each returns the reply to a request that must start nothing.
+  std::optional<AdminReply> check_move(ShardId importer, uint64_t move_id) const;
+  std::optional<AdminReply> check_range(const MoveRange& request) const;
   ShardStatus describe_counters() const;
   ShardStatus describe_range(const KeyRange& range) const;
 

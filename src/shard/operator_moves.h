@@ -3,7 +3,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "model/admin_messages.h"
 
@@ -13,34 +13,27 @@ namespace canopy {
 class OperatorMoves {
  public:
   uint64_t get_highest_id() const { return moves_.empty() ? 0 : moves_.rbegin()->first; }
-
+  bool is_cancelled(uint64_t move_id) const;
   // The importer of a move with a higher id that takes a part of the request's range elsewhere.
-  std::optional<ShardId> find_later_importer(const MoveRange& request) const {
-    if (request.move_id == 0) return std::nullopt;
-    for (auto move = moves_.upper_bound(request.move_id); move != moves_.end(); ++move) {
-      if (move->second.importer == request.importer) continue;
-      for (const auto& [begin, end] : move->second.ranges) {
-        if (begin < request.range.end && request.range.begin < end) return move->second.importer;
-      }
-    }
-    return std::nullopt;
-  }
+  std::optional<ShardId> find_later_importer(const MoveRange& request) const;
 
-  void add_move(const MoveRange& request) {
-    if (request.move_id == 0) return;
-    Move& move = moves_[request.move_id];
-    move.importer = request.importer;
-    move.ranges.emplace(request.range.begin, request.range.end);
-    if (moves_.size() > kMaxMoveCount) moves_.erase(moves_.begin());
-  }
+  void add_move(const MoveRange& request);
+  void set_scope(uint64_t move_id, ShardId importer, const KeyRange& scope);
+  // Cancels the moves that have a key in `range`. Returns the ids of those whose scope it contains.
+  std::vector<uint64_t> cancel_moves(const KeyRange& range);
 
  private:
-  static constexpr size_t kMaxMoveCount = 256;
-
   struct Move {
+    bool overlaps_range(const KeyRange& range) const;
+
     ShardId importer = 0;
-    std::set<std::pair<std::string, std::string>> ranges;
+    std::map<std::string, std::string> ranges;  // Disjoint; from each end to its beginning.
+    std::optional<KeyRange> scope;              // QueueMove::scope.
+    bool is_cancelled = false;
   };
+
+  // Null for the id 0, and for an id that is too old to keep.
+  Move* insert_move(uint64_t move_id, ShardId importer);
 
   std::map<uint64_t, Move> moves_;  // By id.
 };

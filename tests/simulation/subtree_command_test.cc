@@ -44,6 +44,81 @@ TEST_F(SubtreeCommandTest, MoveIncludesHundredsOfDirectoriesThatWereRenamedIntoT
   }
 }
 
+// /a has more key ranges than a command polls, or a shard exports, at a time.
+class ManyRangesMoveTest : public SubtreeCommandTest {
+ protected:
+  static constexpr int kDirectoryCount = 300;
+
+  ManyRangesMoveTest() {
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      require_success(make_mkdir(fmt::format("/b/{}", index)));
+      require_success(make_rename(fmt::format("/b/{}", index), fmt::format("/a/{}", index)));
+    }
+  }
+
+  void run_at_next_export(std::function<void()> action) {
+    set_trace_point_listener([this, action](NodeId /*node*/, std::string_view name) mutable {
+      if (name == "migration.exported" && action)
+        get_scheduler().schedule_after(0, std::exchange(action, nullptr));
+    });
+  }
+
+  void disconnect_command() {
+    filter_messages(FilterAction::kDrop, [](const MessageView& message) {
+      return message.sender.kind == NodeKind::kClient;
+    });
+  }
+
+  void submit_cancellation(const KeyRange& range) {
+    for (ShardId shard = 0; shard < get_server_count(); ++shard)
+      get_client().submit_admin_request(shard, CancelMoves{range}, [](const AdminReply&) {});
+  }
+
+  void expect_cancelled_move() {
+    EXPECT_THAT([&] { canopy::move_subtree(client, "/a", kShardC); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("cancelled")));
+    run_for(kSecond);
+  }
+
+  std::vector<ShardId> find_owners() { return find_subtree_owners(client, "/a").shards; }
+};
+
+TEST_F(ManyRangesMoveTest, ContinuesWithoutTheCommand) {
+  // What the command has sent by then still arrives.
+  run_at_next_export(
+      [&] { get_scheduler().schedule_after(2 * kMillisecond, [&] { disconnect_command(); }); });
+  EXPECT_THROW(canopy::move_subtree(client, "/a", kShardC), UnavailableError);
+  release_messages();
+  EXPECT_THAT(find_owners(), ElementsAre(kShardC));
+}
+
+TEST_F(ManyRangesMoveTest, CancellationFailsTheCommand) {
+  run_at_next_export([&] { submit_cancellation(get_prefix_range("")); });
+  expect_cancelled_move();
+}
+
+TEST_F(ManyRangesMoveTest, CancellationDuringTheSearchFailsTheCommand) {
+  const KeyRange range = fetch_subtree_range("/a");
+  bool is_cancelled = false;
+  filter_messages(FilterAction::kHold, [&](const MessageView& message) {
+    if (message.traffic_class != TrafficClass::kClient ||
+        get_message_type(message) != MessageType::kAdminReply) {
+      return false;
+    }
+    Decoder decoder(message.bytes);
+    decoder.read<MessageType>();
+    decoder.read<uint64_t>();
+    const auto reply = decoder.read<AdminReply>();
+    const auto* page = std::get_if<OwnedRecordPage>(&reply);
+    if (page != nullptr && !page->records.empty() && !std::exchange(is_cancelled, true))
+      get_scheduler().schedule_after(0, [&] { submit_cancellation(range); });
+    return false;
+  });
+  expect_cancelled_move();
+  release_messages();
+  EXPECT_THAT(find_owners(), ElementsAre(kShardA, kShardB));
+}
+
 TEST_F(SubtreeCommandTest, PinOfAReusedNameKeepsTheEarlierPin) {
   make_pinned_directory("/a/current");
   require_success(make_rename("/a/current", "/a/previous"));
@@ -156,6 +231,60 @@ TEST(RunningExportTest, PinStopsTheBalancersExport) {
   cluster.run_for(5 * kSecond);
   EXPECT_GT(cluster.fetch_shard_status(0).record_counts[static_cast<size_t>(Table::kEntry)], 250);
   verify_cluster(cluster);
+}
+
+// kShardA exports 300 slices of /a to kShardC, which receives no handoff until release_messages.
+class ExportQueueTest : public ScriptedTest {
+ protected:
+  ExportQueueTest()
+      : ScriptedTest(make_scripted_options({.migration = {.handoff_window_bytes = 1}})) {
+    const std::string placement = fetch_placement("/a");
+    for (uint32_t index = 0; index < 300; ++index)
+      ranges.push_back(make_slice_range(placement, index, index + 1));
+    scope = fetch_subtree_range("/b");  // Contains none of `ranges`.
+    hold_shard_messages(kShardA, kShardC);
+    queue_move(client, {ranges, kShardC, /*move_id=*/1, scope});
+    EXPECT_GT(count_records(kShardA, Table::kExport), 290);
+    EXPECT_LT(fetch_shard_status(kShardA).exports.size(), 130);
+  }
+
+  void finish_exports() {
+    release_messages();
+    run_for(10 * kSecond);
+    EXPECT_EQ(count_records(kShardA, Table::kExport), 0);
+  }
+
+  BlockingClient client = add_client().make_blocking_client();
+  std::vector<KeyRange> ranges;
+  KeyRange scope;
+};
+
+TEST_F(ExportQueueTest, SurvivesPowerFailure) {
+  cycle_all_power();
+  finish_exports();
+  EXPECT_THAT(fetch_owners({ranges.front().begin, ranges.back().end}), ElementsAre(kShardC));
+}
+
+TEST_F(ExportQueueTest, CancellationOfTheScopeStopsAllRanges) {
+  client.call_all_shards(CancelMoves{scope});
+  finish_exports();
+  EXPECT_THAT(fetch_owners({ranges[64].begin, ranges.back().end}), ElementsAre(kShardA));
+}
+
+TEST_F(ExportQueueTest, CancellationOfAPartKeepsTheOtherRanges) {
+  client.call_all_shards(CancelMoves{{ranges[200].begin, ranges[250].begin}});
+  finish_exports();
+  EXPECT_THAT(fetch_owners({ranges.front().begin, ranges[200].begin}), ElementsAre(kShardC));
+  EXPECT_THAT(fetch_owners({ranges[200].begin, ranges[250].begin}), ElementsAre(kShardA));
+  EXPECT_THAT(fetch_owners({ranges[250].begin, ranges.back().end}), ElementsAre(kShardC));
+}
+
+TEST_F(ExportQueueTest, LaterMoveToAnotherShardReplacesQueuedRanges) {
+  const KeyRange range{ranges[200].begin, ranges[250].begin};
+  move_ranges(client, {range}, kSpareShard, /*move_id=*/2);
+  finish_exports();
+  EXPECT_THAT(fetch_owners(range), ElementsAre(kSpareShard));
+  EXPECT_THAT(fetch_owners({range.end, ranges.back().end}), ElementsAre(kShardC));
 }
 
 // Each MoveRange costs a shard time in proportion to its running exports.

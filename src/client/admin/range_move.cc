@@ -1,8 +1,10 @@
 #include "client/admin/range_move.h"
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <span>
 
 #include "client/admin/key_range_set.h"
 
@@ -18,6 +20,17 @@ struct MoveState {
   std::vector<KeyRange> unfinished_parts;  // Change whenever the move makes progress.
   uint64_t record_count = 0;               // Handed off by the exports in progress.
 };
+
+void check_not_stopped(const Export& migration) {
+  if (migration.state == ExportState::kCancelled) {
+    throw std::runtime_error("an administrator cancelled the move");
+  }
+  if (migration.state == ExportState::kReplaced) {
+    throw std::runtime_error(fmt::format(
+        "a later move to shard {} has replaced this one, for all or a part of the subtree",
+        migration.importer));
+  }
+}
 
 // MoveRange starts a move and also polls it. It must be repeated, because a handoff in flight can
 // bring keys to a shard whose export has finished.
@@ -36,14 +49,7 @@ void request_batch(BlockingClient& client, std::span<const KeyRange> ranges, Sha
         KeyRangeSet(std::get<ShardStatus>(reply[importer]).owned_rows).list_gaps(range);
     for (ShardId shard = 0; shard < shard_count; ++shard, ++reply) {
       for (const Export& running : std::get<ShardStatus>(*reply).exports) {
-        if (running.state == ExportState::kCancelled) {
-          throw std::runtime_error("an administrator cancelled the move");
-        }
-        if (running.state == ExportState::kReplaced) {
-          throw std::runtime_error(fmt::format(
-              "a later move to shard {} has replaced this one, for all or a part of the subtree",
-              running.importer));
-        }
+        check_not_stopped(running);
         KeyRange remainder{running.cursor, running.range.end};
         if (!remainder.overlaps_range(range)) continue;
         parts.push_back(std::move(remainder));
@@ -68,9 +74,21 @@ MoveState request_moves(BlockingClient& client, std::span<const KeyRange> ranges
 
 }  // namespace
 
-void start_moving_ranges(BlockingClient& client, std::span<const KeyRange> ranges, ShardId importer,
-                         uint64_t move_id) {
-  request_moves(client, ranges, importer, move_id);
+void queue_move(BlockingClient& client, const QueueMove& move) {
+  const size_t shard_count = client.wait_for_cluster_map().shards.size();
+  std::vector<ShardCall> calls;
+  for (std::span ranges(move.ranges); calls.empty() || !ranges.empty();) {
+    const auto batch = ranges.first(std::min(ranges.size(), QueueMove::kMaxRangeCount));
+    ranges = ranges.subspan(batch.size());
+    const QueueMove request{{batch.begin(), batch.end()}, move.importer, move.move_id, move.scope};
+    for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, request});
+  }
+  try {
+    for (const AdminReply& reply : client.call_shards(calls))
+      std::ranges::for_each(std::get<ShardStatus>(reply).exports, check_not_stopped);
+  } catch (const UnavailableError& error) {
+    if (!absl::StrContains(error.what(), "upgrade the servers")) throw;
+  }
 }
 
 void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer,

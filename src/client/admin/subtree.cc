@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "client/admin/range_move.h"
-#include "client/admin/record_scanner.h"
 #include "client/admin/subtree_ranges.h"
 #include "client/path.h"
 
@@ -150,22 +149,6 @@ std::vector<std::string> exclude_nested_pins(const PinMap& pins, const std::stri
   return {nested_paths.begin(), nested_paths.end()};
 }
 
-// Finding the directories renamed into a subtree reads all of its entries. The subtree's own range
-// can move meanwhile, unless a directory may have been renamed out of it.
-void start_moving_own_range(BlockingClient& client, const std::vector<ShardStatus>& statuses,
-                            const std::string& placement, ShardId importer, uint64_t move_id) {
-  const KeyRange range = get_prefix_range(placement);
-  bool has_renamed_directory = false;
-  scan_records(
-      client, {{Table::kInode, range, true}},
-      [&](Table, const KeyValue&) { has_renamed_directory = true; }, statuses);
-  if (has_renamed_directory) return;
-  KeyRangeSet keys;
-  keys.add_range(range);
-  exclude_nested_pins(collect_pins(statuses), placement, keys);
-  start_moving_ranges(client, keys.list_ranges(), importer, move_id);
-}
-
 }  // namespace
 
 SubtreeOwners find_subtree_owners(BlockingClient& client, const std::string& path) {
@@ -198,14 +181,15 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   const std::string placement = find_directory_placement(client, path);
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
   copy_missing_pins(client, statuses, importer);
-  const uint64_t move_id = make_move_id(client, statuses);
-  start_moving_own_range(client, statuses, placement, importer, move_id);
+  QueueMove move{{}, importer, make_move_id(client, statuses), get_prefix_range(placement)};
+  queue_move(client, move);  // A cancellation during the search must fail this command too.
   KeyRangeSet subtree = find_subtree_ranges(client, placement);
   std::vector<std::string> skipped_pins =
       exclude_nested_pins(collect_pins(statuses), placement, subtree);
-  const std::vector<KeyRange> ranges = subtree.list_ranges();
-  move_ranges(client, ranges, importer, move_id);
-  return {ranges.size(), std::move(skipped_pins)};
+  move.ranges = subtree.list_ranges();
+  if (move.ranges.size() > 1) queue_move(client, move);
+  move_ranges(client, move.ranges, importer, move.move_id);
+  return {move.ranges.size(), std::move(skipped_pins)};
 }
 
 SubtreeOwners spread_subtree(BlockingClient& client, const std::string& path, uint32_t depth) {

@@ -186,6 +186,9 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                        .imported_record_count = 10});
   expect_bytes("0b0000000000000000000001", ShardCounters{.trash_eviction_count = 1});
   expect_bytes("0400000203", MoveRange{.range = {}, .importer = 2, .move_id = 3});
+  expect_bytes("0a01016101620203016300",
+               QueueMove{.ranges = {{"a", "b"}}, .importer = 2, .move_id = 3, .scope = {"c", ""}});
+  expect_bytes("0112", list_numbers<AdminRequest, QueueMove>());
   expect_bytes("020000", CancelMoves{.range = {}});
   expect_bytes("03016102", SpreadDirectory{.placement = "a", .depth = 2});
   expect_bytes("0111", list_numbers<AdminRequest, SpreadDirectory>());

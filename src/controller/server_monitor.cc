@@ -5,6 +5,12 @@
 namespace canopy {
 namespace {
 
+// Each attempt briefly brings the server to its limit, and with it all of its shards.
+constexpr Nanoseconds kMinOverflowBackoffNs = 60 * kSecond;
+constexpr Nanoseconds kMaxOverflowBackoffNs = 4 * 3600 * kSecond;
+// A standby controller can learn of a cancellation after the server has discarded its copy.
+constexpr Nanoseconds kMaxFullReportAgeNs = 5 * kSecond;
+
 // A report from before a registration can arrive after it, and after that of a successor. Only a
 // process that has seen the server's current entry is known to have outlived the one that it names.
 bool may_be_superseded(const ServerReport& report, const ServerEntry& holder) {
@@ -50,8 +56,47 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
                                                                          : IdClaim::kPending;
 }
 
+void ServerMonitor::record_map(const ClusterMap& previous, const ClusterMap& next) {
+  primary_policy_.record_map(previous, next, detector_clock_.read_ns());
+  for (ShardId shard = 0; shard < std::min(previous.shards.size(), next.shards.size()); ++shard) {
+    const std::optional<MemberChange>& change = previous.shards[shard].change;
+    if (change && !contains_server(list_hosts(next.shards[shard]), change->joining))
+      record_cancelled_join(shard, change->joining);
+  }
+}
+
+void ServerMonitor::record_cancelled_join(ShardId shard, ServerId server) {
+  const Nanoseconds now_ns = detector_clock_.read_ns();
+  const auto full_report = full_report_ns_.find(server);
+  const ServerReport* report = find_report(server);
+  if (report == nullptr || full_report == full_report_ns_.end() ||
+      now_ns - full_report->second > kMaxFullReportAgeNs) {
+    return;
+  }
+  Overflow& overflow = overflows_[{shard, server}];
+  const Nanoseconds backoff_ns =
+      std::clamp(overflow.incarnation == report->incarnation ? 4 * overflow.backoff_ns : 0,
+                 kMinOverflowBackoffNs, kMaxOverflowBackoffNs);
+  overflow = {report->incarnation, backoff_ns, now_ns + backoff_ns};
+}
+
+std::vector<ServerId> ServerMonitor::list_overflowed_servers(ShardId shard) const {
+  std::vector<ServerId> servers;
+  for (auto entry = overflows_.lower_bound({shard, 0});
+       entry != overflows_.end() && entry->first.first == shard; ++entry) {
+    const ServerReport* report = find_report(entry->first.second);
+    if (report != nullptr && report->incarnation == entry->second.incarnation &&
+        checked_ns_ < entry->second.expiry_ns) {
+      servers.push_back(entry->first.second);
+    }
+  }
+  return servers;
+}
+
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
   last_message_ns_[server] = detector_clock_.read_ns();
+  if (report.capacity_level >= CapacityLevel::kFull)
+    full_report_ns_[server] = last_message_ns_[server];
   bool has_new_epoch = false;
   for (const CommitReport& commit : std::exchange(report.commits, {})) {
     LogPosition& position = committed_positions_[commit.shard];

@@ -32,9 +32,7 @@ class ServerMonitor {
   std::optional<Nanoseconds> record_load(ServerId server, const ServerReport& report) {
     return primary_policy_.record_report(server, report, detector_clock_.read_ns());
   }
-  void record_map(const ClusterMap& previous, const ClusterMap& next) {
-    primary_policy_.record_map(previous, next, detector_clock_.read_ns());
-  }
+  void record_map(const ClusterMap& previous, const ClusterMap& next);
   // Each returns whether the change can affect a plan.
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
@@ -58,6 +56,8 @@ class ServerMonitor {
   bool has_capacity(ServerId server, CapacityLevel max_level = CapacityLevel::kNormal) const {
     return is_up(server) && reports_.at(server).capacity_level <= max_level;
   }
+  // The servers that reached a limit while they joined `shard`, until their backoff ends.
+  std::vector<ServerId> list_overflowed_servers(ShardId shard) const;
   // Whether the server has been down for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;
   // The latest one that any primary has reported, even if it is down now.
@@ -74,6 +74,14 @@ class ServerMonitor {
     Nanoseconds since_ns = 0;  // A later one has been known since then.
   };
 
+  struct Overflow {
+    uint64_t incarnation = 0;  // A restarted server may have other limits.
+    Nanoseconds backoff_ns = 0;
+    Nanoseconds expiry_ns = 0;
+  };
+
+  // Call it when `server` has stopped joining `shard` without becoming a member.
+  void record_cancelled_join(ShardId shard, ServerId server);
   // Whether `report` is from a new process, while the one that `map` names may still be running.
   bool is_contested(ServerId server, const ServerReport& report, const ClusterMap& map) const;
   Nanoseconds get_silence_ns(ServerId server) const;
@@ -86,6 +94,8 @@ class ServerMonitor {
   std::map<ServerId, Nanoseconds> last_message_ns_;
   std::map<ServerId, Nanoseconds> holder_message_ns_;  // From the process that the map named.
   std::map<uint64_t, Nanoseconds> claim_start_ns_;     // By incarnation, while it is contested.
+  std::map<ServerId, Nanoseconds> full_report_ns_;     // Of the last one with CapacityLevel::kFull.
+  std::map<std::pair<ShardId, ServerId>, Overflow> overflows_;
   std::map<ShardId, LogPosition> committed_positions_;
   std::map<ShardId, OutdatedRecord> outdated_records_;
 };

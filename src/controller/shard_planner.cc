@@ -72,7 +72,7 @@ ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
       primary_counts_(map.servers.size()),
       replica_counts_(map.servers.size()),
       is_excluded_from_rebalancing_(map.servers.size()) {
-  for (const ShardEntry& entry : map.shards) count_replicas(entry);
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_replicas(shard);
   if (map.shards.size() < map.servers.size()) return;  // add_shard will change the counts.
   const uint32_t max_replica_count = *absl::c_max_element(replica_counts_);
   for (ServerId server = 0; server < map.servers.size(); ++server) {
@@ -83,10 +83,11 @@ ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
   accepting_domain_count_ = count_domains(map.servers, accepting_servers_);
 }
 
-void ShardPlanner::count_replicas(const ShardEntry& entry) {
+void ShardPlanner::count_replicas(ShardId shard) {
+  const ShardEntry& entry = map_.shards[shard];
   ++primary_counts_[entry.primary];
   for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
-  if (!is_stable(entry)) exclude_from_rebalancing(entry);
+  if (!is_stable(shard)) exclude_from_rebalancing(entry);
 }
 
 void ShardPlanner::exclude_from_rebalancing(const ShardEntry& entry) {
@@ -102,13 +103,22 @@ void ShardPlanner::set_change(ShardEntry& entry, std::optional<ServerId> leaving
   exclude_from_rebalancing(entry);
 }
 
-std::vector<ServerId> ShardPlanner::list_returned_servers(const ShardEntry& entry) const {
+std::vector<ServerId> ShardPlanner::list_avoided_servers(const ReplicaReport& primary) const {
+  std::vector<ServerId> servers = monitor_.list_overflowed_servers(primary.shard);
+  absl::c_copy(primary.stalled_servers, std::back_inserter(servers));
+  return servers;
+}
+
+std::vector<ServerId> ShardPlanner::list_returned_servers(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
   return filter_servers(entry.preferred_members, [&](ServerId server) {
-    return !contains_server(entry.members, server) && accepts_replicas(server);
+    return !contains_server(entry.members, server) && accepts_replicas(server) &&
+           !contains_server(monitor_.list_overflowed_servers(shard), server);
   });
 }
 
-bool ShardPlanner::is_stable(const ShardEntry& entry) const {
+bool ShardPlanner::is_stable(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
   const auto is_available = [&](ServerId member) {
     return map_.servers[member].is_up && is_active(member);
   };
@@ -116,7 +126,7 @@ bool ShardPlanner::is_stable(const ShardEntry& entry) const {
       entry.members.empty() || (entry.members.size() < kMaxMemberCount &&
                                 choose_new_member(entry, std::nullopt, {}).has_value());
   return !entry.change && !can_grow && absl::c_all_of(entry.members, is_available) &&
-         list_returned_servers(entry).empty();
+         list_returned_servers(shard).empty();
 }
 
 bool ShardPlanner::accepts_replicas(ServerId server) const {
@@ -239,7 +249,7 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
 
 std::optional<ServerId> ShardPlanner::choose_new_member(
     const ShardEntry& entry, std::optional<ServerId> leaving,
-    const std::vector<ServerId>& stalled_servers) const {
+    const std::vector<ServerId>& avoided_servers) const {
   std::vector<ServerId> hosts = list_hosts(entry);
   std::vector<ServerId> candidates;
   for (ServerId server = 0; server < map_.servers.size(); ++server) {
@@ -252,7 +262,7 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
   if (candidates.empty()) return std::nullopt;
   std::erase(hosts, leaving);
   return choose_cheapest(candidates, [&](ServerId server) {
-    return std::tuple(contains_server(stalled_servers, server),
+    return std::tuple(contains_server(avoided_servers, server),
                       !contains_server(entry.preferred_members, server), !accepts_replicas(server),
                       count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
   });
@@ -266,7 +276,7 @@ void ShardPlanner::add_shard() {
     if (!member) break;
     entry.preferred_members.push_back(*member);
   }
-  count_replicas(entry);
+  count_replicas(primary);
 }
 
 bool ShardPlanner::needs_replacement(ServerId member, const ReplicaReport& primary) const {
@@ -282,7 +292,7 @@ std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& en
   std::vector<ServerId> replaceable = filter_servers(
       entry.members, [&](ServerId member) { return needs_replacement(member, primary); });
   const std::vector<ServerId> returned =
-      exclude_servers(list_returned_servers(entry), primary.stalled_servers);
+      exclude_servers(list_returned_servers(primary.shard), primary.stalled_servers);
   if (replaceable.empty() && !returned.empty()) {
     replaceable = filter_servers(entry.members, [&](ServerId member) {
       return !contains_server(entry.preferred_members, member);
@@ -300,7 +310,7 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
   const std::optional<ServerId> leaving = choose_leaving_member(entry, primary);
   if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
   const std::optional<ServerId> joining =
-      choose_new_member(entry, leaving, primary.stalled_servers);
+      choose_new_member(entry, leaving, list_avoided_servers(primary));
   if (!joining) return std::nullopt;
   set_change(entry, leaving, *joining);
   return fmt::format("server {} catches up to become a member", *joining);
@@ -317,6 +327,7 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
   const std::vector<ServerId> backups = list_ready_members(entry, primary);
   if (backups.size() + 1 < entry.members.size()) return std::nullopt;
 
+  const std::vector<ServerId> avoided_servers = list_avoided_servers(primary);
   // Domain conflicts removed, difference of the replica counts, leaving server, joining server.
   std::vector<std::tuple<int, int, ServerId, ServerId>> candidates;
   for (const ServerId leaving : backups) {
@@ -327,8 +338,7 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
     const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
     for (const ServerId joining : destinations) {
       const int difference = static_cast<int>(replica_counts_[leaving] - replica_counts_[joining]);
-      if (is_excluded_from_rebalancing_[joining] ||
-          contains_server(primary.stalled_servers, joining) ||
+      if (is_excluded_from_rebalancing_[joining] || contains_server(avoided_servers, joining) ||
           contains_server(entry.members, joining)) {
         continue;
       }
@@ -356,8 +366,8 @@ bool ShardPlanner::can_cancel_stalled_change(const ShardEntry& entry,
                                              const ReplicaReport& primary) const {
   const std::optional<ServerId> leaving = entry.change->leaving;
   if (leaving && !needs_replacement(*leaving, primary)) return true;
-  const auto alternative = choose_new_member(entry, leaving, primary.stalled_servers);
-  return alternative && !contains_server(primary.stalled_servers, *alternative);
+  const auto alternative = choose_new_member(entry, leaving, list_avoided_servers(primary));
+  return alternative && !contains_server(list_avoided_servers(primary), *alternative);
 }
 
 ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {

@@ -62,21 +62,23 @@ class ShardPlanner {
   // `candidates` is not empty.
   ServerId choose_primary(ShardId shard, const std::vector<ServerId>& candidates) const;
   // A server that accepts replicas and holds none of `entry`, if there is one.
-  // `stalled_servers` are the last choice.
+  // `avoided_servers` are the last choice.
   std::optional<ServerId> choose_new_member(const ShardEntry& entry,
                                             std::optional<ServerId> leaving,
-                                            const std::vector<ServerId>& stalled_servers) const;
+                                            const std::vector<ServerId>& avoided_servers) const;
   // Whether `member` is drained or lost.
   bool needs_replacement(ServerId member, const ReplicaReport& primary) const;
   // Whether the change of `entry` is optional, or another server can join instead.
   bool can_cancel_stalled_change(const ShardEntry& entry, const ReplicaReport& primary) const;
   std::optional<ServerId> choose_leaving_member(const ShardEntry& entry,
                                                 const ReplicaReport& primary) const;
-  // The preferred members that are not members, but accept replicas again.
-  std::vector<ServerId> list_returned_servers(const ShardEntry& entry) const;
+  // The servers that have recently stalled or reached a limit while they joined the shard.
+  std::vector<ServerId> list_avoided_servers(const ReplicaReport& primary) const;
+  // The preferred members that are not members, but accept this replica again.
+  std::vector<ServerId> list_returned_servers(ShardId shard) const;
   // Whether all members are up and active, and no member change is running or due.
-  bool is_stable(const ShardEntry& entry) const;
-  void count_replicas(const ShardEntry& entry);
+  bool is_stable(ShardId shard) const;
+  void count_replicas(ShardId shard);
   void exclude_from_rebalancing(const ShardEntry& entry);
   void set_change(ShardEntry& entry, std::optional<ServerId> leaving, ServerId joining);
   void raise_epoch(ShardEntry& entry, ServerId primary);

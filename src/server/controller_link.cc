@@ -126,11 +126,12 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const bool is_waiting =
       !has_own_incarnation() || absl::c_any_of(replicas, is_waiting_for_controller);
-  if (replicas == reported_replicas_ && now_ns < report_deadline_ns_ &&
-      !(is_waiting && is_heartbeat_due)) {
+  if (replicas == reported_replicas_ && capacity_level == reported_capacity_level_ &&
+      now_ns < report_deadline_ns_ && !(is_waiting && is_heartbeat_due)) {
     return;
   }
   reported_replicas_ = replicas;
+  reported_capacity_level_ = capacity_level;
   report_deadline_ns_ = now_ns + settings_.report_interval_ns;
   const std::string message =
       encode(MessageType::kControl,

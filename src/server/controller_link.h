@@ -65,6 +65,7 @@ class ControllerLink {
   std::string refusal_cause_;
   Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
   std::vector<ReplicaReport> reported_replicas_;
+  CapacityLevel reported_capacity_level_ = CapacityLevel::kNormal;
   Nanoseconds report_deadline_ns_ = 0;
   std::map<NodeId, Nanoseconds> map_request_deadlines_ns_;
 };

@@ -70,6 +70,24 @@ TEST_F(ReplicaPlacementTest, OnlyServerOfAddedDomainIsNotOverloaded) {
   EXPECT_EQ(count_replicas().at(8), 3);
 }
 
+TEST_F(ReplicaPlacementTest, AddedServerGetsOnlyTheReplicasThatFit) {
+  int attempt_count = 0;
+  options.server.measure_capacity = [&] {
+    const bool is_full = SimulatedHost::get_current_host()->get_node() == make_server_node(3) &&
+                         cluster->find_replica_status(3, 0).has_value();
+    return Capacity{.memory = {is_full ? 100U : 0U, 100}};
+  };
+  start_with_client(3);
+  cluster->set_trace_point_listener([&](NodeId node, std::string_view name) {
+    attempt_count += node == make_server_node(3) && name == "replication.remove_replica";
+  });
+  cluster->add_server();
+  cluster->run_for(100 * kSecond);
+  cluster->set_trace_point_listener(nullptr);
+  EXPECT_THAT(attempt_count, testing::AllOf(testing::Ge(1), testing::Le(2)));
+  EXPECT_THAT(count_replicas(), testing::Each(3));
+}
+
 TEST_F(ReplicaPlacementTest, ReplacesJoiningServerWithoutControllers) {
   start_with_client(6);
   start_replacing_server_2();

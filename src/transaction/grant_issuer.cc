@@ -8,6 +8,9 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kSweepIntervalNs = 60 * kSecond;
+constexpr uint64_t kMaxCollidingGrantCount = 64;
+// An immediate revocation would overtake the replies to concurrent requests, which would repeat.
+constexpr Nanoseconds kCollisionRevocationDelayNs = 200 * kMillisecond;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ void GrantIssuer::handle_request(std::string_view key, const GrantRequest& reque
   } else if (!value.empty() || !request.is_prefetch) {
     mark_trace_point("grant.issued");
     add_sharer(key, {request.sharer, request.ticket});
+    if (value.empty()) check_colliding_grants(key);
     reply.value = value;
     transport_.context.budget.add_work(value.size());
     // The sharer needs the inode next. This overtakes the reply, so the two commits overlap.
@@ -140,7 +144,34 @@ void GrantIssuer::handle_disconnect(ShardId shard) {
   next_deadline_ns_ = 0;
 }
 
+void GrantIssuer::check_colliding_grants(std::string_view key) {
+  if (split_record_key(key).kind != KeyKind::kEntry ||
+      transport_.context.get_state().count_colliding_names(Table::kSharers, key) <=
+          kMaxCollidingGrantCount) {
+    return;
+  }
+  colliding_prefixes_.emplace(get_record_boundary(key));
+  collision_deadline_ns_ =
+      std::min(collision_deadline_ns_,
+               transport_.context.clock.get_monotonic_ns() + kCollisionRevocationDelayNs);
+}
+
+Nanoseconds GrantIssuer::revoke_colliding_grants(Nanoseconds now_ns) {
+  if (now_ns < collision_deadline_ns_) return collision_deadline_ns_;
+  for (const std::string& prefix : std::exchange(colliding_prefixes_, {})) {
+    const KeyRange range = get_prefix_range(prefix);
+    transport_.context.get_state().scan_range(
+        Table::kSharers, range.begin, range.end, [&](std::string_view key, std::string_view value) {
+          if (records_.find_value(key).empty())
+            revoke_from_sharers(key, decode<std::vector<Sharer>>(value));
+          return true;
+        });
+  }
+  return collision_deadline_ns_ = kNoDeadline;
+}
+
 Nanoseconds GrantIssuer::finish_turn(Nanoseconds now_ns) {
+  const Nanoseconds collision_deadline_ns = revoke_colliding_grants(now_ns);
   if (next_deadline_ns_ <= now_ns) {
     next_deadline_ns_ = kNoDeadline;
     for (auto entry = pending_revocations_.begin(); entry != pending_revocations_.end();) {
@@ -153,7 +184,7 @@ Nanoseconds GrantIssuer::finish_turn(Nanoseconds now_ns) {
       }
     }
   }
-  return std::min(next_deadline_ns_, revoke_abandoned_grants(now_ns));
+  return std::min({next_deadline_ns_, collision_deadline_ns, revoke_abandoned_grants(now_ns)});
 }
 
 Nanoseconds GrantIssuer::revoke_abandoned_grants(Nanoseconds now_ns) {

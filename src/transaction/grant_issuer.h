@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <set>
 
 #include "channel/retransmit_timer.h"
 #include "channel/shard_transport.h"
@@ -66,6 +67,10 @@ class GrantIssuer {
   // Revokes a bounded number of the grants that replaced primaries took and so never release.
   // Returns the time of the next call.
   Nanoseconds revoke_abandoned_grants(Nanoseconds now_ns);
+  // No range boundary separates names with one hash, so one handoff carries all their sharer sets.
+  // The first function schedules the second if `key` has too many. That returns its next time.
+  void check_colliding_grants(std::string_view key);
+  Nanoseconds revoke_colliding_grants(Nanoseconds now_ns);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;
@@ -73,6 +78,8 @@ class GrantIssuer {
   absl::flat_hash_set<ShardId> unresponsive_shards_;
   std::map<std::string, PendingRevocation, std::less<>> pending_revocations_;
   Nanoseconds next_deadline_ns_ = kNoDeadline;
+  std::set<std::string> colliding_prefixes_;  // Results of get_record_boundary.
+  Nanoseconds collision_deadline_ns_ = kNoDeadline;
   std::vector<Epoch> shard_epochs_;
   TableSweeper sweeper_{transport_.context.store, Table::kSharers};
 };

@@ -23,5 +23,20 @@ TEST(NameCollisionTest, OtherUsersNamesDoNotBlockCreate) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
+TEST(NameCollisionTest, GrantsOfAbsentNamesDoNotAccumulateInOneHandoff) {
+  ScriptedCluster cluster;
+  cluster.require_success(make_mkdir("/a/results.vcf"));
+  cluster.move_subtree("/a/results.vcf", kShardB);
+  std::vector<Future<Response>> responses;
+  for (size_t index = 0; index < 1000; ++index)
+    responses.push_back(
+        cluster.start_request(make_stat("/a/" + make_colliding_name(index) + "/file")));
+  for (const Future<Response>& response : responses)
+    ASSERT_EQ(cluster.wait_for_error(response), ENOENT);
+  cluster.run_for(300 * kMillisecond);
+  EXPECT_LT(cluster.count_records(kShardA, Table::kSharers), 100);
+  cluster.repair_and_verify();
+}
+
 }  // namespace
 }  // namespace canopy::simulation

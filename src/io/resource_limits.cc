@@ -1,5 +1,8 @@
 #include "io/resource_limits.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -15,11 +18,16 @@ uint64_t read_available_memory(const std::filesystem::path& root) {
   uint64_t available_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::/")) continue;
-    std::filesystem::path directory = root / "sys/fs/cgroup";
-    for (const std::filesystem::path& name : std::filesystem::path(line.substr(3))) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3) continue;
+    const std::string& controllers = fields[1];  // Empty for version 2.
+    if (!controllers.empty() && !absl::StrContains(absl::StrCat(",", controllers, ","), ",memory,"))
+      continue;
+    // A container has its own group at the top, whatever the path says.
+    std::filesystem::path directory = root / "sys/fs/cgroup" / controllers;
+    for (const std::filesystem::path& name : std::filesystem::path(fields[2])) {
       directory /= name.relative_path();
-      for (const char* file : {"memory.high", "memory.max"}) {
+      for (const char* file : {"memory.high", "memory.max", "memory.limit_in_bytes"}) {
         // The value "max" is not a number.
         if (uint64_t limit_bytes = 0; std::ifstream(directory / file) >> limit_bytes) {
           available_bytes = std::min(available_bytes, limit_bytes);

@@ -9,7 +9,7 @@
 
 namespace canopy {
 
-// The least of the physical memory and the limits of the process's cgroup (version 2) and of its
+// The least of the physical memory and the limits of the process's cgroup and of its
 // ancestors. Reads /proc and /sys below `root`.
 uint64_t read_available_memory(const std::filesystem::path& root = "/");
 

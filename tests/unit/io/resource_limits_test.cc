@@ -20,6 +20,17 @@ TEST(ResourceLimitsTest, TakesLeastMemoryLimitOfAllAncestorGroups) {
   EXPECT_EQ(read_available_memory(root.get_path()), 5000);
 }
 
+TEST(ResourceLimitsTest, ReadsMemoryLimitOfCgroupVersion1) {
+  const TemporaryDirectory root;
+  create_directories(root.get_path() / "proc/self");
+  create_directories(root.get_path() / "sys/fs/cgroup/memory/service");
+  root.write_file("proc/self/cgroup", "5:cpu,cpuacct:/other\n4:memory:/service\n0::/service\n");
+  root.write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "9000\n");
+  EXPECT_EQ(read_available_memory(root.get_path()), 9000);
+  root.write_file("sys/fs/cgroup/memory/service/memory.limit_in_bytes", "5000\n");
+  EXPECT_EQ(read_available_memory(root.get_path()), 5000);
+}
+
 TEST(ResourceLimitsTest, LimitsDiskByConfigurationAndFileSystem) {
   const TemporaryDirectory directory;
   directory.write_file("first", "123");

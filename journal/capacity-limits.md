@@ -25,6 +25,10 @@ A server above the margin now starts sessions only at its own heartbeats.
 entries. Their peak resident sizes were 490 to 493 MiB, which includes up to 64 MiB of prefaulted
 heap. That limit is the default for 600 MiB of memory. One run, without an enforcing cgroup.
 
+**Two suspected leaks.** In ten rounds of importing and removing 20,200 directories, three heaps grew from 13-19 MiB to 30-39 MiB. They fell to
+18-27 MiB when the retry records expired after eleven minutes; the rest was not traced. One run. A primary without backups does not grow its log with the
+writes that it is offered (`CapacityRecoveryTest.PrimaryWithoutBackupsHasABoundedLog`).
+
 **The cap in the tests of client limits did nothing.** It was `RLIMIT_AS`, set after the server had reserved its heap's
 address space. A check of the peak resident size showed 830 to 880 MB with 150 clients that do not read, although their
 queues are limited to 128 MiB. Wrong guesses: the allocator (680 to 740 MB when it purges at once), and replies that await

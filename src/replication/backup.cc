@@ -125,7 +125,7 @@ void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
     snapshot_.emplace(context_, primary_, chunk.transfer);
   }
   if (!snapshot_) return;
-  if (!context_.process.capacity.has_memory_for_snapshot()) {
+  if (!context_.process.has_memory_for_snapshot()) {
     mark_trace_point("replication.abandon_snapshot");
     context_.log_event("abandoned a snapshot that exceeds this server's memory limit");
     return start_session();
@@ -185,7 +185,7 @@ void Backup::send_replies() {
   const ReplicaStore& store = context_.store;
   // Paces the snapshots that would be abandoned at once.
   const bool may_start_session =
-      context_.process.capacity.has_memory_for_snapshot() || context_.process.is_heartbeat_due;
+      context_.process.has_memory_for_snapshot() || context_.process.is_heartbeat_due;
   if (may_start_session && std::exchange(needs_session_start_, false)) {
     context_.send_message(
         primary_, SessionStart{session_, store.get_log().make_summary(store.get_committed_index()),

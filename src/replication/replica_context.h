@@ -33,10 +33,17 @@ struct ProcessContext {
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.
   bool is_report_stale = true;
-  Capacity capacity;                 // Measured at each heartbeat.
+  Capacity capacity;  // Measured at each heartbeat. Excludes `duplicate_memory_bytes`.
+  // Taken by the second copy of a replica that a snapshot replaces.
+  uint64_t duplicate_memory_bytes = 0;
   DurationHistogram commit_latency;  // As in ServerStatus.
   std::string send_buffer;           // Reused, to save an allocation per message.
 
+  bool has_memory_for_snapshot(uint64_t added_bytes = 0) const {
+    Capacity total = capacity;
+    total.memory.used_bytes += duplicate_memory_bytes + added_bytes;
+    return total.has_memory_for_snapshot();
+  }
   // Whether `failure_timeout_ns` has passed since `detector_ns`.
   bool has_timed_out(Nanoseconds detector_ns) {
     return detector_clock.read_ns() - detector_ns >= settings.failure_timeout_ns;

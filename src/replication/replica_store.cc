@@ -26,6 +26,7 @@ ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store,
     log_.append_entry(entry.epoch, {.redo = std::move(entry.redo)});
   }
   durable_index_ = log_.get_last_index();
+  if (committed_index_ > 0) peak_namespace_bytes_ = UINT64_MAX;
 }
 
 void ReplicaStore::append_entry(Epoch epoch, Changes changes) {
@@ -150,10 +151,15 @@ bool ReplicaStore::try_become_eligible(uint64_t catch_up_index) {
 }
 
 bool ReplicaStore::run_checkpoint() {
+  const uint64_t namespace_bytes = estimate_namespace_bytes();
+  peak_namespace_bytes_ = std::max(peak_namespace_bytes_, namespace_bytes);
   if (are_checkpoints_suspended_) return false;
   if (!is_checkpoint_running_) {
-    if (!log_store_.is_checkpoint_due(shard_, get_stable_index())) return false;
+    if (!log_store_.is_checkpoint_due(shard_, get_stable_index(),
+                                      peak_namespace_bytes_ - namespace_bytes))
+      return false;
     mark_trace_point("replication.begin_checkpoint");
+    peak_namespace_bytes_ = namespace_bytes;
     log_store_.begin_checkpoint(shard_, log_.get_position(get_stable_index()));
     is_checkpoint_running_ = true;
     checkpoint_end_index_.reset();
@@ -179,6 +185,7 @@ bool ReplicaStore::run_checkpoint() {
 void ReplicaStore::abort_checkpoint() {
   if (!std::exchange(is_checkpoint_running_, false)) return;
   mark_trace_point("replication.abort_checkpoint");
+  peak_namespace_bytes_ = UINT64_MAX;
   log_store_.abort_checkpoint(shard_);
 }
 
@@ -187,10 +194,17 @@ void ReplicaStore::suspend_checkpoints() {
   are_checkpoints_suspended_ = true;
 }
 
-void ReplicaStore::install_snapshot(StateStore state, LogPosition position) {
+void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition position) {
   CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
                   position.index, committed_index_);
-  log_store_.dispose_state(std::exchange(get_state(), std::move(state)));
+  if (state) {
+    log_store_.dispose_state(std::exchange(get_state(), *std::move(state)));
+  } else {
+    get_state() = StateStore();
+    get_state() = log_store_.load_finished_checkpoint(shard_);
+  }
+  snapshot_bytes_ = peak_namespace_bytes_ = 0;
+  has_snapshot_overflowed_ = false;
   log_ = EntryLog(position);
   applied_index_ = committed_index_ = position.index;
   durable_index_ = 0;

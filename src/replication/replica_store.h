@@ -24,6 +24,7 @@ class ReplicaStore {
   StateStore& get_state() { return applier_.get_state(); }
   const StateStore& get_state() const { return applier_.get_state(); }
   uint64_t estimate_entry_count() const { return applier_.estimate_entry_count(); }
+  uint64_t estimate_namespace_bytes() const { return applier_.estimate_namespace_bytes(); }
   const EntryLog& get_log() const { return log_; }
   uint64_t get_applied_index() const { return applied_index_; }
   uint64_t get_committed_index() const { return committed_index_; }
@@ -74,8 +75,18 @@ class ReplicaStore {
   // Between these calls, the replica's one running checkpoint is that of a received snapshot.
   void suspend_checkpoints();
   void resume_checkpoints() { are_checkpoints_suspended_ = false; }
-  // Replaces the state and the log. The LogStore holds a finished checkpoint of `state`.
-  void install_snapshot(StateStore state, LogPosition position);
+  // Replaces the state and the log. The LogStore holds a finished checkpoint of `state`. Without
+  // `state`, frees the old state and then loads that checkpoint, which blocks.
+  void install_snapshot(std::optional<StateStore> state, LogPosition position);
+  // StateStore::get_namespace_bytes of the partial snapshot in memory.
+  void set_snapshot_bytes(uint64_t byte_count) { snapshot_bytes_ = byte_count; }
+  // The part of that which the installation will free again.
+  uint64_t get_duplicate_bytes() const {
+    return std::min(snapshot_bytes_, estimate_namespace_bytes());
+  }
+  // Until the next installation, a snapshot is known not to fit in memory beside the state.
+  void record_snapshot_overflow() { has_snapshot_overflowed_ = true; }
+  bool has_snapshot_overflowed() const { return has_snapshot_overflowed_; }
 
  private:
   struct PendingSync {
@@ -103,6 +114,12 @@ class ReplicaStore {
   bool has_diverged_ = false;
   LogSequence intact_sequence_ = 0;
 
+  uint64_t snapshot_bytes_ = 0;
+  bool has_snapshot_overflowed_ = false;
+
+  // The most namespace bytes since the last checkpoint began. Unknown, and thus the maximum, after
+  // a recovery or an aborted checkpoint.
+  uint64_t peak_namespace_bytes_ = 0;
   bool are_checkpoints_suspended_ = false;
   bool is_checkpoint_running_ = false;
   // Once the copy is finished: the last entry whose effects it may contain.

@@ -7,34 +7,64 @@
 namespace canopy {
 
 SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, ServerId primary, uint64_t transfer)
-    : context_(context), primary_(primary), transfer_(transfer) {}
+    : context_(context),
+      primary_(primary),
+      transfer_(transfer),
+      is_spilled_(context.store.has_snapshot_overflowed() &&
+                  context.store.estimate_entry_count() > 0) {}
+
+void SnapshotReceiver::add_batch(std::string_view batch) {
+  if (!is_spilled_) {
+    state_.apply_batch(batch);
+    return context_.store.set_snapshot_bytes(state_.get_namespace_bytes());
+  }
+  for (MutationReader reader(batch); const auto mutation = reader.read_mutation();) {
+    if (mutation->kind == StoreMutationKind::kPut)
+      spilled_bytes_ += mutation->key.size() + mutation->operand.size();
+  }
+  context_.process.log_store.append_to_spill(context_.shard, batch);
+  const uint64_t growth_bytes =
+      spilled_bytes_ - std::min(spilled_bytes_, context_.store.estimate_namespace_bytes());
+  if (context_.process.has_memory_for_snapshot(estimate_heap_bytes(growth_bytes))) return;
+  mark_trace_point("replication.abandon_snapshot");
+  context_.log_event("abandoned a snapshot that exceeds this server's memory limit by itself");
+  is_spill_too_large_ = true;
+}
 
 void SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   needs_reply_ = true;
   if (chunk.transfer != transfer_ || chunk.sequence != chunk_count_) return;
-  mark_trace_point("replication.receive_snapshot_chunk");
+  mark_trace_point(is_spilled_ ? "replication.spill_snapshot_chunk"
+                               : "replication.receive_snapshot_chunk");
   if (chunk.kind == ChunkKind::kRedo) {
-    state_.apply_batch(chunk.payload);
+    add_batch(chunk.payload);
   } else if (chunk.kind == ChunkKind::kUndo) {
-    apply_undo(state_, chunk.payload);
+    add_batch(make_undo_batch(chunk.payload));
   } else {
     position_ = decode<LogPosition>(chunk.payload);
     context_.store.detect_divergence(*position_);
     context_.store.suspend_checkpoints();
-    context_.process.log_store.begin_checkpoint(context_.shard, *position_);
+    if (is_spilled_) {
+      context_.process.log_store.finish_spill(context_.shard, *position_);
+    } else {
+      context_.process.log_store.begin_checkpoint(context_.shard, *position_);
+    }
   }
   ++chunk_count_;
 }
 
 LogStore::CheckpointProgress SnapshotReceiver::finish_turn() {
-  if (std::exchange(needs_reply_, false)) {
+  // The sender's window bounds what the spill file buffers.
+  if (context_.process.log_store.flush_spill(context_.shard) &&
+      std::exchange(needs_reply_, false)) {
     context_.send_message(primary_, SnapshotReply{transfer_, chunk_count_});
   }
   if (!position_) return LogStore::CheckpointProgress::kWaiting;
   const auto progress = context_.process.log_store.advance_checkpoint(context_.shard, state_);
   if (progress == LogStore::CheckpointProgress::kFinished) {
     mark_trace_point("replication.install_snapshot");
-    context_.store.install_snapshot(std::move(state_), *position_);
+    context_.store.install_snapshot(is_spilled_ ? std::nullopt : std::optional(std::move(state_)),
+                                    *position_);
     context_.store.resume_checkpoints();
     context_.log_event(fmt::format("installed a snapshot at index {}", position_->index));
   }
@@ -47,6 +77,10 @@ void SnapshotReceiver::cancel_transfer() {
     context_.process.log_store.abort_checkpoint(context_.shard);
     context_.store.resume_checkpoints();
   }
+  if (!context_.process.has_memory_for_snapshot() && chunk_count_ > 0)
+    context_.store.record_snapshot_overflow();
+  context_.store.set_snapshot_bytes(0);
+  context_.process.log_store.abort_spill(context_.shard);
   context_.process.log_store.dispose_state(std::move(state_));
 }
 

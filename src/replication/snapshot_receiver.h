@@ -8,16 +8,18 @@
 namespace canopy {
 
 // Builds the snapshot in a second StateStore, writes that as a checkpoint, and installs it. Until
-// then the replica keeps and reports its old state.
+// then the replica keeps and reports its old state. If the two did not fit in memory, the next
+// transfer goes to a spill file, which the installation loads in place of the old state.
 class SnapshotReceiver {
  public:
   SnapshotReceiver(ReplicaContext& context, ServerId primary, uint64_t transfer);
 
   uint64_t get_transfer() const { return transfer_; }
   // Whether the log has reached the snapshot, whose installation could then discard entries that
-  // were acknowledged, or has diverged.
+  // were acknowledged, or has diverged; or whether the spill file is too large to be loaded.
   bool is_obsolete() const {
-    return position_ && (context_.store.has_entry(*position_) || context_.store.has_diverged());
+    return is_spill_too_large_ ||
+           (position_ && (context_.store.has_entry(*position_) || context_.store.has_diverged()));
   }
 
   // Ignores all but the next chunk of this transfer.
@@ -28,12 +30,17 @@ class SnapshotReceiver {
   void cancel_transfer();
 
  private:
+  void add_batch(std::string_view batch);
+
   ReplicaContext& context_;
   ServerId primary_;
   uint64_t transfer_;
   uint64_t chunk_count_ = 0;
   bool needs_reply_ = false;
-  StateStore state_;
+  bool is_spilled_;
+  uint64_t spilled_bytes_ = 0;  // Of the keys and values that were put.
+  bool is_spill_too_large_ = false;
+  StateStore state_;                     // Empty if `is_spilled_`.
   std::optional<LogPosition> position_;  // Set by the last chunk.
 };
 

@@ -20,11 +20,16 @@ void StateApplier::apply_batch(std::string batch) {
     return state_.apply_batch(batch);
   }
   mark_trace_point("replication.start_apply_task");
-  if (tasks_.empty()) entry_count_ = estimate_entry_count();
+  if (tasks_.empty()) publish_sizes();
   tasks_.push_back(start_task_([this, batch = std::move(batch)] {
     state_.apply_batch(batch);
-    entry_count_ = state_.get_record_count(Table::kEntry);
+    publish_sizes();
   }));
+}
+
+void StateApplier::publish_sizes() {
+  entry_count_ = state_.get_record_count(Table::kEntry);
+  namespace_bytes_ = state_.get_namespace_bytes();
 }
 
 void StateApplier::wait_for_tasks(size_t max_pending_count) {

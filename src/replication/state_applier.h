@@ -32,6 +32,10 @@ class StateApplier {
   uint64_t estimate_entry_count() const {
     return tasks_.empty() ? state_.get_record_count(Table::kEntry) : entry_count_.load();
   }
+  // Likewise for StateStore::get_namespace_bytes.
+  uint64_t estimate_namespace_bytes() const {
+    return tasks_.empty() ? state_.get_namespace_bytes() : namespace_bytes_.load();
+  }
   // Blocks while too many earlier batches are pending.
   void apply_batch(std::string batch);
 
@@ -39,12 +43,15 @@ class StateApplier {
   // Removes the finished tasks, and waits until at most `max_pending_count` remain. Rethrows a
   // task's exception.
   void wait_for_tasks(size_t max_pending_count);
+  void publish_sizes();
 
   StateStore state_;
   TaskStarter start_task_;
   uint64_t min_task_bytes_;
   std::deque<std::future<void>> tasks_;
-  std::atomic<uint64_t> entry_count_ = 0;  // Valid while `tasks_` is not empty.
+  // Both are valid while `tasks_` is not empty.
+  std::atomic<uint64_t> entry_count_ = 0;
+  std::atomic<uint64_t> namespace_bytes_ = 0;
 };
 
 }  // namespace canopy

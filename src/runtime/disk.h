@@ -39,7 +39,7 @@ class Disk {
   virtual std::string get_path() const = 0;
 
   // Start-up calls. They block, precede all asynchronous calls, return only durable data, and throw
-  // DiskError.
+  // DiskError. read_file also works later, for a durable file without a pending operation.
 
   // Returns the size of each file by name.
   virtual std::map<std::string, uint64_t> list_files() const = 0;

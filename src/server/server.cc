@@ -396,9 +396,23 @@ class Server::Components {
     }
   }
 
+  // The duplicates' size is an estimate, so it only offsets growth since the previous measurement.
+  void exclude_duplicate_memory(uint64_t previous_bytes) {
+    uint64_t duplicate_bytes = log_store_.get_disposed_bytes();
+    for (const auto& [shard, host] : hosts_)
+      duplicate_bytes += host->get_replica().get_duplicate_bytes();
+    uint64_t& used_bytes = process_.capacity.memory.used_bytes;
+    duplicate_bytes = std::min(estimate_heap_bytes(duplicate_bytes),
+                               used_bytes - std::min(used_bytes, previous_bytes));
+    used_bytes -= duplicate_bytes;
+    process_.duplicate_memory_bytes = duplicate_bytes;
+  }
+
   void update_capacity() {
     const bool was_exhausted = process_.capacity.is_disk_exhausted();
+    const uint64_t previous_memory_bytes = process_.capacity.memory.used_bytes;
     process_.capacity = settings_.measure_capacity();
+    exclude_duplicate_memory(previous_memory_bytes);
     log_store_.set_space_low(process_.capacity.disk.get_level() >= CapacityLevel::kShedding);
     if (process_.capacity.is_disk_exhausted() == was_exhausted) return;
     settings_.log_event(was_exhausted

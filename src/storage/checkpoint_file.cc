@@ -25,6 +25,13 @@ LogStore::CheckpointProgress CheckpointWriter::copy_slice(const StateStore& stat
   return Progress::kCopying;
 }
 
+bool CheckpointWriter::flush_batches(size_t slice_bytes) {
+  if (frame_.get_payload_size() < kSlicesPerFrame * slice_bytes) return true;
+  if (*pending_frame_count_ == kMaxPendingFrameCount) return false;
+  write_frame();
+  return true;
+}
+
 void CheckpointWriter::write_frame() {
   Disk& disk = directory_.get_disk();
   const std::string name = make_file_name(DataFileKind::kCheckpoint, reference_.file_number);
@@ -41,14 +48,10 @@ void CheckpointWriter::write_frame() {
   disk.add_completion(DiskQueue::kBackground, [count = pending_frame_count_] { --*count; });
 }
 
-StateStore load_checkpoint(const StorageDirectory& directory,
+StateStore read_checkpoint(const StorageDirectory& directory,
                            const CheckpointReference& checkpoint) {
   StateStore state;
-  if (checkpoint.file_number == 0) return state;
   const std::string name = make_file_name(DataFileKind::kCheckpoint, checkpoint.file_number);
-  if (!directory.list_files(DataFileKind::kCheckpoint).contains(checkpoint.file_number)) {
-    throw DamageError(fmt::format("{} is missing", name));
-  }
   DiskFrameReader reader = directory.open_file(DataFileKind::kCheckpoint, checkpoint.file_number);
   for (uint64_t offset = 0; offset < checkpoint.file_size;) {
     const std::optional<DiskFrame> frame = reader.read_frame(offset);
@@ -57,6 +60,16 @@ StateStore load_checkpoint(const StorageDirectory& directory,
     offset += frame->size;
   }
   return state;
+}
+
+StateStore load_checkpoint(const StorageDirectory& directory,
+                           const CheckpointReference& checkpoint) {
+  if (checkpoint.file_number == 0) return {};
+  if (!directory.list_files(DataFileKind::kCheckpoint).contains(checkpoint.file_number)) {
+    throw DamageError(fmt::format(
+        "{} is missing", make_file_name(DataFileKind::kCheckpoint, checkpoint.file_number)));
+  }
+  return read_checkpoint(directory, checkpoint);
 }
 
 }  // namespace canopy

@@ -18,6 +18,10 @@ class CheckpointWriter {
   const CheckpointReference& get_reference() const { return reference_; }
   bool is_durable() const { return scanner_.is_finished() && *pending_frame_count_ == 0; }
   LogStore::CheckpointProgress copy_slice(const StateStore& state, size_t slice_bytes);
+  // These precede copy_slice. flush_batches returns false while too many frames are pending.
+  void append_batch(std::string_view batch) { frame_.get_buffer().append(batch); }
+  bool flush_batches(size_t slice_bytes);
+  void set_start(LogPosition start) { reference_.start = start; }
 
  private:
   void write_frame();
@@ -31,7 +35,9 @@ class CheckpointWriter {
   std::shared_ptr<size_t> pending_frame_count_ = std::make_shared<size_t>();
 };
 
-// Thread-safe. Throws DamageError.
+// Both are thread-safe, and throw DamageError. The first requires that the file exists.
+StateStore read_checkpoint(const StorageDirectory& directory,
+                           const CheckpointReference& checkpoint);
 StateStore load_checkpoint(const StorageDirectory& directory,
                            const CheckpointReference& checkpoint);
 

@@ -83,6 +83,11 @@ void LogSegments::release_segments(LogOffset offset) {
   }
 }
 
+void LogSegments::remove_extra_spares() {
+  for (; layout_.spares.size() > 1; layout_.spares.pop_back())
+    disk_.remove_file(DiskQueue::kBackground, get_name(layout_.spares.back()));
+}
+
 bool LogSegments::is_fill_ahead(const LogSegment& spare) const {
   const LogSegment& current = layout_.used.back();
   const uint64_t used_size = layout_.end - current.start;

@@ -43,6 +43,8 @@ class LogSegments {
   void prepare_spare();
   // Recycles or removes the segments that end at or before `offset`.
   void release_segments(LogOffset offset);
+  // Removes all finished spare segments but the first.
+  void remove_extra_spares();
 
  private:
   // Writes zeros from the end of the file up to its capacity, then publishes the segment. Stores it

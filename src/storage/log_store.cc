@@ -20,6 +20,9 @@ constexpr uint64_t kInitialCheckpointBudgetMs = 100;
 // Backups see it too. See journal/full-size.md.
 constexpr size_t kLargeEntryBytes = 24 << 10;
 constexpr Nanoseconds kCheckpointPauseNs = 20 * kMillisecond;
+// While space is low, a checkpoint is due once it would free this part of the previous one, or of
+// a segment if that is more.
+constexpr uint64_t kRemovedBytesDivisor = 32;
 
 struct RunningCheckpoint {
   void pause_time_budget(Nanoseconds now_ns) {
@@ -136,6 +139,7 @@ struct LogStore::State {
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
   std::map<ShardId, RunningCheckpoint> checkpoints;
+  std::map<ShardId, CheckpointWriter> spills;
   uint64_t last_checkpoint_number = 0;
   LogOffset checked_segment_start = 0;
   std::vector<StateStore> disposed_states;
@@ -216,15 +220,26 @@ LogSequence LogStore::install_checkpoint(ShardId shard) {
 
 LogSequence LogStore::get_durable_sequence() const { return state_->writer.get_durable_sequence(); }
 
-bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index) const {
+bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index,
+                                 uint64_t removed_bytes) const {
   const auto found = state_->replicas.find(shard);
   if (!state_->checkpoints.empty() || found == state_->replicas.end()) return false;
   const StoredReplica& replica = found->second;
-  const LogOffset replay_start =
-      replica.find_replay_start(replica.get_row().checkpoint.start.index);
+  const CheckpointReference& checkpoint = replica.get_row().checkpoint;
+  if (is_space_low_ && committed_index > checkpoint.start.index &&
+      removed_bytes >
+          std::max(checkpoint.file_size, settings_.segment_bytes) / kRemovedBytesDivisor) {
+    return true;
+  }
+  const LogOffset replay_start = replica.find_replay_start(checkpoint.start.index);
   return replica.find_replay_start(committed_index) > replay_start &&
          replay_start < state_->segments.get_current_start() &&
          state_->segments.get_end() - replay_start > state_->get_log_limit(is_space_low_);
+}
+
+void LogStore::set_space_low(bool is_space_low) {
+  is_space_low_ = is_space_low;
+  if (is_space_low && state_) state_->segments.remove_extra_spares();
 }
 
 void LogStore::begin_checkpoint(ShardId shard, LogPosition start) {
@@ -253,6 +268,47 @@ void LogStore::abort_checkpoint(ShardId shard) {
   if (const auto node = state_->checkpoints.extract(shard)) {
     state_->remove_checkpoint_file(node.mapped().writer.get_reference());
   }
+}
+
+void LogStore::append_to_spill(ShardId shard, std::string_view batch) {
+  if (!state_->spills.contains(shard))
+    state_->spills.try_emplace(shard, state_->directory, ++state_->last_checkpoint_number,
+                               LogPosition());
+  state_->spills.at(shard).append_batch(batch);
+}
+
+bool LogStore::flush_spill(ShardId shard) {
+  const auto spill = state_->spills.find(shard);
+  return spill == state_->spills.end() ||
+         (state_->writer.is_ready() &&
+          spill->second.flush_batches(settings_.checkpoint_slice_bytes));
+}
+
+void LogStore::finish_spill(ShardId shard, LogPosition start) {
+  CHECK_INVARIANT(!state_->checkpoints.contains(shard), "shard={} has a running checkpoint", shard);
+  append_to_spill(shard, {});
+  auto node = state_->spills.extract(shard);
+  node.mapped().set_start(start);
+  state_->checkpoints.emplace(shard,
+                              RunningCheckpoint{std::move(node.mapped()), clock_.get_monotonic_ns(),
+                                                state_->segments.get_end()});
+}
+
+void LogStore::abort_spill(ShardId shard) {
+  if (const auto node = state_->spills.extract(shard))
+    state_->remove_checkpoint_file(node.mapped().get_reference());
+}
+
+StateStore LogStore::load_finished_checkpoint(ShardId shard) const {
+  const CheckpointWriter& writer = state_->checkpoints.at(shard).writer;
+  CHECK_INVARIANT(writer.is_durable(), "shard={} has no finished checkpoint", shard);
+  return read_checkpoint(state_->directory, writer.get_reference());
+}
+
+uint64_t LogStore::get_disposed_bytes() const {
+  uint64_t byte_count = 0;
+  for (const StateStore& state : state_->disposed_states) byte_count += state.get_namespace_bytes();
+  return byte_count;
 }
 
 void LogStore::dispose_state(StateStore state) {

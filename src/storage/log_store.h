@@ -103,11 +103,13 @@ class LogStore {
 
   // Checkpoints. Each replica has at most one running; it has no effect until its record is added.
 
-  // Whether a checkpoint that starts at `committed_index` is needed now to bound the log. False
-  // while any checkpoint is running. Called in every turn.
-  bool is_checkpoint_due(ShardId shard, uint64_t committed_index) const;
-  // While set, checkpoints are due earlier, so that deleted and exported records free disk space.
-  void set_space_low(bool is_space_low) { is_space_low_ = is_space_low; }
+  // Whether a checkpoint that starts at `committed_index` is needed now to bound the log, or to
+  // free the space of the `removed_bytes` of records by which the state has shrunk since the last
+  // one. False while any checkpoint is running. Called in every turn.
+  bool is_checkpoint_due(ShardId shard, uint64_t committed_index, uint64_t removed_bytes = 0) const;
+  // While set, checkpoints are due earlier, so that deleted and exported records free disk space,
+  // and only one spare segment is kept.
+  void set_space_low(bool is_space_low);
   // `start` is committed, and the source state contains the effects of all entries through it.
   // Recovery replays the entries after `start`.
   void begin_checkpoint(ShardId shard, LogPosition start);
@@ -124,8 +126,22 @@ class LogStore {
   bool is_checkpoint_throttled(ShardId shard) const;
   void abort_checkpoint(ShardId shard);  // Does nothing if none is running.
 
+  // A spill file collects mutation batches, to become the checkpoint of the state that they build.
+  // The replica's other checkpoints continue meanwhile.
+
+  // Creates the file if the replica has none. Buffers any amount of data.
+  void append_to_spill(ShardId shard, std::string_view batch);
+  // Writes buffered data. Returns false if it must be called again after a Disk completion.
+  bool flush_spill(ShardId shard);
+  // begin_checkpoint for the file's state. Pass an empty state to advance_checkpoint.
+  void finish_spill(ShardId shard, LogPosition start);
+  void abort_spill(ShardId shard);  // Does nothing if the replica has no spill file.
+  // Reads the finished checkpoint. Blocks. Throws DiskError.
+  StateStore load_finished_checkpoint(ShardId shard) const;
+
   // Frees `state` in slices during later turns, so that a large one does not stall the event loop.
   void dispose_state(StateStore state);
+  uint64_t get_disposed_bytes() const;  // StateStore::get_namespace_bytes of what is not freed yet.
 
   // Applies `sync_interval_ns` for a short time, as a replica with several uncommitted entries
   // does.

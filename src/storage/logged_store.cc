@@ -87,13 +87,19 @@ void LoggedStore::add_undo_batch(std::string_view batch) {
   undo_.append_bytes(view_object_bytes(static_cast<uint32_t>(batch.size())));
 }
 
-void apply_undo(StateStore& state, std::string_view undo) {
+std::string make_undo_batch(std::string_view undo) {
+  std::string batch;
   while (!undo.empty()) {
     const size_t end = undo.size() - sizeof(uint32_t);
     const size_t begin = end - load_unaligned<uint32_t>(&undo[end]);
-    state.apply_batch(undo.substr(begin, end - begin));
+    batch += undo.substr(begin, end - begin);
     undo = undo.substr(0, begin);
   }
+  return batch;
+}
+
+void apply_undo(StateStore& state, std::string_view undo) {
+  state.apply_batch(make_undo_batch(undo));
 }
 
 }  // namespace canopy

@@ -56,5 +56,7 @@ class LoggedStore {
 
 // Reverts one Changes. Later Changes must have been reverted first.
 void apply_undo(StateStore& state, std::string_view undo);
+// The MutationBatch that has the effect of apply_undo.
+std::string make_undo_batch(std::string_view undo);
 
 }  // namespace canopy

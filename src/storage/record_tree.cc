@@ -20,6 +20,10 @@ uint32_t compute_fingerprint(std::string_view key) {
   return hash_last_word(key.substr(0, get_placement(key).size() + kStepSize));
 }
 
+uint64_t hash_record(std::string_view key, std::string_view value) {
+  return compute_checksum(value, compute_checksum(key, 0));
+}
+
 }  // namespace
 
 size_t RecordTree::Node::find_child(std::string_view key) const {
@@ -104,13 +108,13 @@ bool RecordTree::scan_records(const ScanBounds& bounds, RecordVisitor visit) con
 }
 
 void RecordTree::put_record(std::string_view key, std::string_view value) {
-  digest_ += hash_record(key, value);
+  add_to_totals(key, value);
   PackedBlock::Position position = seek_key(key);
   last_position_.reset();
   if (position.is_match) {
     PackedBlock& block = path_.back()->block;
     const std::string_view old_value = block.get_value(position.index);
-    digest_ -= hash_record(key, old_value);
+    subtract_from_totals(key, old_value);
     if (old_value.size() == value.size()) return block.overwrite_value(position.index, value);
     block.erase_records(position.index, position.index + 1);
     for (Node* node : path_) --node->record_count;
@@ -164,7 +168,7 @@ size_t RecordTree::fill_leaf(std::span<const StoreMutation> puts) {
   puts = puts.first(leaf.block.append_puts(puts, kMaxLeafSize));
   size_t placement_size = kMaxStoreKeySize;
   for (const StoreMutation& put : puts) {
-    digest_ += hash_record(put.key, put.operand);
+    add_to_totals(put.key, put.operand);
     placement_size = std::min(placement_size, get_placement_size(put.key));
   }
   for (Node* node : path_) {
@@ -180,7 +184,7 @@ void RecordTree::erase_record(std::string_view key) {
   if (!position.is_match) return;
   last_position_.reset();
   PackedBlock& block = path_.back()->block;
-  digest_ -= hash_record(key, block.get_value(position.index));
+  subtract_from_totals(key, block.get_value(position.index));
   block.erase_records(position.index, position.index + 1);
 
   const size_t placement_size = get_placement_size(key);
@@ -204,7 +208,7 @@ void RecordTree::erase_range(std::string_view begin, std::string_view end) {
   last_position_.reset();
   if (has_namespace_summaries_) {
     scan_records({begin, end}, [this](std::string_view key, std::string_view value) {
-      digest_ -= hash_record(key, value);
+      subtract_from_totals(key, value);
       return true;
     });
   }
@@ -273,8 +277,16 @@ size_t RecordTree::get_placement_size(std::string_view key) const {
   return has_namespace_summaries_ ? get_placement(key).size() : 0;
 }
 
-uint64_t RecordTree::hash_record(std::string_view key, std::string_view value) const {
-  return has_namespace_summaries_ ? compute_checksum(value, compute_checksum(key, 0)) : 0;
+void RecordTree::add_to_totals(std::string_view key, std::string_view value) {
+  if (!has_namespace_summaries_) return;
+  digest_ += hash_record(key, value);
+  byte_count_ += key.size() + value.size();
+}
+
+void RecordTree::subtract_from_totals(std::string_view key, std::string_view value) {
+  if (!has_namespace_summaries_) return;
+  digest_ -= hash_record(key, value);
+  byte_count_ -= key.size() + value.size();
 }
 
 template <typename ChildSelector>

@@ -39,11 +39,12 @@ class RecordTree {
   RecordTree& operator=(const RecordTree&) = delete;
 
   // Declares, while the tree is empty, that it holds entries or inodes. It then maintains a digest,
-  // and a summary of placement sizes with which scans skip subdirectories.
+  // a byte count, and a summary of placement sizes with which scans skip subdirectories.
   void enable_namespace_summaries() { has_namespace_summaries_ = true; }
 
   uint64_t get_record_count() const { return root_.record_count; }
   uint64_t get_digest() const { return digest_; }
+  uint64_t get_byte_count() const { return byte_count_; }  // Of the keys and values.
   std::optional<std::string_view> find_value(std::string_view key) const;
   // The number of keys that start with `prefix`, which is a prefix of `key`.
   uint64_t count_prefixed_keys(std::string_view key, std::string_view prefix) const;
@@ -100,7 +101,9 @@ class RecordTree {
   static void rebalance_child(Node& parent, size_t index);
 
   size_t get_placement_size(std::string_view key) const;
-  uint64_t hash_record(std::string_view key, std::string_view value) const;
+  // Both update `digest_` and `byte_count_`.
+  void add_to_totals(std::string_view key, std::string_view value);
+  void subtract_from_totals(std::string_view key, std::string_view value);
   // Sets `path_`. `select_child(node, level)` returns a child index.
   template <typename ChildSelector>
   void descend_to_leaf(const ChildSelector& select_child) const;
@@ -134,6 +137,7 @@ class RecordTree {
   mutable KeyCopy last_key_;
   mutable std::array<RouteHint, 256> route_hints_;
   uint64_t digest_ = 0;
+  uint64_t byte_count_ = 0;
   bool has_namespace_summaries_ = false;
 };
 

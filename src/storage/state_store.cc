@@ -152,6 +152,11 @@ uint64_t StateStore::get_namespace_digest() const {
          tables_->get_tree(Table::kInode).get_digest();
 }
 
+uint64_t StateStore::get_namespace_bytes() const {
+  return tables_->get_tree(Table::kEntry).get_byte_count() +
+         tables_->get_tree(Table::kInode).get_byte_count();
+}
+
 void StateStore::put_record(Table table, std::string_view key, std::string_view value) {
   CHECK_INVARIANT(key.size() <= kMaxStoreKeySize, "table={} key_size={}", static_cast<int>(table),
                   key.size());

@@ -30,6 +30,9 @@ struct SkipResult {
   std::string next_key;
 };
 
+// An upper estimate of the memory of records whose keys and values total `record_bytes`.
+constexpr uint64_t estimate_heap_bytes(uint64_t record_bytes) { return record_bytes / 4 * 5; }
+
 // Every table but Table::kRetry is ordered by key. A key has at most 1,024 bytes. Not thread-safe,
 // const methods included. No call takes time that is linear in the size of a table or a directory,
 // beyond the records that it visits or erases.
@@ -67,6 +70,8 @@ class StateStore {
   uint64_t get_record_count(Table table) const;
   // Order-independent checksum of Table::kEntry and Table::kInode, maintained incrementally.
   uint64_t get_namespace_digest() const;
+  // The size of the keys and values of those two tables.
+  uint64_t get_namespace_bytes() const;
 
   // The arguments of a mutation must not point into the store.
   void put_record(Table table, std::string_view key, std::string_view value);

@@ -1,6 +1,5 @@
 // Limits whose usage follows from what a server stores and receives.
 #include "simulation/replication_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -86,8 +85,7 @@ TEST_F(CapacityRecoveryTest, CreatesSucceedDuringSnapshotAt58PercentOfMemoryLimi
     ASSERT_LT(index, 1000);
     errors.insert(cluster->execute_request(make_create(fmt::format("/other/{}", index))).error);
   }
-  ASSERT_THAT(errors, testing::IsSubsetOf({0, ENOSPC}));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(errors.contains(ENOSPC)));
+  EXPECT_THAT(errors, testing::ElementsAre(0));
 }
 
 TEST_F(CapacityRecoveryTest, BackupCatchesUpAt85PercentOfMemoryLimit) {
@@ -100,7 +98,55 @@ TEST_F(CapacityRecoveryTest, BackupCatchesUpAt85PercentOfMemoryLimit) {
   cluster->run_for(kSecond);
   wait_until(
       [&] { return has_caught_up() || count_trace_points("replication.abandon_snapshot") >= 20; });
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_caught_up()));
+  EXPECT_TRUE(has_caught_up());
+}
+
+TEST_F(CapacityRecoveryTest, SpilledSnapshotIncludesConcurrentWritesAndSurvivesRestart) {
+  set_memory_limit(kStateBytes * 100 / 85);
+  cluster->crash_server(kLimitedServer);
+  write_xattrs('b');
+  start_writers(2, 100 * kMillisecond);
+  cluster->restart_server(kLimitedServer);
+  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
+  EXPECT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
+  stop_writers();
+  wait_until_restored();
+  cluster->crash_server(kLimitedServer);
+  cluster->restart_server(kLimitedServer);
+  EXPECT_GT(get_status(kLimitedServer).entry_count, kFileCount);
+}
+
+TEST_F(CapacityRecoveryTest, SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded) {
+  cluster->crash_server(kLimitedServer);
+  write_xattrs('b');
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    cluster->require_success(make_create(fmt::format("/added-{}", index)));
+    cluster->require_success(make_set_xattr(fmt::format("/added-{}", index), kXattrBytes));
+  }
+  set_memory_limit(kStateBytes * 100 / 85);
+  cluster->restart_server(kLimitedServer);
+  cluster->run_for(20 * kSecond);
+  EXPECT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
+  EXPECT_EQ(get_status(kLimitedServer).entry_count, kFileCount);
+}
+
+TEST_F(CapacityRecoveryTest, PrimaryWithoutBackupsHasABoundedLog) {
+  cluster->crash_server(1);
+  cluster->crash_server(2);
+  const auto run_writes = [&] {
+    for (int index = 0; index < 600; ++index) {
+      Request request = make_set_xattr("/file-0", kXattrBytes);
+      absl::c_fill(request.value, static_cast<char>(index));
+      start_request(request);
+      cluster->run_for(100 * kMillisecond);
+    }
+    return cluster->find_server(0)->get_status().log_bytes;
+  };
+  const uint64_t log_bytes = run_writes();
+  EXPECT_LE(run_writes(), log_bytes + options.server.log.segment_bytes);
+  cluster->restart_server(1);
+  cluster->restart_server(2);
+  cluster->run_for(30 * kSecond);
 }
 
 TEST_F(CapacityRecoveryTest, RemovalOfAllFilesEndsDiskLimit) {
@@ -110,9 +156,7 @@ TEST_F(CapacityRecoveryTest, RemovalOfAllFilesEndsDiskLimit) {
     start_request(make_unlink("/" + name));
   cluster->run_for(60 * kSecond);
   ASSERT_THAT(cluster->list_directory("/"), testing::IsEmpty());
-  const int error = cluster->execute_request(make_create("/new")).error;
-  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  EXPECT_EQ(cluster->execute_request(make_create("/new")).error, 0);
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ Three more parts of a handoff had no bound. Directory times and retry records no
 one anchor cannot be divided by key, so the completed ones are copied ahead of the handoff. The grants that an exporter keeps
 of its cursor's ancestors copied a whole slot, and are now four per slot.
 
-Still unbounded: the sharer sets of absent names with one 64-bit hash, up to the size of the grant caches.
+The sharer sets of absent names with one 64-bit hash were [bounded later](bug-colliding-grants-accumulate.md).
 
 ## 4. Scans in slices
 

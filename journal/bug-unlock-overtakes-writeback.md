@@ -7,7 +7,7 @@ By the source, such a write-back could also overwrite a `write` that had returne
 
 **Cause.** Those kernels write back from a copy, and mark the page as clean at once. An invalidation waits only for pages that are still dirty (`fuse_launder_folio`).
 
-**Fix.** The mount records each write-back when it reads the request. After an invalidation it waits until it has read the kernel's queue, and then for the write-backs in that range.
-That costs one `poll` per invalidation of a file that is open for writing and may have pages. It misses a write-back that the kernel holds back behind 256 other background requests.
+**Fix.** The mount records each write-back when it reads the request. After an invalidation it waits until it has read [the requests queued so far](bug-busy-mount-stalls-writes.md), and then for the write-backs in that range.
+That costs one `poll` per invalidation of a file that is open for writing and may have pages, and on a busy mount a pass through the queue. It misses a write-back that the kernel holds back behind 256 other background requests.
 
 **Test.** `MountLockScopeTest.UnlockWaitsForRunningWriteback`. Without the fix it fails on 6.1 and 6.12, but not on newer kernels.

@@ -11,6 +11,7 @@ so it returns only once the call has ended. After each such append of at least 2
 from call to call, so after holding it for 2 ms the mount leaves it free for 2 ms. The first releases of Linux 6.19 do not take the inode's lock there, and behave as before.
 
 **Cost.** One run each, on a loaded machine: an untraceable stream of 300-byte appends fell from 18,000 to 2,800 calls/s, and one of 64 KiB from 11,600 to 3,800. The slowest append of another mount meanwhile rose from 6 to 76 ms.
+A mount that is paused during such an append now delays other mounts' appends to that file until it resumes or is killed, also on local storage and after its session has ended. A timeout would [split the append](bug-paused-mount-splits-append.md).
 
 **What remains.** If the lease ends between two parts and the outage lasts 10 s more, the lock expires. The next part cannot be told from a new call, and refusing that would fail ordinary appends after each outage.
 

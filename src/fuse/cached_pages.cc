@@ -129,7 +129,7 @@ Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> bu
     pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
   ASSIGN_OR_RETURN(read_size, read());
   baselines_.record_read({buffer.data(), read_size}, offset, size,
-                         registration_.list_boundary_pages());
+                         registration_.list_exclusive_locks());
   // The kernel lowers its size to the end of a short read.
   const std::lock_guard lock(version_mutex_);
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
@@ -148,7 +148,7 @@ Status CachedPages::write_pages(std::string_view bytes, uint64_t offset) {
     bytes = patched_bytes;
   }
   for (PageBaselines::Range change :
-       baselines_.find_changes(pages, offset, registration_.list_boundary_pages())) {
+       baselines_.find_changes(pages, offset, registration_.list_exclusive_locks())) {
     while (change.size > 0) {  // The kernel does not continue a short write-back.
       ASSIGN_OR_RETURN(size, object_.write_bytes(bytes.substr(change.offset - offset, change.size),
                                                  change.offset));
@@ -193,7 +193,7 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {
   const std::lock_guard lock(cache_mutex_);
   RETURN_IF_ERROR(change());
-  baselines_.discard_range(size);
+  baselines_.record_truncation(size);
   ++truncation_count_;
   ++shrink_count_;  // The reply can still be an error.
   is_growth_unconfirmed_ = false;

@@ -13,6 +13,7 @@
 #include <shared_mutex>
 
 #include "fuse/file_object.h"
+#include "fuse/page_baselines.h"
 #include "fuse/page_cache.h"
 
 namespace canopy::fuse {

@@ -43,7 +43,7 @@ DescriptorExpiry::~DescriptorExpiry() {
   if (timer_) timer_delete(*timer_);
 }
 
-Status DescriptorExpiry::start_timer(int descriptor, Nanoseconds timeout_ns) {
+bool DescriptorExpiry::start_timer(int descriptor, Nanoseconds timeout_ns) {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGRTMIN);  // The mount may have inherited a mask that blocks it.
@@ -54,12 +54,12 @@ Status DescriptorExpiry::start_timer(int descriptor, Nanoseconds timeout_ns) {
   timer_t timer{};
   if (!install_handler() || pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) != 0 ||
       timer_create(CLOCK_BOOTTIME, &event, &timer) < 0) {
-    return {ENOLCK};
+    return false;
   }
   timer_ = timer;
   expiring_descriptor = descriptor;
   const itimerspec expiry{.it_value = {timeout_ns / kSecond, timeout_ns % kSecond}};
-  return {timer_settime(timer, 0, &expiry, nullptr) < 0 ? ENOLCK : 0};
+  return timer_settime(timer, 0, &expiry, nullptr) == 0;
 }
 
 bool DescriptorExpiry::has_expired() { return expiring_descriptor < 0; }

@@ -3,9 +3,9 @@
 #pragma once
 
 #include <ctime>
+#include <optional>
 
 #include "base/ids.h"
-#include "base/result.h"
 
 namespace canopy::fuse {
 
@@ -18,8 +18,9 @@ class DescriptorExpiry {
   DescriptorExpiry& operator=(const DescriptorExpiry&) = delete;
   ~DescriptorExpiry();
 
-  // Call it once. `descriptor` must outlive this instance. Fails with ENOLCK without a timer.
-  Status start_timer(int descriptor, Nanoseconds timeout_ns);
+  // Call it once. `descriptor` must outlive this instance. Returns false if there is no timer,
+  // as at RLIMIT_SIGPENDING.
+  bool start_timer(int descriptor, Nanoseconds timeout_ns);
   static bool has_expired();
 
  private:

@@ -1,6 +1,7 @@
 #include "fuse/file_object.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -116,10 +117,14 @@ Status FileObject::run_change(absl::FunctionRef<Status(int)> change) {
   RETURN_IF_ERROR(get_call_status(duplicate));
   const auto change_before_expiry = [&]() -> Status {
     DescriptorExpiry expiry;
-    RETURN_IF_ERROR(expiry.start_timer(duplicate, session_.get_renewal_interval_ns()));
+    const bool has_timer = expiry.start_timer(duplicate, session_.get_renewal_interval_ns());
+    static std::atomic_flag has_warned;
+    if (!has_timer && !has_warned.test_and_set())
+      spdlog::warn("cannot start a timer, so a paused write can outlast its lock; see ulimit -i");
     if (!session_.has_lease(locking_session)) return {ERESTART};
     const Status status = change(duplicate);
-    return status.error == EBADF && DescriptorExpiry::has_expired() ? Status{ERESTART} : status;
+    return status.error == EBADF && has_timer && DescriptorExpiry::has_expired() ? Status{ERESTART}
+                                                                                 : status;
   };
   const Status status = change_before_expiry();
   RETURN_IF_ERROR(record_writeback(get_call_status(close(duplicate))));

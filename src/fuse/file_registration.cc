@@ -114,7 +114,7 @@ void FileRegistration::OwnerState::record_range(const FileLock& lock, Descriptio
     for (auto& entry : ranges) apply_lock(entry.second, range);
   }
   if (lock.type == LockType::kUnlocked) return;
-  range.type = LockType::kShared;
+  range.type = lock.type;
   apply_lock(ranges[description], range);
 }
 
@@ -231,15 +231,17 @@ bool FileRegistration::may_have_exclusive_lock(const LockOwner& owner) {
   return entry != lock_owners_.end() && entry->second.has_requested_exclusive;
 }
 
-PageBaselines::PageIndexes FileRegistration::list_boundary_pages() {
-  PageBaselines::PageIndexes pages;
+std::vector<FileLock> FileRegistration::list_exclusive_locks() {
+  std::vector<FileLock> locks;
   const std::lock_guard lock(owner_mutex_);
   for (const auto& [owner, state] : lock_owners_) {
     for (const auto& [description, ranges] : state.ranges) {
-      for (const FileLock& range : ranges) pages.merge(find_boundary_pages(range));
+      for (const FileLock& range : ranges) {
+        if (range.type == LockType::kExclusive) locks.push_back(range);
+      }
     }
   }
-  return pages;
+  return locks;
 }
 
 Status FileRegistration::check_locks(Caller& caller) {

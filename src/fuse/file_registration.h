@@ -4,7 +4,6 @@
 #include <map>
 
 #include "fuse/file_calls.h"
-#include "fuse/page_baselines.h"
 
 namespace canopy::fuse {
 
@@ -37,8 +36,8 @@ class FileRegistration {
   bool may_have_locks(Description description) { return !list_lock_owners(description).empty(); }
   // Whether `owner` has requested an exclusive lock since it last had no lock.
   bool may_have_exclusive_lock(const LockOwner& owner);
-  // The pages inside which a range of an fcntl lock may begin or end.
-  PageBaselines::PageIndexes list_boundary_pages();
+  // The ranges that may be locked exclusively.
+  std::vector<FileLock> list_exclusive_locks();
   // The session of the file's locks, or 0 if it has none.
   SessionId get_locking_session() const { return locking_session_; }
   // Waits while the file has locks that may have expired. Fails with EIO if it is lost.

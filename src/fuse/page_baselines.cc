@@ -2,7 +2,29 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace canopy::fuse {
+namespace {
+
+PageBaselines::PageIndexes list_boundary_pages(const std::vector<FileLock>& locks) {
+  PageBaselines::PageIndexes pages;
+  for (const FileLock& lock : locks) pages.merge(find_boundary_pages(lock));
+  return pages;
+}
+
+// Whether `page`, which begins at `offset`, differs from `baseline` outside `locks`.
+bool has_unlocked_change(std::string_view page, uint64_t offset, std::string baseline,
+                         const std::vector<FileLock>& locks) {
+  for (const FileLock& lock : locks) {
+    const uint64_t end_offset = std::min(lock.last_offset + 1, offset + page.size());
+    for (uint64_t position = std::max(lock.first_offset, offset); position < end_offset; ++position)
+      baseline[position - offset] = page[position - offset];
+  }
+  return !baseline.starts_with(page);
+}
+
+}  // namespace
 
 uint64_t get_page_size() { return sysconf(_SC_PAGESIZE); }
 
@@ -15,7 +37,8 @@ PageBaselines::PageIndexes find_boundary_pages(const FileLock& range) {
 }
 
 void PageBaselines::record_read(std::string_view bytes, uint64_t offset, uint64_t size,
-                                const PageIndexes& boundary_pages) {
+                                const std::vector<FileLock>& exclusive_locks) {
+  const PageIndexes boundary_pages = list_boundary_pages(exclusive_locks);
   const uint64_t page_size = get_page_size();
   const std::lock_guard lock(mutex_);
   std::erase_if(baselines_,
@@ -29,9 +52,9 @@ void PageBaselines::record_read(std::string_view bytes, uint64_t offset, uint64_
   }
 }
 
-std::vector<PageBaselines::Range> PageBaselines::find_changes(std::string_view bytes,
-                                                              uint64_t offset,
-                                                              const PageIndexes& boundary_pages) {
+std::vector<PageBaselines::Range> PageBaselines::find_changes(
+    std::string_view bytes, uint64_t offset, const std::vector<FileLock>& exclusive_locks) {
+  const PageIndexes boundary_pages = list_boundary_pages(exclusive_locks);
   const uint64_t page_size = get_page_size();
   std::vector<Range> changes;
   const auto add_change = [&](uint64_t position, uint64_t size) {
@@ -43,7 +66,8 @@ std::vector<PageBaselines::Range> PageBaselines::find_changes(std::string_view b
   for (uint64_t position = 0; position < bytes.size(); position += page_size) {
     const std::string_view page = bytes.substr(position, page_size);
     const auto baseline = baselines_.find((offset + position) / page_size);
-    if (baseline == baselines_.end() || !boundary_pages.contains(baseline->first)) {
+    if (baseline == baselines_.end() || !boundary_pages.contains(baseline->first) ||
+        has_unlocked_change(page, offset + position, baseline->second, exclusive_locks)) {
       add_change(position, page.size());
       continue;
     }
@@ -65,6 +89,14 @@ void PageBaselines::record_write(std::string_view bytes, uint64_t offset) {
     bytes.remove_prefix(part.size());
     offset += part.size();
   }
+}
+
+void PageBaselines::record_truncation(uint64_t size) {
+  const uint64_t page_size = get_page_size();
+  const std::lock_guard lock(mutex_);
+  baselines_.erase(baselines_.lower_bound((size + page_size - 1) / page_size), baselines_.end());
+  if (const auto last = baselines_.find(size / page_size); last != baselines_.end())
+    std::ranges::fill(last->second.begin() + size % page_size, last->second.end(), '\0');
 }
 
 void PageBaselines::discard_range(uint64_t offset, uint64_t end_offset) {

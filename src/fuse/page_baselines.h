@@ -1,5 +1,5 @@
-// Reduces the write-back of a page that contains the boundary of a byte-range lock to the bytes
-// that have changed, because another mount may hold the rest. See
+// Reduces the write-back of a page that contains the boundary of an exclusive lock to the bytes
+// that have changed, if all of those are locked, because another mount may hold the rest. See
 // journal/bug-dirty-page-undoes-remote-write.md.
 #pragma once
 
@@ -25,16 +25,18 @@ class PageBaselines {
   };
 
   // `bytes` begin a read of `size` bytes, whose rest the kernel fills with zeros. Keeps baselines
-  // only for `boundary_pages`.
+  // only for the boundary pages of `exclusive_locks`.
   void record_read(std::string_view bytes, uint64_t offset, uint64_t size,
-                   const PageIndexes& boundary_pages);
+                   const std::vector<FileLock>& exclusive_locks);
   // The parts of a write-back that must be written, in order.
   std::vector<Range> find_changes(std::string_view bytes, uint64_t offset,
-                                  const PageIndexes& boundary_pages);
+                                  const std::vector<FileLock>& exclusive_locks);
   // `bytes` have been written to the object, and are in the kernel's pages.
   void record_write(std::string_view bytes, uint64_t offset);
+  // The kernel zeroes or drops its pages from `size` on.
+  void record_truncation(uint64_t size);
   // For a request after which the kernel changes its pages from `offset` to `end_offset` itself.
-  void discard_range(uint64_t offset, uint64_t end_offset = UINT64_MAX);
+  void discard_range(uint64_t offset, uint64_t end_offset);
 
  private:
   std::mutex mutex_;

@@ -135,7 +135,7 @@ CANOPY_EXTENSIBLE_FIELDS(LastWrite, time_ns, content_version, user)
 
 // Copies the state of the object to the inode, and removes `ended_writers`. Returns Settlement.
 // For a client key and a file that only root may write, it can only remove writers, unless one of
-// the file's writers has that key's tag.
+// the file's writers has that key's tag, or has no tag and is not `is_privileged`.
 struct SettleContents {
   // Received before `object` was read. If the inode has another, the call has a conflict.
   uint64_t content_version = 0;

@@ -13,6 +13,11 @@ namespace {
 namespace fs = std::filesystem;
 using testing::AnyOf;
 
+void set_lock(int descriptor, int16_t type, off_t offset) {
+  const struct flock lock { .l_type = type, .l_start = offset, .l_len = 1 };
+  check_system_call(fcntl(descriptor, F_OFD_SETLKW, &lock), "F_OFD_SETLKW");
+}
+
 class MountCachedSizeTest : public MountObjectTest {
  protected:
   void SetUp() override {
@@ -26,6 +31,17 @@ class MountCachedSizeTest : public MountObjectTest {
   }
   void append_remotely() const {
     write_text(open_file(second / "file", O_WRONLY | O_APPEND), "bbbb");
+  }
+  // Locks the last byte, and stores `text` through a mapping after another mount has overwritten
+  // it. Returns the file's contents.
+  std::string store_beside_lock(int16_t lock_type, std::string_view text) {
+    const SharedMapping mapping(add_proxied_mount() / "file");
+    set_lock(mapping.get_descriptor(), lock_type, 3);
+    EXPECT_EQ(mapping.load_byte(), 'a');
+    write_text(open_file(second / "file", O_WRONLY), "BB");
+    std::ranges::copy(text, static_cast<char*>(mapping.get_address()));
+    check_system_call(msync(mapping.get_address(), 4, MS_SYNC), "msync");
+    return read_small_file(second / "file");
   }
 };
 
@@ -73,10 +89,6 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
-  const auto set_lock = [](int descriptor, int16_t type, off_t offset) {
-    const struct flock lock { .l_type = type, .l_start = offset, .l_len = 1 };
-    check_system_call(fcntl(descriptor, F_OFD_SETLKW, &lock), "F_OFD_SETLKW");
-  };
   const SharedMapping mapping(add_proxied_mount() / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
@@ -93,6 +105,33 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange
   mapping.store_byte('A');
   set_lock(mapping.get_descriptor(), F_UNLCK, 0);
   EXPECT_EQ(read_small_file(second / "file"), "ADaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  set_lock(remote.get(), F_WRLCK, 1);
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  ASSERT_EQ(ftruncate(mapping.get_descriptor(), 4), 0);
+  mapping.store_byte('A');
+  ASSERT_EQ(pwrite(remote.get(), "B", 1, 1), 1);
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  EXPECT_EQ(read_small_file(second / "file"), "ABaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedStoreBesideSharedLockIsWrittenBack) {
+  EXPECT_EQ(store_beside_lock(F_RDLCK, "aa"), "aaaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBack) {
+  EXPECT_EQ(store_beside_lock(F_WRLCK, "aX"), "aXaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack) {
+  const std::string contents = store_beside_lock(F_WRLCK, "aa");
+  ASSERT_THAT(contents, AnyOf("aaaa", "BBaa"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaa"));
 }
 
 // The mount cannot read where such a call ends, but must not keep its lock for the whole stream.

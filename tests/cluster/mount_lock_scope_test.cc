@@ -106,6 +106,15 @@ TEST_F(MountLockScopeTest, PausedWriteDoesNotOverwriteTheNextHolder) {
   EXPECT_EQ(read_small_file(first / "file"), "new");
 }
 
+// Each timer counts against RLIMIT_SIGPENDING.
+TEST_F(MountLockScopeTest, LockedFileIsWritableWithoutATimer) {
+  const fs::path limited = add_mount("limited", {}, {"prlimit", "--sigpending=0"});
+  const FileDescriptor file = open_file(limited / "file", O_RDWR | O_CREAT);
+  ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+  EXPECT_EQ(get_errno(write(file.get(), "x", 1)), 0);
+  EXPECT_EQ(read_small_file(first / "file"), "x");
+}
+
 // Before Linux 6.16, an invalidation does not wait for a write-back that has already begun.
 TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
   const fs::path pause_path = get_scratch().get_path() / "pause";
@@ -129,6 +138,22 @@ TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
     contents.wait_for(std::chrono::seconds(1));
   }
   EXPECT_EQ(contents.get(), "Xaaa");
+}
+
+// Each write waits for earlier write-backs, and the request queue of a busy mount is never empty.
+TEST_F(MountLockScopeTest, WritesDoNotWaitForAnEmptyRequestQueue) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a cached write needs no invalidation";
+  constexpr size_t kMaxPollCount = 2000;  // Of one wait in RequestReceiver.
+  constexpr size_t kWriteCount = 20;
+  const fs::path poll_log = get_scratch().get_path() / "polls";
+  const fs::path busy = add_mount("busy", {"--passthrough", "off"},
+                                  {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                                   "CANOPY_POLL_LOG_FILE=" + poll_log.native()});
+  const FileDescriptor file = open_file(busy / "file", O_RDWR | O_CREAT);
+  write_text(poll_log, "");
+  for (size_t index = 0; index < kWriteCount; ++index) ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
+  EXPECT_GE(fs::file_size(poll_log), kWriteCount);
+  EXPECT_LT(fs::file_size(poll_log), kWriteCount * kMaxPollCount);
 }
 
 TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {

@@ -5,6 +5,7 @@
 
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -47,6 +48,15 @@ TEST_F(MountWritebackTest, CloseThatReportsFailedWritebackRemovesFcntlLock) {
   mapping.store_byte('x', kSize - 1);
   ASSERT_EQ(close(dup(mapping.get_descriptor())), -1);
   EXPECT_EQ(lockf(contender.get(), F_TLOCK, 0), 0);
+}
+
+TEST_F(MountWritebackTest, FailedWritebackFailsSyncFileRange) {
+  const SharedMapping mapping = map_limited_file();
+  mapping.store_byte('x', kSize - 1);
+  const int result =
+      sync_file_range(mapping.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(result, -1));
+  EXPECT_EQ(get_errno(fsync(mapping.get_descriptor())), EFBIG);
 }
 
 // The open can be served before the release that precedes it.

@@ -101,11 +101,12 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
 }
 
 void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
-  fuse_lowlevel_notify_inval_inode(session_, nodes.find_file_node(inode_number), offset, length);
+  const KernelNodeId file_node = nodes.find_file_node(inode_number);
+  fuse_lowlevel_notify_inval_inode(session_, file_node, offset, length);
   // Before Linux 6.16, that does not wait for a write-back that had already begun.
   const std::shared_ptr<OpenFile> file = file_system.files.find_file(inode_number);
   if (!file || file->writable_description_count == 0 || !file->pages.may_have_pages()) return;
-  receiver_.wait_for_queued_requests(session_);
+  receiver_.wait_for_queued_requests(session_, file_node);
   file->writebacks.wait_for_writebacks(offset, length);
 }
 

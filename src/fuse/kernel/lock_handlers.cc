@@ -68,8 +68,12 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
   if (lock.type == LockType::kUnlocked)
     return send_status(request, ends_exclusion ? file.object.get_writeback_status() : Status{});
-  // A page that was read before has no baseline.
-  if (description.backing_id == 0 && file.writable_description_count > 0) {
+  // A page that was read before has no baseline. But an invalidation can undo a cached write; see
+  // journal/bug-invalidation-undoes-cached-write.md.
+  const bool has_cached_writes =
+      (get_connection(request.native).features & kDirectIoAllowMmap) == 0;
+  if (lock.type == LockType::kExclusive && !has_cached_writes && description.backing_id == 0 &&
+      file.writable_description_count > 0) {
     for (const uint64_t index : find_boundary_pages(lock))
       request.invalidate_pages(file.get_inode_number(), index * get_page_size(), 1);
   }

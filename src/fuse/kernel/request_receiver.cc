@@ -11,7 +11,7 @@
 namespace canopy::fuse {
 namespace {
 
-// A queue that never empties, as at the limit of threads, must not block the caller for good.
+// A queue that is not read, as at the limit of threads, must not block the caller for good.
 constexpr int kMaxPollCount = 2000;
 constexpr std::chrono::microseconds kPollInterval{50};
 
@@ -45,14 +45,27 @@ int RequestReceiver::receive_request(fuse_session* session, fuse_buf& buffer) {
       write && (write->write_flags & FUSE_WRITE_CACHE) != 0) {
     get_open_file(write->fh).writebacks.add_writeback(write->offset, write->size);
   }
+  if (read_body<fuse_notify_retrieve_in>(buffer, size, FUSE_NOTIFY_REPLY)) ++received_marker_count_;
   return size;
 }
 
-void RequestReceiver::wait_for_queued_requests(fuse_session* session) {
+uint64_t RequestReceiver::queue_marker(fuse_session* session, uint64_t file_node) {
+  const std::lock_guard lock(marker_mutex_);
+  const int result =
+      fuse_lowlevel_notify_retrieve(session, file_node, /*size=*/0, /*offset=*/0, nullptr);
+  return result == 0 ? ++queued_marker_count_ : UINT64_MAX;
+}
+
+// The kernel's queue is first in, first out, and that of a busy mount is never empty.
+void RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t file_node) {
   pollfd input{.fd = fuse_session_fd(session), .events = POLLIN};
-  for (int count = 0; count < kMaxPollCount && poll(&input, 1, 0) > 0 && input.revents == POLLIN;
-       ++count)
-    std::this_thread::sleep_for(kPollInterval);
+  const auto has_input = [&] { return poll(&input, 1, 0) > 0 && input.revents == POLLIN; };
+  if (has_input()) {
+    const uint64_t marker = queue_marker(session, file_node);
+    for (int count = 0; count < kMaxPollCount && received_marker_count_ < marker && has_input();
+         ++count)
+      std::this_thread::sleep_for(kPollInterval);
+  }
   const std::lock_guard entry_lock(entry_mutex_);
   const std::lock_guard lock(receive_mutex_);
 }

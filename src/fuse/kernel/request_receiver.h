@@ -2,6 +2,8 @@
 // order, and so can follow that of a later request.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <mutex>
 #include <shared_mutex>
 
@@ -16,10 +18,17 @@ class RequestReceiver {
   // fuse_session_receive_buf on a non-blocking device. Updates OpenFile::description_count and
   // OpenFile::writebacks.
   int receive_request(fuse_session* session, fuse_buf& buffer);
-  // Waits until the requests that the kernel has queued so far are accounted for.
-  void wait_for_queued_requests(fuse_session* session);
+  // Waits until the requests that the kernel has queued so far are accounted for. On a busy
+  // mount that takes long, unless `file_node` is a regular file that the kernel knows.
+  void wait_for_queued_requests(fuse_session* session, uint64_t file_node = 0);
 
  private:
+  // Makes the kernel queue a FUSE_NOTIFY_REPLY. Returns its sequence number, or UINT64_MAX.
+  uint64_t queue_marker(fuse_session* session, uint64_t file_node);
+
+  std::mutex marker_mutex_;  // Guards the next member.
+  uint64_t queued_marker_count_ = 0;
+  std::atomic<uint64_t> received_marker_count_ = 0;
   std::mutex entry_mutex_;  // Keeps overlapping reads from starving an exclusive lock.
   std::shared_mutex receive_mutex_;
 };

@@ -1,5 +1,7 @@
 // For LD_PRELOAD: pauses a mount's write before its first or after its last change of the object.
+// Can also make the request queue appear non-empty.
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -20,6 +22,23 @@ void wait_for_pause_file(const char* variable) {
 }
 
 }  // namespace
+
+// If CANOPY_POLL_LOG_FILE names a file, a non-blocking poll appends a byte to it and reports input.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int poll(pollfd* descriptors, nfds_t count, int timeout_ms) {
+  const char* path = std::getenv("CANOPY_POLL_LOG_FILE");
+  const bool is_input_check = count == 1 && timeout_ms == 0 && descriptors->events == POLLIN;
+  const int log =
+      path != nullptr && is_input_check ? open(path, O_WRONLY | O_APPEND | O_CLOEXEC) : -1;
+  if (log < 0) {
+    const timespec timeout{timeout_ms / 1000, timeout_ms % 1000 * 1'000'000L};
+    return ppoll(descriptors, count, timeout_ms < 0 ? nullptr : &timeout, nullptr);
+  }
+  if (write(log, "x", 1) != 1) std::abort();
+  close(log);
+  descriptors->revents = POLLIN;
+  return 1;
+}
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset,

@@ -1,4 +1,4 @@
-# A renamed file kept its former ACL
+# A renamed file kept its former ACL (open)
 
 Found by a model that tested the mount's permissions. After another mount's `mv` and `setfacl`, `getxattr` returned the former ACL. In a sealed tree, `cp -a` dropped the ACL and a denied user opened a FIFO.
 
@@ -7,6 +7,10 @@ Found by a model that tested the mount's permissions. After another mount's `mv`
 **Fix.** The mount invalidates the inode before such a reply if its ACLs may have changed. A later tester found that this must include a new mode, which changes the mask, and any change of a directory with a default ACL.
 
 The kernel then discards the attributes of that reply, so a new owner's first `chmod` failed with EPERM. If the owner has changed too, the mount therefore invalidates only for `getxattr`, `openat`, a sealed
-inode, or a caller that it may not trace; only the last can still get that EPERM. Every permission check and revalidation drops the ACL anyway.
+inode, or a caller that it may not trace and an ACL that has certainly changed; only the last can still get that EPERM. Every permission check and revalidation drops the ACL anyway.
 
-**Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`, `NewOwnerCanChangeARenamedFileWithANewAcl` and `MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`.
+**What remains.** For that caller, the mount cannot tell `chmod` from `getxattr`, and the reply can serve only one. Invalidating for each possible change was tried: a tester found that it
+failed the new owner's `chmod` of every directory with a default ACL, although no ACL had changed. So after a `chown`, that caller can read a former mask or default ACL once.
+
+**Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`, `NewOwnerCanChangeARenamedFileWithANewAcl`, `UntraceableNewOwnerCanChangeARenamedDirectory` and
+`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`; `UntraceableCallerReadsCurrentAclAfterChownAndRename` is expected to fail.

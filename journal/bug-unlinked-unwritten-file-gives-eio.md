@@ -1,4 +1,4 @@
-# An unlinked file that was never written gave EIO
+# An unlinked file that was never written gave EIO (open)
 
 Found by a model that tested the mount.
 
@@ -6,9 +6,9 @@ Found by a model that tested the mount.
 
 **Cause.** The servers erase such an inode with its last link, and an open for reading registers only after a few seconds.
 
-**Fix.** A read-only open registers such a file at once. If its tree was sealed then, the mount does so before it unlinks or replaces the file.
-Locks local to the mount would have had two holders.
+**Fix.** A mount registers such an open file before it unlinks or replaces it, for one commit.
 
-**Cost.** Two commits for each such open, which also waits for the session's lease.
+**What remains.** A removal by another client within those seconds still gives EIO. Locks local to the mount would have two holders.
+Registering in each such open was built and undone: it [made opens fail](bug-open-of-replaced-file-gives-estale.md), which is worse.
 
-**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount` and `UnwrittenFileOutlivesItsRemovalOnAnotherMount`.
+**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount`; `UnwrittenFileOutlivesItsRemovalOnAnotherMount` is expected to fail.

@@ -223,7 +223,9 @@ Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLoc
                                                    LockWait* wait) {
   if (lock.type != LockType::kExclusive)
     RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kNever));
-  return registration.set_lock(caller, lock, description, wait);
+  auto result = registration.set_lock(caller, lock, description, wait);
+  if (result.get_status().error == EINTR) was_lock_interrupted = true;
+  return result;
 }
 
 // After a failed settlement this mount remains a writer, so the next holder reads the object.

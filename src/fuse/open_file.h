@@ -104,6 +104,8 @@ class OpenFile {
   WritebackTracker writebacks;
   std::atomic<size_t> writable_description_count = 0;
   std::atomic<size_t> description_count = 0;  // Of those whose RELEASE has not been received.
+  // Once set, the file needs the periodic register_if_older, which undoes an interrupted lock call.
+  std::atomic<bool> was_lock_interrupted = false;
 
  private:
   Attributes get_attributes() const {

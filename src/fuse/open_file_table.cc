@@ -239,8 +239,9 @@ Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
     min_linked_sequence_ = sequence;
   }
   std::vector<std::shared_ptr<OpenFile>> files = list_files();
-  if (is_sealed)
-    std::erase_if(files, [&](const auto& file) { return is_sealed(file->get_inode_number()); });
+  std::erase_if(files, [&](const auto& file) {
+    return is_sealed && !file->was_lock_interrupted && is_sealed(file->get_inode_number());
+  });
   if (files.empty()) services_.session.acknowledge_sequence(sequence);
   // Never reaches 0 if a subtask fails or is omitted.
   const auto unregistered_count = std::make_shared<std::atomic<size_t>>(files.size());

@@ -473,6 +473,29 @@ TEST_P(DefaultMountAuthorizationTest, NewOwnerCanChangeARenamedFileWithANewAcl) 
   EXPECT_GT(getxattr((first / "new").c_str(), "system.posix_acl_access", nullptr, 0), 0);
 }
 
+TEST_P(DefaultMountAuthorizationTest, UntraceableNewOwnerCanChangeARenamedDirectory) {
+  const fs::path untraced =
+      add_mount("untraced", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace"});
+  run_script(second, "mkdir old; setfacl -dm u:4002:r old");
+  read_attributes(untraced / "old");
+  run_script(second, "chown 4001 old; mv old new");
+  EXPECT_EQ(call_as_user(kOwner, [&] { return chmod((untraced / "new").c_str(), 0700); }), 0);
+}
+
+TEST_P(DefaultMountAuthorizationTest, UntraceableCallerReadsCurrentAclAfterChownAndRename) {
+  const fs::path untraced =
+      add_mount("untraced", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace"});
+  const auto read_acl_size = [](const fs::path& path) {
+    return check_system_call(getxattr(path.c_str(), "system.posix_acl_default", nullptr, 0), "ACL");
+  };
+  run_script(second, "mkdir old; setfacl -dm u:4002:r old");
+  read_acl_size(untraced / "old");
+  run_script(second, "setfacl -dm u:4003:r old; chown 4001 old; mv old new");
+  const auto size = read_acl_size(untraced / "new");
+  const auto expected_size = read_acl_size(second / "new");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, expected_size));
+}
+
 // The kernel checks the cached owner, and sends no request.
 TEST_P(DefaultMountAuthorizationTest, NewOwnerCanChangeAnOpenFile) {
   write_text(second / "file", "");

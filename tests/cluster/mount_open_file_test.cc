@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "canopy/client.h"
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -65,7 +67,23 @@ TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnAnotherMount) {
     fs::remove(second / "lock");
     error = get_errno(flock(file.get(), LOCK_EX));
   }
-  EXPECT_EQ(error, 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountOpenFileTest, OpenSucceedsWhileLibraryReplacesUnwrittenFile) {
+  check_canopy({"fs", "create", "/marker"});
+  ClusterConnection connection(get_client_configuration());
+  const auto replace_marker = [&](const std::stop_token& stop, const std::string& temporary_path) {
+    Client client = connection.make_client();
+    while (!stop.stop_requested()) {
+      EXPECT_EQ(client.create_file(temporary_path).error, 0);
+      EXPECT_EQ(client.rename_entry(temporary_path, "/marker").error, 0);
+    }
+  };
+  std::vector<std::jthread> replacers(4);
+  for (size_t index = 0; index < replacers.size(); ++index)
+    replacers[index] = std::jthread(replace_marker, fmt::format("/temporary{}", index));
+  for (int count = 0; count < 200; ++count) ASSERT_NO_THROW(open_file(first / "marker", O_RDONLY));
 }
 
 TEST_F(MountOpenFileTest, LibraryTruncatesUnwrittenFileAfterUnlinkWhileOpen) {

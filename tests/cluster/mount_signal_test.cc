@@ -1,5 +1,6 @@
 // Signals that do not terminate their process, while its call waits for an outage to end.
 #include <sys/file.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -81,6 +82,24 @@ TEST_F(MountSignalTest, HandledSignalDoesNotFailUntraceableMkdir) {
   EXPECT_KNOWN_BUG(EXPECT_THAT(result, testing::Not(fails_with(1, "InterruptedError"))));
 }
 
+TEST_F(MountSignalTest, CoreDumpingSignalEndsWaitingMkdir) {
+  stop_cluster();
+  Subprocess process({"python3", "-c", R"(
+import os, resource, signal, sys, threading
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+threading.Timer(0.5, signal.pthread_kill, (threading.get_ident(), signal.SIGABRT)).start()
+os.mkdir(sys.argv[1]))",
+                      first / "directory"});
+  EXPECT_TRUE(wait_until([&] {
+    siginfo_t child{};
+    check_system_call(waitid(P_PID, process.get_pid(), &child, WEXITED | WNOHANG | WNOWAIT),
+                      "waitid");
+    return child.si_pid != 0;
+  }));
+  start_cluster(server_count);
+  EXPECT_EQ(process.wait_for_exit().exit_code, 128 + SIGABRT);
+}
+
 TEST_F(MountSignalTest, SignalEndsLockWaitDuringOutage) {
   const FileDescriptor holder = open_file(second / "file", O_RDONLY | O_CREAT);
   const FileDescriptor contender = open_file(first / "file", O_RDONLY);
@@ -98,6 +117,21 @@ TEST_F(MountSignalTest, InterruptedLockIsNotHeldAfterOutage) {
   };
   ASSERT_EQ(fcntl(contender.get(), F_GETLK, &probe), 0);
   EXPECT_EQ(get_errno(flock(other.get(), LOCK_EX | LOCK_NB)), 0);
+}
+
+TEST_F(MountSignalTest, InterruptedLockInSealedTreeIsNotHeldAfterOutage) {
+  std::filesystem::create_directory(first / "tree");
+  check_canopy({"fs", "create", "/tree/file"});
+  check_canopy({"subtree", "seal", "/tree"});
+  for (int count = 0; count < 10; ++count) {  // Fills the mount's cache of the sealed tree.
+    read_attributes(first / "tree/file");
+    std::this_thread::sleep_for(100ms);
+  }
+  const FileDescriptor contender = open_file(first / "tree/file", O_RDONLY);
+  ASSERT_TRUE(interrupt_flock_during_outage(contender, 60s));
+  std::this_thread::sleep_for(2s);  // For the grant of the interrupted request.
+  const FileDescriptor other = open_file(second / "tree/file", O_RDONLY);
+  EXPECT_TRUE(wait_until([&] { return flock(other.get(), LOCK_EX | LOCK_NB) == 0; }));
 }
 
 TEST_F(MountSignalTest, SignalEndsLockConversionDuringOutage) {

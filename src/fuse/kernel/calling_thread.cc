@@ -373,28 +373,40 @@ constexpr uint64_t make_signal_mask(std::initializer_list<int> signals) {
   return mask;
 }
 
-// Those that are not blocked; 0 if `thread` cannot be read.
-uint64_t read_pending_signals(pid_t thread) {
+struct SignalMasks {
+  uint64_t pending = 0;  // Without the blocked ones.
+  uint64_t caught_or_ignored = 0;
+};
+
+// All 0 if `thread` cannot be read.
+SignalMasks read_signal_masks(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));
-  uint64_t pending = 0;
+  SignalMasks masks;
   for (std::string line; std::getline(status, line);) {
     const auto parse_mask = [&] { return std::strtoull(&line[line.find(':') + 1], nullptr, 16); };
-    if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending |= parse_mask();
-    if (line.starts_with("SigBlk:")) pending &= ~parse_mask();
+    if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) masks.pending |= parse_mask();
+    if (line.starts_with("SigBlk:")) masks.pending &= ~parse_mask();
+    if (line.starts_with("SigIgn:") || line.starts_with("SigCgt:"))
+      masks.caught_or_ignored |= parse_mask();
   }
-  return pending;
+  return masks;
 }
 
 }  // namespace
 
 bool has_termination_signal(pid_t thread) {
-  return (read_pending_signals(thread) &
-          make_signal_mask({SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM})) != 0;
+  const SignalMasks masks = read_signal_masks(thread);
+  // The kernel adds SIGKILL to a fatal signal, unless that dumps core.
+  const uint64_t core_dumping = make_signal_mask({SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS,
+                                                  SIGTRAP, SIGXCPU, SIGXFSZ}) &
+                                ~masks.caught_or_ignored;
+  return (masks.pending &
+          (make_signal_mask({SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) | core_dumping)) != 0;
 }
 
 bool has_interrupting_signal(pid_t thread) {
   if (access(fmt::format("/proc/{}/status", thread).c_str(), R_OK) != 0) return true;
-  return (read_pending_signals(thread) &
+  return (read_signal_masks(thread).pending &
           ~make_signal_mask({SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT})) != 0;
 }
 

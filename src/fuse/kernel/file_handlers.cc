@@ -65,10 +65,6 @@ Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool 
   const int mode = flags & O_ACCMODE;
   if (!is_new && (flags & O_TRUNC) != 0) return file.set_size(request, request.get_user(), 0);
   if (mode != O_RDONLY) RETURN_IF_ERROR(file.prepare_writing(request));
-  if (mode == O_RDONLY && !is_new) {
-    const Status registration = file.register_if_unwritten(request);
-    if (registration.error == EINTR || file.is_lost()) return registration;
-  }
   Status status;
   if (!is_new && (mode != O_WRONLY || wants_passthrough)) status = file.prepare_reading(request);
   // Without an object, this and all overlapping opens would be proxied.

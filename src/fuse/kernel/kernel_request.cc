@@ -45,9 +45,11 @@ bool needs_new_owner(const KernelRequest& request, const Attributes& previous,
                      const Attributes& current) {
   if ((previous.uid == current.uid && previous.gid == current.gid) || current.sealed_tree != 0)
     return false;
-  return is_in_call(request.get_thread(), [](const SystemCall& call) {
-    return !call.reads_xattr && call.number != SYS_openat;
-  });
+  FileDescriptor proc_file;
+  const std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file);
+  // For an unknown call, only a certain change of the ACL justifies the loss of the owner.
+  if (!call) return previous.acl_summary == current.acl_summary;
+  return !call->reads_xattr && call->number != SYS_openat;
 }
 
 // The summary covers neither the entries that mirror the mode nor the value of a default ACL.

@@ -124,7 +124,7 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
   return {request.execute_as_caller(stat).get_status().error == ESTALE ? ENOENT : ESTALE};
 }
 
-// The open has not registered a file that was sealed at that time.
+// The servers erase a file that was never written or registered with its last link.
 Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
   const KernelNodeId node = request.nodes.find_named_node(name);
   if (node == 0) return {};

@@ -10,6 +10,6 @@ that the failover undid. Three code paths change a shard's range map, and only t
 of the new primary's own split came first, the later gossip was no news.
 
 **Fix.** `RangeOwnership::assign_row`, through which every change passes, notifies the router. The other two calls are gone. Expiring parked messages
-would lose unlocks. The Spin model has no uncommitted turns, so it still does not cover these hints.
+would lose unlocks. In `spec/announcement.pml`, `NO_RELEASE_BY_HINT` shows the bug.
 
 **Test.** `UndoneSplitTest.RenamesThatWaitForItsHandoffsFinish`.

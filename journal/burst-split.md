@@ -41,7 +41,7 @@ The changes within a step were not measured separately, except these, each again
 If a failover undoes the handoff, the hint names a wrong shard under the next generation, and outranks the truth for ever. Expiring such hints in clients
 would need a second kind of row. Reusing the old generation would make requests wait for timeouts. Instead each new primary adds two to the generations of its rows, and a
 shard reroutes the messages that it holds when it learns a newer row. The price is one log entry per failover. Rows still wait for a commit while an import is
-uncommitted, because redoing that import would not exceed the announced generation. The Spin models do not cover this yet.
+uncommitted, because redoing that import would not exceed the announced generation. `spec/announcement.pml` models these rules.
 
 ## Wrong guesses
 

@@ -49,3 +49,9 @@ has a counterexample, as does a lease under a stopped clock. Early failover need
 | Reads: 1 and 2 writes | 3.3 and 28.0 million |
 | Reads with a lease: 0 and 1 writes | 0.4 and 7.6 million |
 | Sealed tree: 3 and 4 commands | 0.1 and 2.2 million |
+
+## Rows that are announced before their commit
+
+A turn of `shard/` is durable, so `announcement.pml` is a model of its own, with one key, three shards and one durable message. It found no defect: 3 moves with
+2 failovers have 0.7 million states, and with 3 failovers 4.1 million. A raise of the generations by 0 or 1 leaves a wrong hint for ever, as does an announcement
+during an uncommitted acquisition, which needs two failovers. Without the release at a newer hint, the message stays parked.

@@ -9,6 +9,6 @@ Found by the random tests of stale reads, when the [lease](read-confirmation.md)
 **Fix.** No primary uses a lease, and no backup grants one. The setting is still accepted: a primary of 0.2 may hold a lease during an upgrade, so a new primary still waits for its end.
 `spec/reads.pml` keeps the lease for that wait.
 
-**Cost.** Where the lease was on, reads take three hops instead of two. The stale reads under a lease also served to show that the random seeds detect such reads; that control is gone.
+**Cost.** Where the lease was on, reads take three hops instead of two. The stale reads under a lease also served to show that the random seeds detect such reads; [another control](weakened-tests.md#safeguards-without-a-test) replaces that.
 
 **Tests.** `RandomStaleReadTest.CountersNeverDecreaseWithLeaseSetting`, `ReadLeaseTest`.

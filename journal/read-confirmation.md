@@ -43,7 +43,7 @@ primary may use only grants that it stored before its last confirmed round.
 | The dependency on a directory | Fail | Fail |
 | The dependency of a cached path resolution | Fail | Pass |
 | The new primary's wait for a lease | Pass | Fail |
-| The check for an uncommitted change of ownership | Pass | Pass |
+| The check for an uncommitted change of ownership | [Fail](weakened-tests.md#safeguards-without-a-test) | Pass |
 
 The last one mostly overlaps with the marks that an import and a range erasure leave. The random seeds found a stale read with a lease and a wrong clock.
 

@@ -2,7 +2,7 @@
 #include <sys/resource.h>
 
 #include <fstream>
-#include <set>
+#include <map>
 
 #include "cluster/access_fixture.h"
 #include "shard/shard_settings.h"
@@ -42,14 +42,23 @@ class ClientLimitsTest : public AccessFixture {
     ASSERT_EQ(prlimit(pid, RLIMIT_AS, &limit, nullptr), 0);
   }
 
-  // The node counts its replies in `reply_counts_`, once each: a relayed one can arrive twice.
+  // The node counts its replies in `reply_counts_`, once each. Only the reply to a read, which a
+  // backup relays, may arrive twice.
   std::unique_ptr<NetworkNode> connect_node() {
     auto node = make_node(key_);
     node->message_handler = [this](std::string_view message) {
       Decoder decoder(message);
       decoder.read<MessageType>();
       const auto header = decoder.read<ReplyHeader>();
-      if (answered_requests_.insert(encode(header.id)).second) ++reply_counts_[header.status];
+      if (header.status != ReplyStatus::kExecuted && header.status != ReplyStatus::kOverLimit)
+        return;
+      const auto [first_reply, is_new] = reply_statuses_.emplace(encode(header.id), header.status);
+      if (is_new) {
+        ++reply_counts_[header.status];
+      } else {
+        EXPECT_FALSE(has_sent_mutation_) << "two replies for lane=" << header.id.request.lane;
+        EXPECT_EQ(header.status, first_reply->second) << "lane=" << header.id.request.lane;
+      }
     };
     node->network.open_connection(kServer, TrafficClass::kClient);
     EXPECT_TRUE(run_nodes_until(
@@ -59,6 +68,7 @@ class ClientLimitsTest : public AccessFixture {
 
   // Each copy is a retransmission on a new lane. Returns once the socket has accepted all.
   void send_copies(NetworkNode& node, const Request& request, size_t count) {
+    has_sent_mutation_ |= is_mutation(request.operation);
     ClientRequest message{.anchor = make_slot("", 0), .request = request};
     for (size_t index = 0; index < count; ++index) {
       message.id = {{node.id.index, sent_count_++, 1}, 1};
@@ -69,6 +79,9 @@ class ClientLimitsTest : public AccessFixture {
       return node.network.get_queued_bytes(kServer, TrafficClass::kClient) == 0;
     }));
   }
+
+  // A failover would discard requests that send_copies does not retransmit. It needs etcd.
+  void disable_failovers() const { send_signal("etcd", SIGKILL); }
 
   void wait_for_all_replies(NetworkNode& node) {
     ASSERT_TRUE(run_nodes_until({&node}, [&] {
@@ -95,7 +108,8 @@ class ClientLimitsTest : public AccessFixture {
 
   std::filesystem::path key_;
   uint32_t sent_count_ = 0;
-  std::set<std::string> answered_requests_;  // Encoded ids.
+  bool has_sent_mutation_ = false;
+  std::map<std::string, ReplyStatus> reply_statuses_;  // By encoded AttemptId.
   std::map<ReplyStatus, uint64_t> reply_counts_;
 };
 
@@ -133,6 +147,7 @@ TEST_F(ClientLimitsTest, RefusesConnectionsBeyondLimitButAdmitsOtherKeysAndPeers
 }
 
 TEST_F(ClientLimitsTest, RefusesListingsBeyondReplyBacklog) {
+  disable_failovers();
   const Request listing = prepare_large_listing();
   const auto node = connect_node();
   send_copies(*node, listing, 4000);
@@ -156,6 +171,7 @@ TEST_F(ClientLimitsTest, ServesOthersWhileManyClientsDoNotRead) {
 }
 
 TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
+  disable_failovers();
   const uint64_t limit = ShardSettings().transaction.max_client_lane_count;
   const auto node = connect_node();
   const auto start_time = std::chrono::steady_clock::now();
@@ -172,6 +188,7 @@ TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
 }
 
 TEST_F(ClientLimitsTest, RefusesRepeatedLongPathWalks) {
+  disable_failovers();
   ASSERT_EQ(root_->make_directory("/d").error, 0);
   std::string target;
   while (target.size() < 4000) target += "d/../";

@@ -1,5 +1,9 @@
 // LogStore and FileDisk together, on a real file system.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "support/file_log.h"
 #include "support/temporary_directory.h"
@@ -83,6 +87,28 @@ TEST(DataDirectoryTest, FailedWriteStopsEventLoopBeforeAnyCompletion) {
   EXPECT_THAT([&] { file_log.wait_until_durable(file_log.log.mark_intact(0)); },
               ThrowsMessage<DiskError>(HasSubstr("log-000000000001: Is a directory")));
   EXPECT_EQ(file_log.log.get_durable_sequence(), 0);
+}
+
+// The first half of the entry is written, and the second fails with EFBIG.
+TEST(DataDirectoryTest, FailedWriteIsNeverReportedAsDurable) {
+  constexpr size_t kEntrySize = 1 << 20;
+  const TemporaryDirectory directory;
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  const absl::Cleanup restore_limit = [&] {
+    setrlimit(RLIMIT_FSIZE, &original_limit);
+    std::signal(SIGXFSZ, original_handler);
+  };
+  const rlimit limit{kEntrySize / 2, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+
+  FileLog file_log(directory.get_path(), kSettings);
+  const LogSequence sequence =
+      file_log.log.append_entry(0, {1, 1}, 0, std::string(kEntrySize, 'x'));
+  EXPECT_THAT([&] { file_log.wait_until_durable(sequence); },
+              ThrowsMessage<DiskError>(HasSubstr("File too large")));
+  EXPECT_LT(file_log.log.get_durable_sequence(), sequence);
 }
 
 }  // namespace

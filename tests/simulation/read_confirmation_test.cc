@@ -56,6 +56,33 @@ TEST_F(ReadConfirmationTest, ReadWaitsForAnImportAndForCachedAncestors) {
   EXPECT_EQ(get_trace_point_count("server.bypass_commit"), bypass_count);
 }
 
+// Unlike an import or an export, that change of ownership writes no record of the namespace, so
+// only ShardOutput::is_ownership_committed keeps the read from bypassing the commit.
+TEST_F(ReadConfirmationTest, ReadWaitsForTheGenerationsOfANewPrimary) {
+  require_success(make_create("/file"));
+  const std::vector<ServerId> members = get_cluster_map().shards[kRootShard].members;
+  crash_server(kRootShard);
+  ASSERT_TRUE(run_until([&] {
+    return std::ranges::any_of(members, [&](ServerId member) {
+      const auto status = find_replica_status(member, kRootShard);
+      return status && status->state == ReplicaState::kServing;
+    });
+  }));
+  // The turn that raised the generations has not written its entry yet.
+  for (const ServerId member : members) set_disk_stalled(member, true);
+  const auto read = start_request(make_stat("/file"));
+  run_for(100 * kMillisecond);
+  EXPECT_FALSE(read->has_value());
+  for (const ServerId member : members) set_disk_stalled(member, false);
+  EXPECT_EQ(wait_for_error(read), 0);
+
+  // With committed generations, stalled disks delay no read.
+  run_for(100 * kMillisecond);
+  for (const ServerId member : members) set_disk_stalled(member, true);
+  EXPECT_FALSE(is_blocked(start_request(make_stat("/file"))));
+  for (const ServerId member : members) set_disk_stalled(member, false);
+}
+
 TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
   const std::vector<ServerId> members = get_cluster_map().shards[kShardA].members;
   require_success(make_create("/a/file"));

@@ -1,8 +1,10 @@
 // Dense reads of counters that only grow, while their primary is deposed without knowing it, or
 // loses uncommitted writes. The general random simulations read too rarely to hit these windows.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "replication/messages.h"
 #include "simulation/scripted_cluster.h"
 
 namespace canopy::simulation {
@@ -157,7 +159,31 @@ void lose_uncommitted_writes(SimulatedCluster& cluster, Random& random) {
   for (const ServerId member : entry.members) cluster.restart_server(member);
 }
 
-void run_seed(uint64_t seed, const ReplicationSettings& settings) {
+// Acts as a backup without its check of the epoch: the read replies in an Append of a deposed
+// primary reach their clients. Holds no message.
+void relay_reads_of_old_epochs(ScriptedCluster& cluster) {
+  cluster.filter_messages(FilterAction::kHold, [&cluster](const MessageView& message) {
+    Decoder decoder(message.bytes);
+    if (decoder.read<MessageType>() != MessageType::kReplication ||
+        decoder.read<ShardId>() != kShard)
+      return false;
+    const auto epoch = decoder.read<Epoch>();
+    const auto body = decoder.read<ReplicationMessage>();
+    const auto* append = std::get_if<Append>(&body);
+    if (append == nullptr || append->read_replies.empty() ||
+        epoch == cluster.get_cluster_map().shards[kShard].epoch)
+      return false;
+    for (Decoder replies(append->read_replies); !replies.is_at_end();) {
+      const auto route = replies.read<ClientRoute>();
+      cluster.get_host(message.sender)
+          .get_network()
+          .send(route.client, TrafficClass::kClient, replies.read<std::string_view>());
+    }
+    return false;
+  });
+}
+
+void run_seed(uint64_t seed, const ReplicationSettings& settings, bool has_faulty_relay = false) {
   Random random(seed);
   ClusterOptions options = make_scripted_options();
   options.seed = seed;
@@ -170,6 +196,7 @@ void run_seed(uint64_t seed, const ReplicationSettings& settings) {
   for (const char* path : {"/a/size", "/a/inode"}) cluster.require_success(make_create(path));
   for (const char* path : {"/a/list", "/a/time"}) cluster.require_success(make_mkdir(path));
   for (const Request& request : kind.make_increment(1)) cluster.require_success(request);
+  if (has_faulty_relay) relay_reads_of_old_epochs(cluster);
 
   CounterWorkload workload(cluster, random, kind);
   SimulatedClient& isolated_reader = cluster.get_subject_client();
@@ -211,6 +238,18 @@ TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithoutRelay) {
 // Release 0.2 fails for these seeds, because it answers reads under that lease.
 TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseSetting) {
   run_seeds(kSeedsPerTest, {.read_lease_ns = 200 * kMillisecond});
+}
+
+// Shows that the seeds above read from a deposed primary, and that their check detects the result.
+TEST(StaleReadDetectionTest, DetectsARelayThatIgnoresTheEpoch) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    for (uint64_t seed = 0; seed < 6 * kSeedsPerTest && failures.size() == 0; ++seed)
+      run_seed(seed, {}, /*has_faulty_relay=*/true);
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("stale read of"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStaleReadTest,

@@ -147,8 +147,10 @@ TEST_F(HotRangesTest, DivisionSeparatesHotSlots) {
   for (const PlannedExport& planned : divide_ranges(select_ranges(390), shares)) {
     sample_counts[planned.importer] += planned.sample_count;
   }
-  EXPECT_GE(sample_counts.size(), 6);
-  for (const auto& [importer, sample_count] : sample_counts) EXPECT_LE(sample_count, 110);
+  // Each hot slot has an importer of its own, and no importer has a higher load than those.
+  const std::map<ShardId, size_t> expected_counts = {{0, 90}, {1, 90}, {2, 30}, {3, 30},
+                                                     {4, 30}, {5, 30}, {6, 90}};
+  EXPECT_EQ(sample_counts, expected_counts);
 }
 
 TEST_F(HotRangesTest, DivisionIsContiguousAndProportional) {

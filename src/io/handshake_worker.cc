@@ -209,21 +209,22 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
     // async_connect tries to open it again, and reports the error.
     if (!socket_.open(endpoint.protocol(), open_error))
       select_congestion_control(socket_.native_handle());
-    socket_.async_connect(
-        endpoint, [this, self = shared_from_this(), endpoint,
-                   remaining_count = endpoints_.size()](const std::error_code& error) {
-          if (remaining_count != endpoints_.size()) return;  // This address has timed out.
-          run_step([&] {
-            if (error && !endpoints_.empty()) return connect_to_next_endpoint();
-            if (error) throw ConnectionError(error.message());
-            // TCP connects a socket to itself if the kernel picks the unused target port as the
-            // source.
-            if (socket_.local_endpoint() == endpoint) throw ConnectionError("Connection refused");
-            state_.resolver.prefer_address(parse_address(peer_address_).host, endpoint.address());
-            begin_session(TlsSession::Side::kInitiator);
-            process_input();
-          });
-        });
+    socket_.async_connect(endpoint,
+                          [this, self = shared_from_this(), endpoint,
+                           remaining_count = endpoints_.size()](const std::error_code& error) {
+                            if (remaining_count != endpoints_.size())
+                              return;  // This address has timed out.
+                            run_step([&] {
+                              if (error && !endpoints_.empty()) return connect_to_next_endpoint();
+                              if (error) throw ConnectionError(error.message());
+                              // TCP connects a socket to itself if the kernel picks the unused
+                              // target port as the source.
+                              if (socket_.local_endpoint() == endpoint)
+                                throw ConnectionError("Connection refused");
+                              begin_session(TlsSession::Side::kInitiator);
+                              process_input();
+                            });
+                          });
   }
 
   void begin_session(TlsSession::Side side) {

@@ -1,6 +1,5 @@
 #include "io/name_resolver.h"
 
-#include <algorithm>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 
@@ -38,11 +37,6 @@ void NameResolver::resolve_name(const std::string& host, Callback callback) {
   });
 }
 
-void NameResolver::prefer_address(const std::string& host, const asio::ip::address& address) {
-  if (const auto name = names_.find(host); name != names_.end())
-    name->second.preferred_address = address;
-}
-
 void NameResolver::start_lookup(const std::string& host) {
   if (!pool_) pool_.emplace(kThreadCount);
   asio::post(*pool_, [this, host] {
@@ -70,12 +64,8 @@ void NameResolver::finish_lookup(Name& name, const std::error_code& error,
 void NameResolver::answer_request(const Name& name, Request& request,
                                   const std::error_code& error) {
   request.timer.cancel();
-  Addresses addresses = name.addresses;
-  std::stable_partition(addresses.begin(), addresses.end(), [&](const asio::ip::address& address) {
-    return address == name.preferred_address;
-  });
-  std::exchange(request.callback, nullptr)(addresses.empty() ? error : std::error_code(),
-                                           addresses);
+  std::exchange(request.callback, nullptr)(name.addresses.empty() ? error : std::error_code(),
+                                           name.addresses);
 }
 
 }  // namespace canopy

@@ -26,8 +26,6 @@ class NameResolver {
 
   // Calls `callback` once, in a later handler.
   void resolve_name(const std::string& host, Callback callback);
-  // Makes `address` the first of later results for `host`.
-  void prefer_address(const std::string& host, const asio::ip::address& address);
 
  private:
   struct Request {
@@ -36,7 +34,6 @@ class NameResolver {
   };
   struct Name {
     Addresses addresses;  // Of the last successful lookup.
-    asio::ip::address preferred_address;
     bool is_lookup_running = false;
     std::list<std::shared_ptr<Request>> requests;
   };

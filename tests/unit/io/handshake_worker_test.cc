@@ -87,6 +87,16 @@ TEST_F(HandshakeWorkerTest, TriesNextAddressAfterSilentOne) {
   EXPECT_EQ(connect_to_host("server"), "connected");
 }
 
+// An address that has accepted a connection may belong to another node.
+TEST_F(HandshakeWorkerTest, ReturnsToFirstAddressAfterItsOutage) {
+  start_worker([](const std::string&) { return Addresses{"127.0.0.2", "127.0.0.1"}; });
+  EXPECT_EQ(connect_to_host("server"), "connected");
+  const FileDescriptor listener = listen_on_second_address();
+  start_attempt("server");
+  pollfd event{listener.get(), POLLIN, 0};
+  EXPECT_EQ(poll(&event, 1, 60'000), 1);
+}
+
 TEST_F(HandshakeWorkerTest, UsesPreviousAddressWhileLookupBlocks) {
   std::promise<void> lookup_end;  // Its destructor ends the wait.
   start_worker([this, future = lookup_end.get_future().share()](const std::string& host) {

@@ -257,6 +257,8 @@ class Controller::Components {
     }
     if (const std::optional<Nanoseconds> delay_ns = monitor_.record_load(server, report))
       count_false_failover(server, *delay_ns);
+    if (const auto delay_ns = monitor_.get_primary_policy().find_overdue_delay_ns(server))
+      check_deadline_ns_ = std::min(check_deadline_ns_, clock_.get_monotonic_ns() + *delay_ns);
     needs_plan_ |= report.map_version > map_.version;
     needs_plan_ |= monitor_.record_report(server, std::move(report));
   }

@@ -19,6 +19,9 @@ constexpr Nanoseconds kFalseFailoverWindowNs = 300 * kMillisecond;
 // controllers suspend early failovers.
 constexpr Nanoseconds kShortStallWindowNs = 200 * kMillisecond;
 constexpr Nanoseconds kEarlyFailoverSuspensionNs = 600 * kSecond;
+// During the suspension, a primary must stay overdue for this long: 240 ms of silence by default.
+// Longer stalls would miss the 300 ms bound, and only failovers count towards a mark as slow.
+constexpr Nanoseconds kSuspendedFailoverDelayNs = 160 * kMillisecond;
 // Failovers of one server's shards that are closer together have one cause.
 constexpr Nanoseconds kMinFaultIntervalNs = 500 * kMillisecond;
 
@@ -65,6 +68,8 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
   }
   ServerRecord& record = records_[server];
   record.load = report.load.value_or(ServerLoad{});
+  record.map_version = report.incarnation == record.incarnation ? report.map_version : 0;
+  record_overdue_primaries(record, report);
   if (record.failover_version == 0 || report.map_version < record.failover_version)
     return std::nullopt;
   record.failover_version = 0;
@@ -75,8 +80,21 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
   return delay_ns;
 }
 
+void PrimaryPolicy::record_overdue_primaries(ServerRecord& record,
+                                             const ServerReport& report) const {
+  const auto previous = std::exchange(record.overdue_start_ns, {});
+  for (const ReplicaReport& replica : report.replicas) {
+    if (!replica.is_primary_overdue || replica.shard >= primaries_.size()) continue;
+    const auto [epoch, primary] = primaries_[replica.shard];
+    if (replica.epoch != epoch) continue;
+    record.overdue_start_ns[primary] = previous.contains(primary) ? previous.at(primary) : now_ns_;
+  }
+}
+
 void PrimaryPolicy::record_failover(ServerId server, uint64_t version) {
   ServerRecord& record = records_[server];
+  // A standby can receive the old primary's answer before it has read the map.
+  if (record.map_version >= version) suspension_end_ns_ = now_ns_ + kEarlyFailoverSuspensionNs;
   if (record.failover_version > 0) return;  // Another of its shards.
   record.failover_version = version;
   const Nanoseconds interval_ns = now_ns_ - std::exchange(record.failover_ns, now_ns_);
@@ -122,6 +140,8 @@ void PrimaryPolicy::record_map(const ClusterMap& previous, const ClusterMap& nex
       record_failover(before.primary, next.version);
     }
   }
+  primaries_.clear();
+  for (const ShardEntry& entry : next.shards) primaries_.emplace_back(entry.epoch, entry.primary);
 }
 
 // A primary's own delays are part of what it measures, so a server is slow only if it is for every
@@ -154,6 +174,7 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
   median_input_rate_ = compute_median(std::move(input_rates));
 
   for (auto& [server, record] : records_) {
+    if (!reports.contains(server)) record.overdue_start_ns.clear();
     record.latency_ns = min_latencies_ns[server];
     const bool is_outpaced = outpaced_servers.contains(server);
     if (is_outpaced) extend_backoff(server, kNormalLatencyDurationNs);
@@ -172,8 +193,27 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
   }
 }
 
+bool PrimaryPolicy::is_long_overdue(ServerId primary) const {
+  return absl::c_any_of(records_, [&](const auto& entry) {
+    const auto start = entry.second.overdue_start_ns.find(primary);
+    return start != entry.second.overdue_start_ns.end() &&
+           now_ns_ - start->second >= kSuspendedFailoverDelayNs;
+  });
+}
+
+std::optional<Nanoseconds> PrimaryPolicy::find_overdue_delay_ns(ServerId reporter) const {
+  std::optional<Nanoseconds> min_delay_ns;
+  if (now_ns_ >= suspension_end_ns_) return min_delay_ns;
+  for (const auto& [primary, start_ns] : get_record(reporter).overdue_start_ns) {
+    const Nanoseconds delay_ns = start_ns + kSuspendedFailoverDelayNs - now_ns_;
+    if (delay_ns > 0) min_delay_ns = std::min(delay_ns, min_delay_ns.value_or(delay_ns));
+  }
+  return min_delay_ns;
+}
+
 bool PrimaryPolicy::allows_early_failover(ServerId server) const {
-  return settings_.is_failover_adaptive && now_ns_ >= suspension_end_ns_ &&
+  return settings_.is_failover_adaptive &&
+         (now_ns_ >= suspension_end_ns_ || is_long_overdue(server)) &&
          absl::c_all_of(records_, [&](const auto& entry) {
            return entry.first == server ||
                   now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;

@@ -25,8 +25,12 @@ class PrimaryPolicy {
   void assess_servers(const std::map<ServerId, ServerReport>& reports, Nanoseconds now_ns);
 
   // Whether ReplicaReport::is_primary_overdue justifies a failover from `server`. It does not soon
-  // after a failover from another server, whose load may be the cause, or after a false failover.
+  // after a failover from another server, whose load may be the cause, and does later
+  // after a false failover.
   bool allows_early_failover(ServerId server) const;
+  // The time until the next overdue primary in the last report of `reporter` has been overdue for
+  // long enough despite a false failover. Call assess_servers then.
+  std::optional<Nanoseconds> find_overdue_delay_ns(ServerId reporter) const;
   // Whether `server` has lost a shard in a failover, and has not reported that it knows.
   bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
   // Why `server` should be marked as slow now, if it should.
@@ -46,6 +50,9 @@ class PrimaryPolicy {
     ServerLoad load;
     Nanoseconds latency_ns = 0;  // The lowest that a primary has reported for it; 0 if none has.
     std::optional<std::string> fault;
+    uint64_t map_version = 0;  // Of the last report, if it is from `incarnation`.
+    // Since when this server has reported each of these primaries as overdue.
+    std::map<ServerId, Nanoseconds> overdue_start_ns;
 
     uint64_t failover_version = 0;  // Of the map, until the server reports it.
     Nanoseconds failover_ns = kLongAgoNs;
@@ -55,6 +62,8 @@ class PrimaryPolicy {
   };
 
   const ServerRecord& get_record(ServerId server) const;
+  void record_overdue_primaries(ServerRecord& record, const ServerReport& report) const;
+  bool is_long_overdue(ServerId primary) const;
   void record_failover(ServerId server, uint64_t version);
   void start_backoff(ServerRecord& record) const;
   // Lets a backoff that is running last at least `duration_ns` more, but no more than its length.
@@ -62,7 +71,8 @@ class PrimaryPolicy {
 
   const ControllerSettings& settings_;
   Nanoseconds now_ns_ = 0;
-  Nanoseconds suspension_end_ns_ = 0;  // Of early failovers.
+  Nanoseconds suspension_end_ns_ = 0;  // Of failovers without kSuspendedFailoverDelayNs.
+  std::vector<std::pair<Epoch, ServerId>> primaries_;  // Indexed by ShardId.
   std::map<ServerId, ServerRecord> records_;
   Nanoseconds median_latency_ns_ = 0;
   uint64_t median_input_rate_ = 0;

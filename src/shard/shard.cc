@@ -1,5 +1,8 @@
 #include "shard/shard.h"
 
+#include <map>
+#include <set>
+
 #include "base/check.h"
 #include "migration/importer.h"
 #include "namespace/namespace.h"
@@ -17,6 +20,11 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxHeldRequestBytes = 4 << 20;
+// Each refused connection attempt is a disconnect, and each waiting call can have a remote read. So
+// a disconnect restarts only this many backoffs of grant requests, and of probes.
+constexpr size_t kMaxBackoffRestartCount = 16;
+// The first message after a disconnect restarts all backoffs, at most this often per peer.
+constexpr Nanoseconds kMinBackoffRestartIntervalNs = 5 * kSecond;
 
 struct BalancerEnvelope {
   static constexpr PeerMessageType kType = PeerMessageType::kBalancer;
@@ -115,6 +123,7 @@ class Shard::Components : public BalancerHost {
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
     snapshots_.observe_number(header.snapshot_number, header.holds_replies);
     handle_peer_messages(header.sender, decoder.get_remainder());
+    if (disconnected_shards_.erase(header.sender) > 0) handle_reconnect(header.sender);
   }
 
   void handle_epoch_change(ShardId shard) {
@@ -129,9 +138,9 @@ class Shard::Components : public BalancerHost {
   void handle_disconnect(ShardId shard) {
     transport_.channels.handle_disconnect(shard);
     transport_.gossip.handle_disconnect(shard);
-    grant_cache_.handle_disconnect(shard);
-    gatherer_.handle_disconnect(shard);
     grant_issuer_.handle_disconnect(shard);
+    restart_read_backoffs(shard, kMaxBackoffRestartCount);
+    disconnected_shards_.insert(shard);
   }
 
   void handle_cluster_map(const ClusterMap& map) {
@@ -301,6 +310,19 @@ class Shard::Components : public BalancerHost {
     }
   }
 
+  void restart_read_backoffs(ShardId shard, size_t max_count) {
+    grant_cache_.handle_disconnect(shard, max_count);
+    gatherer_.handle_disconnect(shard, max_count);
+  }
+
+  void handle_reconnect(ShardId shard) {
+    const Nanoseconds now_ns = transport_.context.clock.get_monotonic_ns();
+    Nanoseconds& deadline_ns = backoff_restart_deadlines_ns_[shard];
+    if (now_ns < deadline_ns) return;
+    deadline_ns = now_ns + kMinBackoffRestartIntervalNs;
+    restart_read_backoffs(shard, SIZE_MAX);
+  }
+
   void handle_peer_message(ShardId sender, Decoder& decoder) {
     const auto type = decoder.read<PeerMessageType>();
     switch (type) {
@@ -396,6 +418,8 @@ class Shard::Components : public BalancerHost {
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.urgent_hints,
                                           grant_issuer_};
   std::string forward_buffer_;
+  std::set<ShardId> disconnected_shards_;  // No message has arrived since their disconnect.
+  std::map<ShardId, Nanoseconds> backoff_restart_deadlines_ns_;
 };
 
 Shard::Shard(const ShardContext& context, const ShardSettings& settings,

@@ -105,9 +105,10 @@ bool Gatherer::is_awaited(const std::shared_ptr<Gather>& gather) const {
 }
 
 // Other gathers keep their backoff, so that they expire while `shard` refuses connections.
-void Gatherer::handle_disconnect(ShardId shard) {
+void Gatherer::handle_disconnect(ShardId shard, size_t max_count) {
   for (auto& [ticket, gather] : sent_gathers_) {
     if (std::ranges::count(gather->destinations, shard) == 0 || !is_awaited(gather)) continue;
+    if (max_count-- == 0) return;
     gather->timer.restart_backoff(transport_.context);
     next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);
   }

@@ -36,8 +36,8 @@ class Gatherer {
 
   void handle_reply(ProbeReply reply);
   void handle_epoch_change();
-  // Messages to or from `shard` may have been lost.
-  void handle_disconnect(ShardId shard);
+  // Messages to or from `shard` may have been lost. Restarts up to `max_count` backoffs.
+  void handle_disconnect(ShardId shard, size_t max_count);
   // Sends new and overdue probes, and drops the overdue gathers that no task holds any longer.
   // Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);

@@ -119,10 +119,11 @@ void GrantCache::handle_epoch_change() {
 }
 
 // A fetch without waiters keeps its backoff, so that it expires while `shard` refuses connections.
-void GrantCache::handle_disconnect(ShardId shard) {
+void GrantCache::handle_disconnect(ShardId shard, size_t max_count) {
   for (auto& [key, fetch] : fetches_) {
     if (!fetch.wait.has_waiters() || transport_.ownership.get_map().find_owner(key).shard != shard)
       continue;
+    if (max_count-- == 0) return;
     fetch.timer.restart_backoff(transport_.context);
     next_deadline_ns_ = std::min(next_deadline_ns_, fetch.timer.deadline_ns);
   }

@@ -45,8 +45,8 @@ class GrantCache {
   void handle_reply(const GrantReply& reply);
   void handle_revocation(const Revocation& revocation);
   void handle_epoch_change();
-  // Messages to or from `shard` may have been lost.
-  void handle_disconnect(ShardId shard);
+  // Messages to or from `shard` may have been lost. Restarts up to `max_count` backoffs.
+  void handle_disconnect(ShardId shard, size_t max_count);
   // Retransmits, evicts, and drops old requests that no task waits for. Returns the time of the
   // next timer.
   // Deferred tasks may have yet to use the grants that they fetched.

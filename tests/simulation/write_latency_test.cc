@@ -173,6 +173,56 @@ TEST_F(RetransmissionLatencyTest, ConnectionResetRestartsBackoffOfProbe) {
             kMaxWriteLatencyNs);
 }
 
+class ProbeBacklogTest : public ScriptedTest {
+ protected:
+  static constexpr uint64_t kCallCount = 200;
+
+  // Links in kShardA to inodes in kShardB, so that each stat needs a probe of its own.
+  ProbeBacklogTest() {
+    create_files("/b/", kCallCount);
+    for (uint64_t index = 0; index < kCallCount; ++index)
+      require_success(make_link(fmt::format("/b/{}", index), fmt::format("/a/{}", index)));
+  }
+  void start_calls() {
+    for (uint64_t index = 0; index < kCallCount; ++index)
+      responses_.push_back(start_request(make_stat(fmt::format("/a/{}", index))));
+  }
+  void wait_for_calls() {
+    for (const Future<Response>& response : responses_) EXPECT_EQ(wait_for_error(response), 0);
+  }
+
+  std::vector<Future<Response>> responses_;
+};
+
+TEST_F(ProbeBacklogTest, ProbesBackOffWhileConnectionsAreRefused) {
+  get_etcd().get_settings().failure_percent = 100;  // Prevents the failover.
+  crash_server(kShardB);
+  start_calls();
+  run_for(10 * kSecond);
+  const uint64_t initial_count = get_trace_point_count("probe.retransmitted");
+  run_for(10 * kSecond);
+  // Without a backoff, each call causes about 1,000.
+  EXPECT_THAT(get_trace_point_count("probe.retransmitted") - initial_count,
+              testing::AllOf(testing::Gt(kCallCount), testing::Lt(100 * kCallCount)));
+  get_etcd().get_settings().failure_percent = 0;
+  wait_for_calls();
+}
+
+TEST_F(ProbeBacklogTest, FirstReplyRestartsAllBackoffs) {
+  hold_shard_messages(kShardA, kShardB);
+  start_calls();
+  run_for(6500 * kMillisecond);  // No retransmission is due in the next 500 ms.
+  EXPECT_FALSE(responses_.back()->has_value());
+  get_host(make_server_node(kShardA)).get_network().reset_connections([](NodeId peer) {
+    return peer == make_server_node(kShardB);
+  });
+  run_for(kMillisecond);
+  release_messages();
+  const Nanoseconds start_ns = get_now_ns();
+  wait_for_calls();
+  EXPECT_LT(get_now_ns() - start_ns, kMaxWriteLatencyNs);
+}
+
 using PathMtuTest = ScriptedTest;
 
 // TCP delivers nothing behind a lost packet, and resets the connection after 5 s. The client's own
@@ -227,6 +277,17 @@ TEST_F(FalseFailoverTest, RepeatedShortPausesDoNotMarkServerAsSlow) {
   }
   EXPECT_LT(stop_writers(), kMaxWriteLatencyNs);
   EXPECT_EQ(count_trace_points("controller.mark_slow_server"), 0);
+}
+
+TEST_F(FalseFailoverTest, LongPausesAfterAShortOneMarkServerAsSlow) {
+  start_cluster();
+  start_writers(4);
+  for (const int pause_ms : {180, 340, 340}) {
+    cluster->run_for(3 * kSecond);
+    pause_primary(pause_ms * kMillisecond);
+  }
+  EXPECT_LT(stop_writers(), kMaxWriteLatencyNs);
+  EXPECT_EQ(count_trace_points("controller.mark_slow_server"), 1);
 }
 
 TEST_F(FalseFailoverTest, PausesAboveTheLatencyBoundCauseEarlyFailovers) {

@@ -32,5 +32,25 @@ TEST(PrimaryPolicyTest, FailoversOfOneFaultCountOnce) {
   EXPECT_TRUE(is_faulty_after_two_failovers(kSecond));
 }
 
+TEST(PrimaryPolicyTest, AnswerBeforeTheMapSuspendsEarlyFailovers) {
+  const ControllerSettings settings;
+  for (const uint64_t reported_version : {1, 2}) {
+    PrimaryPolicy policy(settings);
+    ClusterMap previous;
+    previous.version = 1;
+    previous.servers.resize(3);
+    previous.shards.resize(1);
+    ClusterMap next = previous;
+    next.version = 2;
+    next.shards[0].primary = 1;
+    next.shards[0].failover_count = 1;
+    ServerReport report;
+    report.map_version = reported_version;
+    policy.record_report(0, report, kSecond);
+    policy.record_map(previous, next, kSecond + kMillisecond);
+    EXPECT_EQ(policy.allows_early_failover(0), reported_version < next.version);
+  }
+}
+
 }  // namespace
 }  // namespace canopy

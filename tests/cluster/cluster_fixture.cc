@@ -96,23 +96,27 @@ void ClusterTest::restart_server(ServerId server, const std::string& launcher) c
            get_cluster_directory().string(), launcher, CANOPY_PROGRAM)});
 }
 
-void ClusterTest::wait_until_healthy() const { wait_for_health(/*allows_slow_server=*/false); }
-
-void ClusterTest::wait_until_redundant() const { wait_for_health(/*allows_slow_server=*/true); }
-
-void ClusterTest::wait_for_health(bool allows_slow_server) const {
-  const auto is_slow_server = [](const nlohmann::json& finding) {
-    return finding.at("cause").get<std::string>().find(" is slow or ") != std::string::npos;
-  };
+void ClusterTest::wait_until_healthy() const {
   std::string report;
   const bool is_healthy = wait_until([&] {
     report = run_canopy({"status", "--json"}).output;
-    const auto status = nlohmann::json::parse(report);
-    if (status.at("health") == "healthy") return true;
-    const nlohmann::json& findings = status.at("findings");
-    return allows_slow_server && findings.size() == 1 && is_slow_server(findings[0]);
+    return nlohmann::json::parse(report).at("health") == "healthy";
   });
   if (!is_healthy) throw std::runtime_error("the cluster did not become healthy: " + report);
+}
+
+uint64_t ClusterTest::kill_primary(ShardId shard) const {
+  const auto status = nlohmann::json::parse(run_canopy({"status", "--json"}).output);
+  const nlohmann::json& entry = status.at("shards").at(shard);
+  send_signal(fmt::format("server-{}", entry.at("primary").get<ServerId>()), SIGKILL);
+  return entry.at("epoch");
+}
+
+bool ClusterTest::wait_for_later_epoch(ShardId shard, uint64_t epoch) const {
+  return wait_until([&] {
+    const auto status = nlohmann::json::parse(run_canopy({"status", "--json"}).output);
+    return status.at("shards").at(shard).at("epoch") > epoch;
+  });
 }
 
 pid_t ClusterTest::get_pid(const std::string& process_name) const {

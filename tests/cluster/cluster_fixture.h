@@ -57,8 +57,10 @@ class ClusterTest : public testing::Test {
   void restart_server(ServerId server, const std::string& launcher = "") const;
   // Until `canopy status` reports a healthy cluster. Throws after a timeout.
   void wait_until_healthy() const;
-  // The same, but a server may be marked as slow, as it is for 30 s after its second fault.
-  void wait_until_redundant() const;
+  // Sends SIGKILL to the current primary of `shard`, and returns its epoch.
+  uint64_t kill_primary(ShardId shard) const;
+  // Returns false unless the epoch of `shard` exceeds `epoch` before a timeout.
+  bool wait_for_later_epoch(ShardId shard, uint64_t epoch) const;
 
   // `process_name` is a directory of the cluster, such as "server-0", "controller-1" or "etcd".
   pid_t get_pid(const std::string& process_name) const;
@@ -67,8 +69,6 @@ class ClusterTest : public testing::Test {
   std::string read_log(const std::string& process_name) const;
 
  private:
-  void wait_for_health(bool allows_slow_server) const;
-
   TemporaryDirectory scratch_;
 };
 

@@ -38,7 +38,7 @@ void FaultTest::run_under_load(const std::function<void(ServerId)>& inject_fault
   do {
     require_progress();
     inject_fault(fault_count++ % kServerCount);
-    wait_until_redundant();
+    restore_health();
   } while (!HasFailure() && fault_count < load.max_fault_count &&
            bursts.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
   require_progress();
@@ -54,6 +54,30 @@ void FaultTest::require_progress() const {
   if (!workload_->wait_for_progress()) {
     throw std::runtime_error("the workload makes no progress: " + run_canopy({"status"}).output);
   }
+}
+
+void FaultTest::restore_health() {
+  std::string report;
+  const bool is_healthy = wait_until([&] {
+    report = run_canopy({"status", "--json"}).output;
+    const auto status = nlohmann::json::parse(report);
+    if (status.at("health") == "healthy") return true;
+    if (status.at("findings").size() != 1) return false;
+    const std::string cause = status.at("findings").at(0).at("cause");
+    for (ServerId server = 0; server < kServerCount; ++server) {
+      if (cause.starts_with(fmt::format("server {} is slow", server))) {
+        fmt::print("restarting slow server {}\n", server);
+        kill_and_start_server(server);
+      }
+    }
+    return false;
+  });
+  if (!is_healthy) throw std::runtime_error("the cluster did not become healthy: " + report);
+}
+
+void FaultTest::kill_and_start_server(ServerId server) {
+  kill_processes({get_server_name(server)});
+  start_server(server);
 }
 
 void FaultTest::kill_processes(const std::vector<std::string>& process_names) const {

@@ -27,6 +27,10 @@ class FaultTest : public ClusterTest {
   void run_under_load(const std::function<void(ServerId)>& inject_fault);
   // For `inject_fault`. Throws unless every client of the CheckedWorkload and a move make progress.
   void require_progress() const;
+  // As wait_until_healthy, but restarts a server whose mark as slow is the only finding. Its second
+  // fault causes that mark, which otherwise lasts for at least 30 s.
+  void restore_health();
+  virtual void kill_and_start_server(ServerId server);
   // Sends SIGKILL to all, then waits for their exits.
   void kill_processes(const std::vector<std::string>& process_names) const;
 

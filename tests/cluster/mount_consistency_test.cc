@@ -186,8 +186,9 @@ TEST_F(MountTest, InodeNumberSurvivesRenameToAnotherOwnerAndFailover) {
   write_text(first / "file", "data");
   const ino_t inode_number = read_attributes(first / "file").st_ino;
   fs::rename(first / "file", first / "remote/file");
-  send_signal("server-1", SIGKILL);
+  const uint64_t epoch = kill_primary(1);
   EXPECT_EQ(read_attributes(second / "remote/file").st_ino, inode_number);
+  EXPECT_TRUE(wait_for_later_epoch(1, epoch));
   EXPECT_EQ(read_small_file(second / "remote/file"), "data");
 }
 

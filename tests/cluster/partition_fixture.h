@@ -110,6 +110,10 @@ class PartitionTest : public FaultTest {
     start_process("server", get_server_name(server),
                   get_namespace_prefix(server) + " " + get_server_launcher(server));
   }
+  void kill_and_start_server(ServerId server) override {
+    kill_process(get_server_name(server));
+    start_in_namespace(server);
+  }
   pid_t get_process_id(const std::string& name) const { return processes_.at(name).get_pid(); }
   // A command prefix that must exec the server.
   virtual std::string get_server_launcher(ServerId /*server*/) { return {}; }

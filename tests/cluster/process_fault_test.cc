@@ -37,7 +37,7 @@ TEST_F(ProcessFaultTest, DiskIsReplacedByAnEmptyAndThenByAnOldOne) {
     kill_processes({get_server_name(server)});
     std::filesystem::rename(get_data_directory(server), old_data);
     start_server(server);
-    wait_until_redundant();
+    restore_health();
     require_progress();
     kill_processes({get_server_name(server)});
     std::filesystem::remove_all(get_data_directory(server));

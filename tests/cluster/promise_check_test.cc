@@ -60,7 +60,7 @@ class PromiseCheckTest : public PartitionTest, public testing::WithParamInterfac
     kill_process(get_server_name(server));
     std::filesystem::rename(data, old_data);
     start_in_namespace(server);
-    wait_until_redundant();
+    restore_health();
     require_progress();
     kill_process(get_server_name(server));
     std::filesystem::remove_all(data);

@@ -19,8 +19,9 @@ TEST_F(QuotaCommandsTest, EnforcesFileLimitAfterFailover) {
   EXPECT_THAT(check_canopy({"fs", "du", "/a"}), testing::HasSubstr("last quota scan"));
   for (const char* limit : {"K", "1x", "99999P"})
     EXPECT_THAT(run_canopy({"quota", "set", "/a", "--bytes", limit}), fails_with(2, "--bytes"));
-  send_signal("server-0", SIGKILL);
+  const uint64_t epoch = kill_primary(0);
   check_canopy({"fs", "create", "/a/b/file"});
+  ASSERT_TRUE(wait_for_later_epoch(0, epoch));
   ASSERT_TRUE(wait_until([&] {
     return check_canopy({"quota", "get", "/a/b"}).find("at the limit") != std::string::npos;
   }));

@@ -9,5 +9,6 @@ Found by a model that tested [the fix of repeated false failovers](bug-repeated-
 **Fix.** A controller that learns of a failover after the old primary has reported that version also starts the suspension.
 
 **Cost.** A controller that reads the map late can suspend needlessly, which delays its early failovers by 160 ms.
+A failover for a hung disk starts a suspension too, because its server answers at once. A later pause then delayed a write by 249 ms.
 
 **Tests.** `PrimaryPolicyTest.AnswerBeforeTheMapSuspendsEarlyFailovers`.

@@ -1,12 +1,15 @@
-# A cluster that has lost its session table accepts any data directory (open)
+# A cluster that had lost its session table accepted any data directory
 
-Found by a model that read the recovery code, and reproduced by one that tested the operator's tools.
+Found by a model that read the recovery code, and by one that tested the operator's tools.
 
-**Symptom.** After a salvage that empties the shard of the session table, or the restore of a backup that skipped it, the first mount decides the data directory. With a wrong `--data-directory`, it finds no contents, and the right mounts are refused.
+**Symptom.** After a salvage or a partial backup without the shard of the session table, the first mount decided the data directory. An empty one was accepted, and the real one refused from then on.
 
-**Cause.** Only the header of the session table stores the directory's id. A mount that kept running stores it again with its next renewal.
+**Cause.** Only the header of the session table stores the directory's id.
 
-**No fix yet.** Other shards would need a copy of the id. The missing header cannot be an error, because a cluster that only libraries have used has none either.
-Alternatively, a repair that finds files with objects could mark the id as lost. That needs a command that stores the id again, also if all contents are gone.
+**Fix.** If the repair finds files with objects but no header, it writes a header that marks the id as lost. A new mount or import is then told to check that its directory has objects, and says so
+in a second call. A mount that kept running stores the id with its next renewal. `RenewSession` and `SessionStatus` have one more field each, which no other start sets.
 
-**Tests.** `RecoverySessionTest.LostSessionTableRefusesAnotherDataDirectory` is expected to fail.
+**Cost and limit.** Until the id is stored, a mount of 0.2 cannot start. The check cannot tell the real directory from an old copy of it. If all contents are lost too, remove the files that had any and repeat the repair.
+
+**Tests.** `RecoverySessionTest`: `LostSessionTableRefusesAnotherDataDirectory`, `BackupWithoutSessionTableRefusesAnotherDataDirectory`, `RunningMountStoresLostDataDirectoryId` and
+`LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileHasAnObject`.

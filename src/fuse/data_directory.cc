@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 
+#include "io/configuration.h"
 #include "io/files.h"
 #include "io/random.h"
 
@@ -34,6 +35,16 @@ fs::path make_staged_path(uint64_t inode_number) {
 // Where format 1 of the data directory has its objects. They stay there.
 fs::path make_first_layout_path(uint64_t inode_number) {
   return fmt::format("./{:x}/{:x}/{}", inode_number & 0xffff, inode_number >> 30, inode_number);
+}
+
+// The inode number of the object at `file` in the subdirectory `root`, or 0 if it is no object.
+uint64_t parse_object_path(const fs::path& file, const fs::path& root) {
+  const fs::path path = "." / file.lexically_relative(root);
+  uint64_t inode_number = 0;
+  const bool is_object =
+      absl::SimpleAtoi(path.filename().native(), &inode_number) &&
+      (path == make_object_path(inode_number) || path == make_first_layout_path(inode_number));
+  return is_object ? inode_number : 0;
 }
 
 bool has_first_layout(const fs::path& root) {
@@ -239,13 +250,19 @@ void DataDirectory::list_objects(absl::FunctionRef<void(uint64_t, const fs::path
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
     if (entry.is_symlink() || entry.is_directory() || entry.path() == path_ / kImportLockName)
       continue;
-    const fs::path path = "." / entry.path().lexically_relative(path_);
-    uint64_t inode_number = 0;
-    const bool is_object =
-        absl::SimpleAtoi(path.filename().native(), &inode_number) &&
-        (path == make_object_path(inode_number) || path == make_first_layout_path(inode_number));
-    visit(is_object ? inode_number : 0, entry.path());
+    visit(parse_object_path(entry.path(), path_), entry.path());
   }
+}
+
+void DataDirectory::check_has_objects() const {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
+    if (entry.is_regular_file() && parse_object_path(entry.path(), path_) != 0) return;
+  }
+  throw ConfigurationError(fmt::format(
+      "{} has no objects, so it is not this cluster's data directory; after a restore, replace it "
+      "with the original cluster's subdirectory. If all contents are lost, remove the files that "
+      "had any with `canopy fs`, and run `canopy fsck --repair`",
+      path_.native()));
 }
 
 Result<struct statvfs> DataDirectory::read_usage() const {

@@ -72,6 +72,8 @@ class DataDirectory {
   // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
   // object. Throws std::system_error.
   void list_objects(absl::FunctionRef<void(uint64_t, const std::filesystem::path&)> visit) const;
+  // For SessionStatus::requires_objects. Throws ConfigurationError if there is no object.
+  void check_has_objects() const;
   Result<struct statvfs> read_usage() const;
 
  private:

@@ -56,7 +56,11 @@ KnownInode fetch_root(MetadataService& metadata, const std::string& path) {
 
 void open_session(Session& session, const DataDirectory& data, const MountOptions& options) {
   DeadlineCaller caller(kStartTimeoutNs);
-  const int error = session.renew_session(caller).error;
+  int error = session.renew_session(caller).error;
+  if (session.get_status().requires_objects) {
+    data.check_has_objects();
+    error = session.renew_session(caller, /*has_objects=*/true).error;
+  }
   if (error == EXDEV) {
     throw ConfigurationError(fmt::format(
         "{} is not this cluster's data directory: its id is {}, expected {}; after a restore, "

@@ -13,11 +13,14 @@ SessionStatus Session::get_status() const {
   return status_;
 }
 
-Status Session::renew_session(Caller& caller) {
+Status Session::renew_session(Caller& caller, bool has_objects) {
   std::unique_lock lock(mutex_);
-  RenewSession call{status_.session, std::max(acknowledged_sequence_, status_.session),
-                    static_cast<uint64_t>(timeout_ns_ / kMillisecond), data_directory_id_,
-                    declines_reclamation_};
+  RenewSession call{status_.session,
+                    std::max(acknowledged_sequence_, status_.session),
+                    static_cast<uint64_t>(timeout_ns_ / kMillisecond),
+                    data_directory_id_,
+                    declines_reclamation_,
+                    has_objects};
   lock.unlock();
   Nanoseconds sent_ns = 0;
   SessionStatus status{.session = call.session};

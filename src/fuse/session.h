@@ -27,8 +27,8 @@ class Session {
   SessionStatus get_status() const;
 
   // Opens a new session at first, and after an expiry. Fails with EXDEV if the cluster's files are
-  // in another data directory.
-  Status renew_session(Caller& caller);
+  // in another data directory. `has_objects` is that of RenewSession.
+  Status renew_session(Caller& caller, bool has_objects = false);
   Status close_session(Caller& caller);
   // Sets RenewSession::acknowledged_sequence.
   void acknowledge_sequence(uint64_t sequence);

@@ -40,11 +40,19 @@ SourceEntry read_source_root(const ImportOptions& options) {
 
 // Like the first mount, the first import determines the cluster's data directory.
 void check_data_directory(RequestPipeline& pipeline, const fuse::DataDirectory& data) {
-  const Response response = pipeline.execute_request(
-      make_mount_request(get_session_table_handle(),
-                         RenewSession{.timeout_ms = 1000, .data_directory_id = data.get_id()}));
-  throw_on_error(response.error, data.get_path());
-  const auto status = decode<SessionStatus>(response.value);
+  const auto open_session = [&](bool has_objects) {
+    const RenewSession call{
+        .timeout_ms = 1000, .data_directory_id = data.get_id(), .has_objects = has_objects};
+    const Response response =
+        pipeline.execute_request(make_mount_request(get_session_table_handle(), call));
+    throw_on_error(response.error, data.get_path());
+    return decode<SessionStatus>(response.value);
+  };
+  SessionStatus status = open_session(/*has_objects=*/false);
+  if (status.requires_objects) {
+    data.check_has_objects();
+    status = open_session(/*has_objects=*/true);
+  }
   if (status.data_directory_id != data.get_id()) {
     throw ConfigurationError(
         fmt::format("{} is not this cluster's data directory: its id is {}, expected {}",

@@ -49,6 +49,10 @@ std::string make_session_table_key(uint32_t partition, uint64_t record_index) {
   return make_inode_key(make_record_key({placement}), record_index);
 }
 
+std::string make_lost_session_header() {
+  return encode_payload_record(/*data_directory_id=*/uint64_t{1});
+}
+
 Handle get_session_table_handle(SessionId session) {
   return encode_handle({0, make_session_table_key(get_session_partition(session), 0)});
 }

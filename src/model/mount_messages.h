@@ -48,6 +48,10 @@ constexpr uint32_t get_key_tag(const Registration& registration) {
   return registration.open_id >> kKeyTagShift;
 }
 
+// The value that a repair gives a lost header of partition 0 if files have objects. It has the
+// sequence 0, like a missing header, but a nonzero `data_directory_id`.
+std::string make_lost_session_header();
+
 // Calls on get_session_table_handle(). Those that advance a partition's clock end its overdue
 // sessions.
 
@@ -60,9 +64,10 @@ struct RenewSession {
   uint64_t timeout_ms = 0;
   uint64_t data_directory_id = 0;     // The first session fixes it for the cluster.
   bool declines_reclamation = false;  // The mount cannot delete objects.
+  bool has_objects = false;           // Of the data directory. Set only after `requires_objects`.
 };
 CANOPY_EXTENSIBLE_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms,
-                         data_directory_id, declines_reclamation)
+                         data_directory_id, declines_reclamation, has_objects)
 
 struct SessionStatus {
   SessionId session = 0;  // 0 if `data_directory_id` differs from that of the call.
@@ -73,13 +78,16 @@ struct SessionStatus {
   Nanoseconds time_ns = 0;  // What a change would have got as its ctime.
   bool has_other_partitions = false;
   uint32_t key_tag = 0;  // The caller's, for make_open_id.
+  // The cluster has lost its `data_directory_id`, and adopts only that of a call with
+  // `has_objects`.
+  bool requires_objects = false;
 
   // Whether the call must be repeated with `session`, which is the base of another partition.
   bool is_redirect() const { return session != 0 && sequence == 0; }
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
                          min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
-                         key_tag)
+                         key_tag, requires_objects)
 
 struct CloseSession {
   SessionId session = 0;

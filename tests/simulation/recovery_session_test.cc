@@ -39,6 +39,28 @@ class RecoverySessionTest : public RecoveryFixture {
     const SetFileLock call{{.registration = {session, 1}, .type = LockType::kExclusive}};
     return !decode<LockResult>(execute_call(file, call).value).conflict;
   }
+  void lose_session_table_after_write() {
+    create_file("/b/file");
+    write_file("/b/file", "contents");
+    salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  }
+  void expect_only_directory_with_objects_is_adopted() {
+    const auto open_session = [&](uint64_t id, bool has_objects) {
+      const RenewSession call{.timeout_ms = kDefaultSessionTimeoutMs,
+                              .data_directory_id = id,
+                              .has_objects = has_objects};
+      return decode<SessionStatus>(execute_call(get_session_table_handle(), call).value);
+    };
+    const SessionStatus refusal = open_session(data.get_id() + 1, false);
+    EXPECT_EQ(refusal.session, 0);
+    EXPECT_TRUE(refusal.requires_objects);
+    EXPECT_THAT([&] { fuse::DataDirectory(directory.get_path(), 1).check_has_objects(); },
+                testing::ThrowsMessage<std::exception>(testing::HasSubstr("has no objects")));
+    data.check_has_objects();
+    EXPECT_NE(open_session(data.get_id(), true).session, 0);
+    EXPECT_NE(open_session(data.get_id(), false).session, 0);
+    EXPECT_EQ(open_session(data.get_id() + 1, true).session, 0);
+  }
   // Salvages `servers` from disks that precede a lock whose session has `timeout_ns`.
   bool is_lost_lock_granted_during_lease(const std::vector<ServerId>& servers,
                                          Nanoseconds timeout_ns) {
@@ -116,11 +138,32 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSessionOfRelease02) 
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRefusesAnotherDataDirectory) {
-  renew_session();
-  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
-  const RenewSession call{0, 0, kDefaultSessionTimeoutMs, data.get_id() + 1};
-  const auto status = decode<SessionStatus>(execute_call(get_session_table_handle(), call).value);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status.session, 0));
+  lose_session_table_after_write();
+  expect_only_directory_with_objects_is_adopted();
+}
+
+TEST_F(RecoverySessionTest, BackupWithoutSessionTableRefusesAnotherDataDirectory) {
+  create_file("/b/file");
+  write_file("/b/file", "contents");
+  create_partial_backup(*client, backup_file, {0});
+  restore_into_new_cluster();
+  expect_only_directory_with_objects_is_adopted();
+}
+
+TEST_F(RecoverySessionTest, RunningMountStoresLostDataDirectoryId) {
+  const SessionId session = renew_session();
+  lose_session_table_after_write();
+  EXPECT_GT(renew_session(session), session);
+  EXPECT_NE(renew_session(), 0);
+}
+
+TEST_F(RecoverySessionTest, LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileHasAnObject) {
+  lose_session_table_after_write();
+  EXPECT_EQ(renew_session(), 0);
+  const std::string parent = "/lost+found/" + cluster->list_directory("/lost+found").at(0);
+  cluster->require_success(make_unlink(parent + "/file"));
+  run_repair();
+  EXPECT_NE(renew_session(), 0);
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRepeatsNoId) {

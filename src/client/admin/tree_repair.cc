@@ -5,6 +5,7 @@
 
 #include "client/admin/tree_checker.h"
 #include "model/inode_number.h"
+#include "model/mount_messages.h"
 #include "model/tree_seal_messages.h"
 
 namespace canopy {
@@ -49,6 +50,7 @@ class TreeRepairPlanner {
     repair_trash_entries();
     if (has_seals_) repair_seals(scan);
     erase_unused_holders();
+    mark_lost_data_directory_id();
     return std::move(repair_);
   }
 
@@ -97,18 +99,28 @@ class TreeRepairPlanner {
       references_.emplace(key, std::move(*reference));
     } else if (std::holds_alternative<SessionRecord>(record)) {
       if (is_holder_key(key)) holder_keys_.emplace_back(key);
+      if (key == session_header_key_) session_header_ = value;
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       add_removed_inode(std::string(key), removed->inode);
     } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
       trash_entries_.emplace_back(key, *entry);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
       has_seals_ |= inode->has_seal_fields();
+      has_objects_ |=
+          inode->attributes.block_count > 0 && !inode->is_directory() && !inode->is_orphan();
       const auto copies = duplicates_.find(inode->attributes.inode_number);
       if (copies != duplicates_.end()) copies->second.emplace_back(key);
       if (copies != duplicates_.end() || table == Table::kInode || inode->is_directory()) {
         add_node(std::string(key), std::move(*inode));
       }
     }
+  }
+
+  // Otherwise the first mount could fix an empty directory as the cluster's data directory.
+  void mark_lost_data_directory_id() {
+    const std::string lost_header = make_lost_session_header();
+    if (session_header_.empty() && has_objects_) repair_.writes[session_header_key_] = lost_header;
+    if (session_header_ == lost_header && !has_objects_) erase_record(session_header_key_);
   }
 
   void register_quota_roots() {
@@ -489,6 +501,9 @@ class TreeRepairPlanner {
   QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
+  bool has_objects_ = false;
+  const std::string session_header_key_ = make_session_table_key(0, 0);
+  std::string session_header_;
   std::map<uint64_t, std::vector<std::string>> duplicates_;  // Record keys by inode number.
   std::map<std::string, Node> nodes_;  // By key: directories, separate inodes and duplicates.
   std::map<std::string, Node*> directories_;                       // By placement.

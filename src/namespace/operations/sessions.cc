@@ -267,6 +267,12 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   Partition partition(execution, index);
   ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
   if (index == 0) {
+    // See make_lost_session_header. A mount with a session has passed the check of the lost id.
+    const bool is_id_lost = header.sequence == 0 && header.data_directory_id != 0;
+    if (is_id_lost && call.session == 0 && !call.has_objects) {
+      context.response.value = encode(SessionStatus{.requires_objects = true});
+      return {};
+    }
     if (header.sequence == 0) header.data_directory_id = call.data_directory_id;
     if (header.data_directory_id != call.data_directory_id) {
       context.response.value = encode(SessionStatus{.data_directory_id = header.data_directory_id});

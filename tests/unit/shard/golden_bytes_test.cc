@@ -381,6 +381,8 @@ TEST(GoldenBytesTest, ModelLayer) {
       "0401010201",
       PartitionStatus{.sequence = 1, .min_acknowledged_sequence = 2, .has_other_partitions = true});
   expect_bytes("050000000001", RenewSession{.declines_reclamation = true});
+  expect_bytes("06000000000001", RenewSession{.has_objects = true});
+  expect_bytes("09000000000000000001", SessionStatus{.requires_objects = true});
   expect_bytes("0400000001", PartitionStatus{.declines_reclamation = true});
   expect_bytes("050000000005", PartitionStatus{.expiry_count = 5});
   expect_bytes("0101", CloseSession{.session = 1});

@@ -1,11 +1,15 @@
-# A malformed log entry stops every server that stores it (open)
+# A malformed log entry stopped every server that stored it
 
 Found by the fuzzer of the log, which computes valid checksums. No fault is known to cause such an entry.
 
-**Symptom.** The server does not start, so its other replicas are down too. If only one server is affected, start it with an empty data directory.
+**Symptom.** The server did not start, so its other replicas were down too.
 
-**Rejected on paper.** The cause would be a bug that all three replicas share. Discarding only that replica, as for a damaged checkpoint, lets each server truncate the shared log, which
-turns an outage that a corrected build ends into the loss of the shard. Keeping the replica's entries without running it would stop the truncation until the disk is full.
-Quarantining the whole log would cost two neighbouring shards their majority.
+**Cause.** Recovery treated every malformed record as fatal. A bug that all three replicas share could cause one, and discarding the replica would then turn an outage that a corrected build ends into the loss of the shard.
 
-**Tests.** `MalformedLogTest.ServerRecoversItsOtherReplicas` is expected to fail.
+**Fix.** The replica starts empty and not intact, but the log store keeps its catalog row, checkpoint and entries until the replica's first new record. That comes only from a primary that has sealed
+two intact replicas, or from a salvage. As a candidate, such a replica adopts no other log. Uncommitted entries are checked too, because they would stop the process at their commit.
+
+**Cost and limits.** While a shard has no two intact replicas, its entries prevent the truncation of the shared log, so salvage it or run a corrected build before the disks fill.
+A running server still stops when it applies such an entry. A malformed catalog, checkpoint or sequence of indexes still prevents the start.
+
+**Tests.** `MalformedLogTest`.

@@ -50,7 +50,8 @@ std::string make_session_table_key(uint32_t partition, uint64_t record_index) {
 }
 
 std::string make_lost_session_header() {
-  return encode_payload_record(/*data_directory_id=*/uint64_t{1});
+  constexpr uint64_t kDataDirectoryId = 1;  // The header's first field; the others are omitted.
+  return encode_payload_record(kDataDirectoryId);
 }
 
 Handle get_session_table_handle(SessionId session) {

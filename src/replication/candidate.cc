@@ -55,8 +55,9 @@ void Candidate::handle_transfer_progress(ServerId server, Nanoseconds transfer_n
 
 void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
   // A more recent log holds every entry of this one that can have been committed, so adopting it
-  // is safe before the seal is complete.
-  if (reply.excerpt && reply.last > context_.store.get_log().get_last_position()) {
+  // is safe before the seal is complete. That is unknown for a stored log that was not loaded.
+  if (reply.excerpt && reply.last > context_.store.get_log().get_last_position() &&
+      !context_.process.log_store.is_replica_malformed(context_.shard)) {
     if (!context_.store.merge_excerpt(*reply.excerpt, 0)) {
       mark_trace_point("replication.repeat_seal");  // Another reply has changed the log.
       send_seal_request(sender);

@@ -68,11 +68,20 @@ struct ReplicaLoader {
 
   void replay_entry(LogPosition position, std::string_view redo, LogOffset segment_start) {
     stored.add_entry({recovered.shard, position, recovered.committed.index, redo}, segment_start);
-    if (position.index <= scanned.row.committed_index) {
-      recovered.state.apply_batch(redo);
+    const bool is_committed = position.index <= scanned.row.committed_index;
+    if (is_committed) {
       recovered.committed = position;
     } else {
       recovered.entries.push_back({position.epoch, std::string(redo)});
+    }
+    if (!decode_error.empty()) return;
+    try {
+      if (is_committed) return recovered.state.apply_batch(redo);
+      for (MutationReader reader(redo); reader.read_mutation();) {
+      }
+    } catch (const DecodeError& error) {
+      decode_error = fmt::format("entry {} of shard {} is malformed despite a valid checksum: {}",
+                                 position.index, recovered.shard, error.what());
     }
   }
 
@@ -80,6 +89,7 @@ struct ReplicaLoader {
   StoredReplica stored;
   RecoveredReplica recovered;
   std::string damage;
+  std::string decode_error;  // Of the first malformed entry.
 };
 
 std::vector<ReplicaLoader> load_replicas(const StorageDirectory& directory, const LogScan& scan) {
@@ -107,8 +117,14 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
   if (!damages.empty() || !directory.has_identity()) directory.initialize_directory();
 
   RecoveredLog log = {scan.layout, scan.last_checkpoint_number, scan.has_records};
+  std::vector<std::string> decode_errors;
   for (ReplicaLoader& loader : load_replicas(directory, scan)) {
     const CatalogRow& row = loader.scanned.row;
+    if (!loader.decode_error.empty()) {
+      decode_errors.push_back(loader.decode_error);
+      log.malformed_shards.insert(row.shard);
+      loader.recovered = {.shard = row.shard};
+    }
     if (loader.damage.empty()) {
       log.replicas.push_back(std::move(loader.recovered));
       log.stored_replicas.emplace(row.shard, std::move(loader.stored));
@@ -126,6 +142,13 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
         "data directory {} is damaged: {}. The affected files are kept as damaged-*; delete them "
         "once this server has caught up from the other replicas",
         directory.get_disk().get_path(), fmt::join(damages, "; "));
+  }
+  if (!decode_errors.empty()) {
+    log.damage_report += fmt::format(
+        "{}in data directory {}, {}. Each such replica starts empty, and its data is kept until "
+        "the other replicas or a salvage replace it",
+        damages.empty() ? "" : "; ", directory.get_disk().get_path(),
+        fmt::join(decode_errors, "; "));
   }
   return log;
 } catch (const DecodeError& error) {

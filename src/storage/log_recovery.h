@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct RecoveredLog {
   std::vector<RecoveredReplica> replicas;
   std::map<ShardId, StoredReplica> stored_replicas;
   std::vector<ShardId> damaged_shards;  // Omitted above; the caller must log their removal.
+  // These are empty in `replicas`, but complete in `stored_replicas`.
+  std::set<ShardId> malformed_shards;
   std::string damage_report;
 };
 

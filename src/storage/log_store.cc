@@ -52,7 +52,8 @@ struct LogStore::State {
         segments(directory, std::move(log.layout), settings.segment_bytes,
                  settings.checkpoint_log_bytes),
         writer(clock, directory.get_disk(), segments, settings.sync_interval_ns),
-        replicas(std::move(log.stored_replicas)) {
+        replicas(std::move(log.stored_replicas)),
+        malformed_shards(std::move(log.malformed_shards)) {
     auto unreferenced = directory.list_files(DataFileKind::kCheckpoint);
     last_checkpoint_number = std::max(log.last_checkpoint_number,
                                       unreferenced.empty() ? 0 : unreferenced.rbegin()->first);
@@ -62,8 +63,16 @@ struct LogStore::State {
     for (const auto& [number, size] : unreferenced) remove_checkpoint_file({number, size});
   }
 
+  // For a new record of the replica, which must not follow entries that recovery has not returned.
   StoredReplica& get_replica(ShardId shard) {
+    if (malformed_shards.contains(shard)) remove_replica(shard);
     return replicas.try_emplace(shard, shard, false, CheckpointReference()).first->second;
+  }
+
+  LogSequence remove_replica(ShardId shard) {
+    malformed_shards.erase(shard);
+    const auto node = replicas.extract(shard);
+    return add_catalog(shard, node ? node.mapped().get_row().checkpoint : CheckpointReference());
   }
 
   uint64_t get_log_limit(bool is_space_low) const {
@@ -88,8 +97,8 @@ struct LogStore::State {
     return node.mapped().writer.get_reference();
   }
 
-  LogSequence add_entry(const EntryRecord& entry) {
-    get_replica(entry.shard).add_entry(entry, segments.get_current_start());
+  LogSequence add_entry(StoredReplica& replica, const EntryRecord& entry) {
+    replica.add_entry(entry, segments.get_current_start());
     return writer.add_record(entry);
   }
 
@@ -122,13 +131,13 @@ struct LogStore::State {
       }
     }
     if (current_start < max_age_bytes) return;
-    for (const auto& [shard, replica] : replicas) {
+    for (auto& [shard, replica] : replicas) {
       const uint64_t committed_index = replica.get_row().committed_index;
       if (replica.find_replay_start(committed_index) >= current_start - max_age_bytes) continue;
       mark_trace_point("storage.uncommitted_entries_rewritten");
       uint64_t index = committed_index;
       for (const RecoveredEntry& entry : std::deque(replica.get_uncommitted_entries())) {
-        add_entry({shard, {entry.epoch, ++index}, committed_index, entry.redo});
+        add_entry(replica, {shard, {entry.epoch, ++index}, committed_index, entry.redo});
       }
     }
   }
@@ -138,6 +147,7 @@ struct LogStore::State {
   LogSegments segments;
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
+  std::set<ShardId> malformed_shards;
   std::map<ShardId, RunningCheckpoint> checkpoints;
   std::map<ShardId, CheckpointWriter> spills;
   uint64_t last_checkpoint_number = 0;
@@ -168,6 +178,10 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
   return std::move(log.replicas);
 }
 
+bool LogStore::is_replica_malformed(ShardId shard) const {
+  return state_->malformed_shards.contains(shard);
+}
+
 // Truncation always keeps the last catalog.
 void LogStore::mark_directory_used() {
   if (!std::exchange(is_directory_used_, true)) state_->add_catalog(std::nullopt, {});
@@ -181,7 +195,7 @@ LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t
       checkpoint.pause_time_budget(clock_.get_monotonic_ns());
     }
   }
-  return state_->add_entry({shard, position, committed_index, redo});
+  return state_->add_entry(state_->get_replica(shard), {shard, position, committed_index, redo});
 }
 
 void LogStore::add_replica(ShardId shard) {
@@ -197,9 +211,7 @@ LogSequence LogStore::mark_intact(ShardId shard) {
 
 LogSequence LogStore::remove_replica(ShardId shard) {
   abort_checkpoint(shard);
-  const CatalogRow old_row = state_->get_replica(shard).get_row();
-  state_->replicas.erase(shard);
-  return state_->add_catalog(shard, old_row.checkpoint);
+  return state_->remove_replica(shard);
 }
 
 LogSequence LogStore::commit_checkpoint(ShardId shard, uint64_t committed_index) {

@@ -71,6 +71,9 @@ class LogStore {
   const std::string& get_damage_report() const { return damage_report_; }
   // Whether it found damage, or an earlier start did and has left no replica.
   bool is_directory_damaged() const { return is_directory_damaged_; }
+  // Whether recover_replicas has returned the replica as empty because an entry is malformed, and
+  // its data is still stored. The replica's first record deletes that data.
+  bool is_replica_malformed(ShardId shard) const;
 
   // Whether recover_replicas found any record or damage, so that the cluster is not new.
   bool is_directory_used() const { return is_directory_used_; }

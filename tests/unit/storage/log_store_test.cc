@@ -274,7 +274,9 @@ TEST_F(LogStoreTest, DoesNotPaceSequentialWrites) {
 
 TEST_F(LogStoreTest, WriteToFullDiskIsDurableOnlyOnceThereIsSpace) {
   disk.set_full(true);
-  const LogSequence sequence = log->append_entry(0, {1, 1}, 0, std::string(1 << 20, 'x'));
+  MutationBatch batch;
+  batch.add_put(Table::kEntry, "key", std::string(1 << 20, 'x'));
+  const LogSequence sequence = log->append_entry(0, {1, 1}, 0, batch.take_bytes());
   run_until_idle();
   EXPECT_LT(log->get_durable_sequence(), sequence);
   disk.set_full(false);

@@ -123,9 +123,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [What the fixes after 0.2 cost](cost-of-fixes.md)
 - [The time of continuous integration](ci-time.md)
 - [Tests that fail only sometimes](flaky-tests.md)
+- [Tests that were weakened, or could not fail](weakened-tests.md)
 
 ## Bugs
 
+- [In an outage, SIGABRT did not end a waiting `mkdir`](bug-abort-does-not-end-waiting-change.md)
 - [An aborted restore overwrote later files](bug-aborted-restore-overwrites-used-cluster.md)
 - [A server that was absent from a salvage kept its old replica](bug-absent-server-keeps-salvaged-replica.md)
 - [access(2) ignored root's permitted capabilities](bug-access-ignores-permitted-capabilities.md)
@@ -134,33 +136,58 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
 - [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
 - [One server in a new failure domain limited the capacity of the cluster](bug-added-domain-server-fills-up.md)
-- [An added server ignores an earlier step of the clock (open)](bug-added-server-ignores-clock-step.md)
+- [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)
 - [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
-- [`io_submit` ignores RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
+- [`io_submit` ignored RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
+- [Calls waited for seconds after two shards had reconnected](bug-backoff-ignores-connection-reset.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
 - [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
+- [Connection resets use up a client's lane tokens (open)](bug-batch-stalls-after-resets.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
+- [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
 - [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
+- [A burst exports to an unavailable shard (open)](bug-burst-exports-to-unavailable-shard.md)
+- [Moves of large records delay writes on slow links (open)](bug-burst-splits-congest-slow-links.md)
+- [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
+- [`subtree cancel` succeeded, and the move ran to its end](bug-cancel-misses-move.md)
+- [The default memory limit ignored a cgroup of version 1](bug-cgroup-1-limit-ignored.md)
 - [A remote chmod was ignored while the file was written](bug-chmod-ignored-while-file-is-written.md)
 - [A chown to root left a permanent writer](bug-chown-leaves-permanent-writer.md)
-- [A chown ignores CAP_FOWNER and CAP_FSETID](bug-chown-set-id-ignores-capabilities.md)
-- [A chown to root can still leave a writer](bug-chown-still-leaves-permanent-writer.md)
+- [A chown ignored CAP_FOWNER and CAP_FSETID](bug-chown-set-id-ignores-capabilities.md)
+- [A chown to root could still leave a writer](bug-chown-still-leaves-permanent-writer.md)
 - [Churn evicted a file that another user had removed too](bug-churn-evicts-linked-file.md)
 - [Churn in many trees evicted other users' removals](bug-churn-in-many-trees-evicts-others.md)
+- [A client key could end another key's session](bug-client-key-ends-other-session.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
+- [Lookups of names with one hash made a handoff arbitrarily large](bug-colliding-grants-accumulate.md)
+- [Colliding names block another user's create (open)](bug-colliding-names-block-create.md)
 - [No standby recorded commit positions](bug-commit-position-not-recorded.md)
 - [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
 - [A confined key saw the usage of an enclosing quota](bug-confined-key-reads-outer-quota.md)
+- [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
+- [A constructed handle bypasses search permission (open)](bug-constructed-handle-skips-search-permission.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
+- [After a correction of the clocks, a change keeps a directory's mtime (open)](bug-corrected-clock-keeps-directory-mtime.md)
+- [The new files of a crashed mount were never settled](bug-crashed-mount-escapes-quota.md)
+- [The locks of a crashed mount counted toward the limit](bug-crashed-mount-exhausts-lock-limit.md)
 - [open(O_CREAT) failed with ESTALE](bug-create-fails-with-estale.md)
+- [A create of an existing socket succeeded](bug-create-of-socket-succeeds.md)
+- [Idle shards refused the current disks after a start on old ones](bug-current-disks-refused-after-old-disks.md)
 - [A joining server with a damaged directory stopped all failovers](bug-damaged-new-server-stops-failovers.md)
 - [A directory rename at depth 40,000 never finished](bug-deep-directory-rename-hangs.md)
 - [An abandoned attempt took effect after later commands](bug-delayed-freeze-stops-cluster.md)
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
+- [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
+- [Locks on directories and special files are local (open)](bug-directory-locks-are-local.md)
+- [Without passthrough, the write-back of a mapping loses bytes (open)](bug-dirty-page-undoes-remote-write.md)
+- [Creates kept failing at the disk limit after all files were removed](bug-disk-limit-outlasts-removal.md)
+- [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
+- [A reader of a file without an object turned off passthrough (open)](bug-early-reader-disables-passthrough.md)
+- [An empty argument meant server 0 or shard 0](bug-empty-argument-means-zero.md)
 - [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
 - [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
@@ -177,23 +204,43 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A former owner could still change the mode](bug-former-owner-keeps-fchmod.md)
 - [fsck reported lost contents during an import](bug-fsck-during-import-reports-missing-objects.md)
 - [fsck did not check the objects of files in the trash](bug-fsck-misses-trash-objects.md)
+- [`fsck` misses a transaction that waits indefinitely](bug-fsck-misses-waiting-transaction.md)
+- [`status` was healthy while etcd refused writes](bug-full-etcd-reported-healthy.md)
+- [A stat of a directory with a future time stalls](bug-future-time-stat-stalls.md)
+- [getcwd is outdated after another mount's move (open)](bug-getcwd-outdated-after-move.md)
+- [A handle expires early after a failover (open)](bug-handle-expires-early-after-failover.md)
+- [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
 - [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
 - [Python executed an interrupted batch twice](bug-interrupted-batch-executes-twice.md)
 - [A lock call failed with EINTR after its grant](bug-interrupted-lock-stays-granted.md)
-- [A member change waits for a joining server that reaches no controller](bug-joining-server-without-controllers.md)
+- [In a sealed tree, an interrupted lock call kept its lock](bug-interrupted-lock-stays-in-sealed-tree.md)
+- [`status` was healthy after an interrupted `server restart`](bug-interrupted-restart-reported-healthy.md)
+- [Before Linux 6.6, another process's lock can undo a write (open)](bug-invalidation-undoes-cached-write.md)
+- [A member change waited for a joining server that reached no controller](bug-joining-server-without-controllers.md)
 - [An incomplete append split the next one](bug-killed-append-splits-next-append.md)
 - [A killed creator left a permanent writer](bug-killed-creator-leaves-writer.md)
 - [A killed mount blocked the appends of others](bug-killed-mount-keeps-append-lock.md)
+- [A killed `subtree move` left the tree half moved](bug-killed-move-stops-halfway.md)
 - [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
+- [A path that loses only large packets stalls a client (open)](bug-large-packet-loss-stalls-client.md)
 - [A batch of large requests made no progress](bug-large-requests-time-out.md)
 - [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
+- [link failed while its source was replaced (open)](bug-link-misses-replaced-source.md)
 - [The test of linked inodes depended on its seed](bug-linked-inode-test-depends-on-seed.md)
 - [A listing by path failed with `ESTALE`](bug-listdir-returns-estale.md)
+- [A lock on another byte made `msync` drop stores (open)](bug-lock-drops-mapped-store.md)
 - [A lock call succeeded with a lock of an ended session](bug-lock-granted-to-expired-session.md)
+- [Writes to locked files failed once `RLIMIT_SIGPENDING` was used up](bug-locked-write-needs-timer.md)
+- [A partition of over 11 minutes failed a waiting call (open)](bug-long-partition-fails-fsync.md)
+- [Writes exceed 300 ms in some bursts (open)](bug-long-writes-in-bursts.md)
 - [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
+- [A cluster that had lost its session table accepted any data directory](bug-lost-session-table-accepts-any-directory.md)
+- [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
+- [A store to a mapping changes a sealed file after its mount has stalled (open)](bug-mapping-changes-sealed-file.md)
+- [With passthrough, a store to a mapping outlasts its lock (open)](bug-mapping-outlasts-lock.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
@@ -203,21 +250,36 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The kernel refuses calls by outdated permissions (open)](bug-new-owner-fchmod-refused.md)
 - [A new shard of a nearly full cluster kept two members](bug-new-shard-keeps-two-members.md)
 - [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
+- [On NFS 3, appends were lost and written files read as empty](bug-nfs3-loses-appends.md)
+- [The loser of two identical renames got EEXIST](bug-no-replace-loser-gets-eexist.md)
+- [`F_OFD_GETLK` with `F_UNLCK` found no lock](bug-ofd-query-misses-own-lock.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
-- [An outage splits a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
+- [An open file escaped the byte limit](bug-open-file-escapes-byte-quota.md)
+- [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
+- [A file that is renamed before its close needs its former shard](bug-open-rename-needs-former-shard.md)
+- [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
+- [An unavailable shard stops the reclamation of all files (open)](bug-outage-stops-reclamation.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
-- [An overlay refuses permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
+- [An overlay refused permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
 - [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
 - [An owner's `trash enable` broke renames in a private directory](bug-owner-enable-breaks-member-renames.md)
-- [getxattr("..") returns an outdated ACL](bug-parent-acl-is-outdated.md)
+- [getxattr("..") returned an outdated ACL](bug-parent-acl-is-outdated.md)
 - [A listing had a wrong inode number for ".."](bug-parent-entry-has-wrong-inode.md)
 - [".." failed with EACCES after a move](bug-parent-path-refused-after-move.md)
 - [A partition split a large append](bug-partition-splits-large-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
-- [A pause of the mount splits a large append](bug-paused-mount-splits-append.md)
+- [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
+- [A pause of the mount split a large append](bug-paused-mount-splits-append.md)
+- [A paused write landed after its lock had expired](bug-paused-write-outlasts-lock.md)
+- [After one short pause, a server that paused repeatedly kept its shards](bug-pausing-server-never-marked.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
+- [A pin misses later directories (open)](bug-pin-misses-later-directories.md)
+- [A pin removes another directory's pin](bug-pin-removes-other-pin.md)
+- [Two pins of one path that were made during an upgrade remove each other (open)](bug-pins-of-upgrade-remove-each-other.md)
+- [A prefetched lookup can answer a later call (open)](bug-prefetch-answers-later-call.md)
+- [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
 - [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
@@ -228,26 +290,38 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
 - [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
-- [A reader keeps another mount's closed writer registered](bug-reader-keeps-closed-writer.md)
+- [A reader kept another mount's closed writer registered](bug-reader-keeps-closed-writer.md)
+- [`rebuild-map` counted the replica of a former member](bug-rebuild-counts-former-member.md)
+- [`rebuild-map` forgot a lost disk once its server had started](bug-rebuild-forgets-lost-disk.md)
+- [`rebuild-map` refused drained servers of 0.2, and its advice froze the cluster](bug-rebuild-freezes-old-servers.md)
+- [Nothing used the last replica after the loss of etcd's data](bug-rebuild-ignores-last-replica.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
+- [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
+- [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
 - [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
 - [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
 - [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
+- [A removed directory, FIFO or O_PATH file has no record (open)](bug-removed-inode-has-no-record.md)
 - [A rename circled between an old and a new server](bug-rename-livelock-during-upgrade.md)
 - [Renames stayed locked after a failover undid a split](bug-rename-stuck-after-undone-spread.md)
-- [A renamed file kept its former ACL](bug-renamed-file-keeps-old-acl.md)
+- [A rename to an unavailable shard blocks its source directory (open)](bug-rename-to-unavailable-shard-blocks-source.md)
+- [A renamed file kept its former ACL (open)](bug-renamed-file-keeps-old-acl.md)
+- [A renamed open file is lost after a pause of its mount (open)](bug-renamed-open-file-lost-after-pause.md)
+- [A repair that started just after `rebuild-map` missed the salvage](bug-repair-after-rebuild-misses-salvage.md)
 - [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
 - [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
 - [A repair freed a lock whose holder could still write](bug-repair-lock-holder-keeps-writing.md)
+- [Short stalls caused series of failovers, and `degraded` for minutes](bug-repeated-false-failovers.md)
 - [A stalled import deleted files from the tree that its repetition had finished](bug-repeated-import-removes-files.md)
 - [The restore that a salvage advised loaded nothing](bug-repeated-restore-after-salvage-skips-load.md)
 - [An interrupted `trash restore --id` could not be repeated](bug-repeated-restore-by-id-fails.md)
+- [Repeated snapshots hid the hung disk of a joining server](bug-repeated-snapshots-hide-hung-disk.md)
 - [A repeated `trash enable` missed renamed directories](bug-repeated-trash-enable-misses-directories.md)
 - [A replaced process registered again](bug-replaced-process-registers-again.md)
 - [Two replicas stayed in one failure domain after a third was added](bug-replicas-stay-in-one-domain.md)
 - [A restart after a failed sync acknowledged an entry that was not on the disk](bug-restart-after-failed-sync.md)
-- [`server restart` does not notice an idle hung disk](bug-restart-ignores-idle-hung-disk.md)
+- [`server restart` did not notice an idle hung disk](bug-restart-ignores-idle-hung-disk.md)
 - [A rolling restart undid a drain](bug-restart-undoes-drain.md)
 - [A shard stayed down after a restart while one link was broken](bug-restart-with-broken-link.md)
 - [A restore that spanned a salvage reported success without most files](bug-restore-across-salvage-loses-files.md)
@@ -258,19 +332,26 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A restore brought back a file that an import had omitted](bug-restore-revives-failed-import.md)
 - [Restored sessions did not end](bug-restored-sessions-never-end.md)
 - [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
+- [A resumed import opened an unfinished nested import to all users](bug-resumed-import-exposes-nested-import.md)
 - [A resumed import kept outdated links](bug-resumed-import-keeps-outdated-links.md)
+- [A resumed import left partial copies](bug-resumed-import-leaves-partial-copies.md)
 - [A resumed import published files without contents](bug-resumed-import-publishes-unreadable-files.md)
 - [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
+- [A path through a symlink to a moved directory failed with ESTALE](bug-retry-repeats-failed-move.md)
+- [A reused directory name needs an unavailable shard (open)](bug-reused-name-needs-unavailable-shard.md)
 - [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
+- [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
+- [A salvage whose reply was lost reported that every shard serves](bug-salvage-fails-after-lost-reply.md)
 - [A trash entry of a lost inode hid an earlier removal](bug-salvage-keeps-dangling-trash-entries.md)
 - [A salvage lifted the fence of a restore from one shard](bug-salvage-lifts-restore-fence.md)
 - [A salvage reused the inode numbers of a lost repair](bug-salvage-reuses-inode-numbers.md)
 - [The lock of an ended mount stayed after a salvage](bug-salvage-reuses-session-ids.md)
 - [Two mounts shared a session after a salvage](bug-salvage-shared-session.md)
+- [A salvage stranded the trash of a renamed directory](bug-salvage-strands-renamed-directory-trash.md)
 - [Removals were unreachable after a salvage lost their directory](bug-salvage-strands-surviving-trash.md)
 - [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
 - [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
@@ -281,36 +362,65 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A second restore of a backup reused inode numbers](bug-second-restore-reuses-inode-numbers.md)
 - [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
 - [A server that reached no controller kept sending to a dead primary](bug-server-without-controllers-keeps-old-map.md)
+- [A set-ID bit that is set while a file is open is removed late or wrongly (open)](bug-set-id-bit-set-during-writes.md)
 - [Set-ID bits followed uid 0 instead of CAP_FSETID](bug-set-id-ignores-capabilities.md)
 - [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
 - [fsck reported a sealed file as settled](bug-settle-sealed-reports-clean.md)
+- [Churn of shared files evicted that of a third user](bug-shared-churn-evicts-third-users-file.md)
+- [A signal did not end a lock wait during an outage (open)](bug-signal-does-not-end-lock-wait.md)
+- [A routine signal failed a waiting `mkdir` (open)](bug-signal-fails-waiting-mkdir.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
+- [An etcd that needs over a second for every request allows no failover (open)](bug-slow-etcd-allows-no-failover.md)
+- [A rebuild never ended if the joining server was slower than the log](bug-slow-joining-server-blocks-rebuild.md)
 - [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
+- [An added server copied and discarded a replica that did not fit, without end](bug-small-server-rejoins-forever.md)
+- [A replica that took over two thirds of the memory limit never caught up](bug-snapshot-never-fits.md)
+- [Creates failed with ENOSPC while a backup received a snapshot](bug-snapshot-refuses-creates.md)
+- [`copy_file_range`, `sendfile` and `splice` use the cached size (open)](bug-splice-ends-at-cached-size.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
+- [A standby controller missed the suspension of early failovers](bug-standby-ignores-suspension.md)
 - [lstat of "link/" returned an old mtime](bug-stat-omits-directory-times.md)
 - [A `stat` through a symlink made a later `unlink` need the symlink's shard](bug-stat-through-symlink-blocks-unlink.md)
 - [Reads through a symlink to another shard timed out](bug-stat-through-symlink-times-out.md)
-- [Reads through a symlink time out while its target is written (open)](bug-stat-through-symlink-with-writer-times-out.md)
+- [Reads through a symlink time out while its target is written](bug-stat-through-symlink-with-writer-times-out.md)
 - [statfs and listings waited for an ancestor's shard](bug-statfs-and-listing-need-ancestor-shard.md)
 - [statfs failed below 2,047 levels](bug-statfs-fails-in-deep-directory.md)
 - [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
 - [open(O_CREAT | O_TRUNC) failed with ESTALE](bug-sticky-truncating-create-gives-estale.md)
+- [A stopped clock breaks the read lease](bug-stopped-clock-breaks-lease.md)
+- [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
 - [`subtree move` omitted directories and reported success](bug-subtree-move-omits-directories.md)
+- [A suspension ended while the shard's members still had old disks](bug-suspension-ends-on-old-disks.md)
+- [".." in a symlink led to the former parent (open)](bug-symlink-ascends-to-former-parent.md)
+- [A relative symlink failed although its target was reachable](bug-symlink-fails-if-dentry-cannot-move.md)
+- [`sync_file_range` and `syncfs` succeed although their write-back fails (open)](bug-sync-file-range-hides-writeback-error.md)
+- [`syncfs` does not reach the mount (open)](bug-syncfs-does-not-sync.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
 - [Open: renames fail with EXDEV during `trash enable`](bug-trash-enable-fails-concurrent-renames.md)
+- [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
 - [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
 - [An open file on an unavailable shard stopped the settlement of others](bug-unavailable-open-file-stops-settlements.md)
 - [256 unavailable quota roots stopped all other quotas](bug-unavailable-quotas-stop-other-scans.md)
 - [256 closes on an unavailable shard stopped all releases](bug-unavailable-shard-blocks-releases.md)
 - [One unavailable shard stopped the registration of all open files](bug-unavailable-shard-stops-registration.md)
 - [No tool noticed an unfinished restore](bug-unfinished-restore-not-detected.md)
-- [An unlink of an open file disables the library's truncation](bug-unlink-disables-library-truncate.md)
-- [An unlinked file that was never written gave EIO](bug-unlinked-unwritten-file-gives-eio.md)
+- [An open for reading disabled the library's truncation](bug-unlink-disables-library-truncate.md)
+- [A file that was unlinked just after a session's replacement gave EIO (open)](bug-unlink-in-new-session-loses-file.md)
+- [An unlinked file that was never written gave EIO (open)](bug-unlinked-unwritten-file-gives-eio.md)
+- [On older kernels, an unlock overtook a running write-back](bug-unlock-overtakes-writeback.md)
 - [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
+- [An unpin fails if its path has become a symlink loop](bug-unpin-fails-for-symlink-loop.md)
 - [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
 - [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
 - [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
+- [An unsealed tree escaped its quota](bug-unsealed-tree-escapes-quota.md)
+- [A mount of 0.2 again left a permanent writer after a chown to root](bug-untagged-writer-cannot-settle.md)
+- [`RWF_APPEND` from io_uring or an untraceable caller overwrites an append (open)](bug-untraceable-append-flag-overwrites.md)
+- [An append of many buffers was split if the mount could not read the call](bug-untraceable-append-is-split.md)
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
-- [A failed write-back can outlive the last close](bug-writeback-error-outlives-last-close.md)
+- [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
+- [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
+- [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
+- [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

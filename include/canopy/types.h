@@ -29,8 +29,8 @@ inline constexpr int kClientEvicted = ESHUTDOWN;
 inline constexpr int kUnsupportedRequest = EOPNOTSUPP;
 
 // Opaque reference to an inode, valid on every client. The empty handle is the root directory.
-// A handle follows its inode through migrations and renames, and yields ESTALE once the last link
-// is removed. The handle of a non-directory also expires two minutes after a rename of that file,
+// A handle follows its inode through migrations and renames, and yields ESTALE once it has no link
+// and no mount has it open. That of a non-directory also expires two minutes after its rename,
 // unless it was replaced by the handle in a later response or returned by kRetainHandle.
 using Handle = std::string;
 

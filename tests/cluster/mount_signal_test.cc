@@ -104,7 +104,7 @@ TEST_F(MountSignalTest, SignalEndsLockWaitDuringOutage) {
   const FileDescriptor holder = open_file(second / "file", O_RDONLY | O_CREAT);
   const FileDescriptor contender = open_file(first / "file", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  EXPECT_TRUE(interrupt_flock_during_outage(contender, 60s));
+  EXPECT_TRUE(interrupt_flock_during_outage(contender, 3s));
 }
 
 TEST_F(MountSignalTest, InterruptedLockIsNotHeldAfterOutage) {

@@ -152,6 +152,10 @@ TEST_F(MountExpiryTest, NewFileOfCrashedMountIsSettledWithoutAStat) {
     EXPECT_EQ(fetch_attributes(path).size, 4) << path;
     EXPECT_EQ(fetch_attributes(path).writer_count, 0) << path;
   }
+  require_value(second.stat_file(paths[0]));
+  run_mounts({&second});
+  EXPECT_EQ(fetch_attributes(paths[0]).size, 4);
+  EXPECT_EQ(fetch_attributes(paths[0]).writer_count, 0);
 }
 
 TEST_F(MountExpiryTest, LocksOfCrashedMountDoNotCountTowardTheLimit) {

@@ -127,7 +127,7 @@ bool Replica::run_background_work() {
       store.get_log().count_bytes(store.get_stable_index(), store.get_committed_index());
   const bool has_backlog =
       store.apply_committed(context_.process.settings.slice_bytes + backlog_bytes / 16);
-  return store.run_checkpoint() || has_backlog;
+  return store.run_checkpoint(context_.process.capacity.free_disk_bytes) || has_backlog;
 }
 
 ReplicaReport Replica::make_report() const {

@@ -8,6 +8,17 @@
 namespace canopy {
 namespace {
 
+constexpr Nanoseconds kMinSpillBackoffNs = 10 * kSecond;
+constexpr Nanoseconds kMaxSpillBackoffNs = 640 * kSecond;
+
+// The added quarter is for the framing and the tables outside the namespace.
+bool has_space_for_checkpoint(uint64_t namespace_bytes, uint64_t free_disk_bytes) {
+  return free_disk_bytes >= namespace_bytes + namespace_bytes / 4 + ReplicaStore::kLogReserveBytes;
+}
+
+}  // namespace
+namespace {
+
 // Exceeds the usual lag of a backup, so that fsck can compare it with its primary at one index.
 constexpr size_t kRetainedDigestCount = 128;
 
@@ -150,14 +161,16 @@ bool ReplicaStore::try_become_eligible(uint64_t catch_up_index) {
   return is_eligible_;
 }
 
-bool ReplicaStore::run_checkpoint() {
+bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes) {
   const uint64_t namespace_bytes = estimate_namespace_bytes();
   peak_namespace_bytes_ = std::max(peak_namespace_bytes_, namespace_bytes);
   if (are_checkpoints_suspended_) return false;
   if (!is_checkpoint_running_) {
-    if (!log_store_.is_checkpoint_due(shard_, get_stable_index(),
-                                      peak_namespace_bytes_ - namespace_bytes))
-      return false;
+    // A checkpoint that does not fit would take the space in which further removals are logged.
+    const uint64_t removed_bytes = has_space_for_checkpoint(namespace_bytes, free_disk_bytes)
+                                       ? peak_namespace_bytes_ - namespace_bytes
+                                       : 0;
+    if (!log_store_.is_checkpoint_due(shard_, get_stable_index(), removed_bytes)) return false;
     mark_trace_point("replication.begin_checkpoint");
     peak_namespace_bytes_ = namespace_bytes;
     log_store_.begin_checkpoint(shard_, log_.get_position(get_stable_index()));
@@ -194,6 +207,16 @@ void ReplicaStore::suspend_checkpoints() {
   are_checkpoints_suspended_ = true;
 }
 
+void ReplicaStore::record_spill_failure(Nanoseconds now_ns) {
+  spill_backoff_ns_ = std::clamp(2 * spill_backoff_ns_, kMinSpillBackoffNs, kMaxSpillBackoffNs);
+  next_spill_ns_ = now_ns + spill_backoff_ns_;
+}
+
+bool ReplicaStore::should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const {
+  return has_snapshot_overflowed_ && estimate_entry_count() > 0 && now_ns >= next_spill_ns_ &&
+         has_space_for_checkpoint(estimate_namespace_bytes(), free_disk_bytes);
+}
+
 void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition position) {
   CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
                   position.index, committed_index_);
@@ -205,6 +228,7 @@ void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition
   }
   snapshot_bytes_ = peak_namespace_bytes_ = 0;
   has_snapshot_overflowed_ = false;
+  spill_backoff_ns_ = next_spill_ns_ = 0;
   log_ = EntryLog(position);
   applied_index_ = committed_index_ = position.index;
   durable_index_ = 0;

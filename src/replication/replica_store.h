@@ -16,6 +16,9 @@ namespace canopy {
 // primary. Not thread-safe.
 class ReplicaStore {
  public:
+  // The free disk space that spill files and checkpoints after removals leave for the log.
+  static constexpr uint64_t kLogReserveBytes = 256 << 20;
+
   ReplicaStore(RecoveredReplica recovered, LogStore& log_store,
                const ReplicationSettings& settings = {});
 
@@ -71,7 +74,7 @@ class ReplicaStore {
   bool try_become_eligible(uint64_t catch_up_index);
 
   // Starts a checkpoint if one is due, or advances it. Returns whether to call again at once.
-  bool run_checkpoint();
+  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX);
   // Between these calls, the replica's one running checkpoint is that of a received snapshot.
   void suspend_checkpoints();
   void resume_checkpoints() { are_checkpoints_suspended_ = false; }
@@ -86,7 +89,10 @@ class ReplicaStore {
   }
   // Until the next installation, a snapshot is known not to fit in memory beside the state.
   void record_snapshot_overflow() { has_snapshot_overflowed_ = true; }
-  bool has_snapshot_overflowed() const { return has_snapshot_overflowed_; }
+  // Starts an exponential backoff, which limits the disk writes of spills that cannot succeed.
+  void record_spill_failure(Nanoseconds now_ns);
+  // Whether a snapshot transfer that starts at `now_ns` goes to a spill file.
+  bool should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const;
 
  private:
   struct PendingSync {
@@ -116,6 +122,8 @@ class ReplicaStore {
 
   uint64_t snapshot_bytes_ = 0;
   bool has_snapshot_overflowed_ = false;
+  Nanoseconds spill_backoff_ns_ = 0;
+  Nanoseconds next_spill_ns_ = 0;
 
   // The most namespace bytes since the last checkpoint began. Unknown, and thus the maximum, after
   // a recovery or an aborted checkpoint.

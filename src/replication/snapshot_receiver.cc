@@ -10,8 +10,8 @@ SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, ServerId primary, ui
     : context_(context),
       primary_(primary),
       transfer_(transfer),
-      is_spilled_(context.store.has_snapshot_overflowed() &&
-                  context.store.estimate_entry_count() > 0) {}
+      is_spilled_(context.store.should_spill_snapshot(context.process.clock.get_monotonic_ns(),
+                                                      context.process.capacity.free_disk_bytes)) {}
 
 void SnapshotReceiver::add_batch(std::string_view batch) {
   if (!is_spilled_) {
@@ -25,9 +25,15 @@ void SnapshotReceiver::add_batch(std::string_view batch) {
   context_.process.log_store.append_to_spill(context_.shard, batch);
   const uint64_t growth_bytes =
       spilled_bytes_ - std::min(spilled_bytes_, context_.store.estimate_namespace_bytes());
-  if (context_.process.has_memory_for_snapshot(estimate_heap_bytes(growth_bytes))) return;
+  const bool has_memory =
+      context_.process.has_memory_for_snapshot(estimate_heap_bytes(growth_bytes));
+  if (has_memory && context_.process.capacity.free_disk_bytes >= ReplicaStore::kLogReserveBytes)
+    return;
   mark_trace_point("replication.abandon_snapshot");
-  context_.log_event("abandoned a snapshot that exceeds this server's memory limit by itself");
+  context_.log_event(
+      has_memory ? "abandoned a snapshot that exceeds this server's free disk space"
+                 : "abandoned a snapshot that exceeds this server's memory limit by itself");
+  context_.store.record_spill_failure(context_.process.clock.get_monotonic_ns());
   is_spill_too_large_ = true;
 }
 

@@ -16,7 +16,8 @@ class SnapshotReceiver {
 
   uint64_t get_transfer() const { return transfer_; }
   // Whether the log has reached the snapshot, whose installation could then discard entries that
-  // were acknowledged, or has diverged; or whether the spill file is too large to be loaded.
+  // were acknowledged, or has diverged; or whether the spill file is too large for the memory or
+  // the disk.
   bool is_obsolete() const {
     return is_spill_too_large_ ||
            (position_ && (context_.store.has_entry(*position_) || context_.store.has_diverged()));

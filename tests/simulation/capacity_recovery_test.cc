@@ -1,5 +1,6 @@
 // Limits whose usage follows from what a server stores and receives.
 #include "simulation/replication_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -22,7 +23,9 @@ class CapacityRecoveryTest : public ReplicationFixture {
     options.network.minimum_delay_ns = options.network.maximum_delay_ns = 10 * kMillisecond;
     options.server.replication.retained_log_bytes = kStateBytes / 10;
     start_cluster();
-    cluster->set_trace_point_listener([this](NodeId /*node*/, std::string_view name) {
+    cluster->set_trace_point_listener([this](NodeId node, std::string_view name) {
+      if (node == make_server_node(kLimitedServer) && name == "replication.begin_checkpoint")
+        ++checkpoint_count;
       if (name == "replication.receive_snapshot_chunk") {
         snapshot_bytes_ = std::min(snapshot_bytes_ + kXattrBytes, kStateBytes);
       } else if (name == "replication.cancel_snapshot" || name == "replication.install_snapshot") {
@@ -46,14 +49,15 @@ class CapacityRecoveryTest : public ReplicationFixture {
     measure_capacity = [this, limit_bytes] {
       const auto replica = cluster->find_replica_status(kLimitedServer, 0);
       const uint64_t xattr_count = replica ? std::min(replica->entry_count, kFileCount) : 0;
-      return Capacity{.memory = {xattr_count * kXattrBytes + snapshot_bytes_, limit_bytes}};
+      return Capacity{.memory = {xattr_count * kXattrBytes + snapshot_bytes_, limit_bytes},
+                      .free_disk_bytes = free_disk_bytes};
     };
     cluster->run_for(kSecond);
   }
 
   void set_disk_limit(uint64_t limit_bytes) {
     measure_capacity = [this, limit_bytes] {
-      Capacity capacity{.disk = {0, limit_bytes}};
+      Capacity capacity{.disk = {0, limit_bytes}, .free_disk_bytes = free_disk_bytes};
       SimulatedDisk& disk = cluster->get_disk(kLimitedServer);
       disk.sync_directory(DiskQueue::kBackground);  // list_files ignores unsynced removals.
       for (const auto& [name, size] : disk.list_files()) capacity.disk.used_bytes += size;
@@ -62,12 +66,21 @@ class CapacityRecoveryTest : public ReplicationFixture {
     cluster->run_for(kSecond);
   }
 
+  // Leaves kLimitedServer stopped, with a state that only a spilled snapshot can replace.
+  void prepare_spill() {
+    set_memory_limit(kStateBytes * 100 / 85);
+    cluster->crash_server(kLimitedServer);
+    write_xattrs('b');
+  }
+
   void TearDown() override {
     measure_capacity = ServerSettings().measure_capacity;
     ReplicationFixture::TearDown();
   }
 
   std::function<Capacity()> measure_capacity = ServerSettings().measure_capacity;
+  uint64_t free_disk_bytes = UINT64_MAX;
+  uint64_t checkpoint_count = 0;  // Started by kLimitedServer.
 
  private:
   uint64_t snapshot_bytes_ = 0;
@@ -128,6 +141,39 @@ TEST_F(CapacityRecoveryTest, SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded) 
   cluster->run_for(20 * kSecond);
   EXPECT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
   EXPECT_EQ(get_status(kLimitedServer).entry_count, kFileCount);
+  // The backoff permits at most three spills in 60 s, and each has under 2 * kFileCount chunks.
+  cluster->run_for(40 * kSecond);
+  EXPECT_LT(count_trace_points("replication.spill_snapshot_chunk"), 6 * kFileCount);
+}
+
+TEST_F(CapacityRecoveryTest, SpillRequiresFreeDiskSpace) {
+  prepare_spill();
+  free_disk_bytes = 80 << 20;
+  cluster->restart_server(kLimitedServer);
+  cluster->run_for(10 * kSecond);
+  EXPECT_EQ(count_trace_points("replication.spill_snapshot_chunk"), 0);
+
+  free_disk_bytes = UINT64_MAX;
+  wait_until([&] { return count_trace_points("replication.spill_snapshot_chunk") > 0; });
+  free_disk_bytes = 80 << 20;
+  cluster->run_for(10 * kSecond);
+  EXPECT_LT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount / 2);
+
+  free_disk_bytes = UINT64_MAX;
+  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
+}
+
+TEST_F(CapacityRecoveryTest, SpilledSnapshotIsInstalledDuringOverwrites) {
+  prepare_spill();
+  cluster->restart_server(kLimitedServer);
+  for (int index = 0; index < 400; ++index) {
+    Request request = make_set_xattr("/file-0", kXattrBytes);
+    absl::c_fill(request.value, static_cast<char>(index));
+    cluster->require_success(request);
+  }
+  ASSERT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
+  EXPECT_KNOWN_BUG(EXPECT_GT(count_trace_points("replication.install_snapshot"), 0));
+  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
 }
 
 TEST_F(CapacityRecoveryTest, PrimaryWithoutBackupsHasABoundedLog) {
@@ -147,6 +193,35 @@ TEST_F(CapacityRecoveryTest, PrimaryWithoutBackupsHasABoundedLog) {
   cluster->restart_server(1);
   cluster->restart_server(2);
   cluster->run_for(30 * kSecond);
+}
+
+TEST_F(CapacityRecoveryTest, RestartAndRemovalsStartNoCheckpointWithoutFreeSpace) {
+  // The first restart makes the idle shards log an entry, so that their due checkpoints run now.
+  set_disk_limit(kStateBytes);
+  cluster->crash_server(kLimitedServer);
+  cluster->restart_server(kLimitedServer);
+  cluster->run_for(10 * kSecond);
+  free_disk_bytes = 80 << 20;
+  checkpoint_count = 0;
+  cluster->crash_server(kLimitedServer);
+  cluster->restart_server(kLimitedServer);
+  for (uint64_t index = 0; index < 10; ++index)
+    cluster->require_success(make_unlink(fmt::format("/file-{}", index)));
+  cluster->run_for(10 * kSecond);
+  EXPECT_EQ(checkpoint_count, 0);
+
+  free_disk_bytes = UINT64_MAX;
+  wait_until([&] { return checkpoint_count > 0; });
+}
+
+TEST_F(CapacityRecoveryTest, LogGrowthStartsNoCheckpointThatExhaustsTheDisk) {
+  measure_capacity = [] {
+    return Capacity{.disk = {95, 100},
+                    .free_disk_bytes = Capacity::kMinFreeDiskBytes + kStateBytes / 2};
+  };
+  cluster->run_for(kSecond);
+  write_xattrs('b');
+  EXPECT_KNOWN_BUG(EXPECT_EQ(checkpoint_count, 0));
 }
 
 TEST_F(CapacityRecoveryTest, RemovalOfAllFilesEndsDiskLimit) {

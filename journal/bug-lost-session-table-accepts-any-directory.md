@@ -6,10 +6,11 @@ Found by a model that read the recovery code, and by one that tested the operato
 
 **Cause.** Only the header of the session table stores the directory's id.
 
-**Fix.** If the repair finds files with objects but no header, it writes a header that marks the id as lost. A new mount or import is then told to check that its directory has objects, and says so
+**Fix.** If the repair finds files with objects, also in the trash or with a writer, but no header, it writes a header that marks the id as lost. A new mount or import is then told to check that its directory has objects, and says so
 in a second call. A mount that kept running stores the id with its next renewal. `RenewSession` and `SessionStatus` have one more field each, which no other start sets.
 
 **Cost and limit.** Until the id is stored, a mount of 0.2 cannot start. The check cannot tell the real directory from an old copy of it. If all contents are lost too, remove the files that had any and repeat the repair.
 
-**Tests.** `RecoverySessionTest`: `LostSessionTableRefusesAnotherDataDirectory`, `BackupWithoutSessionTableRefusesAnotherDataDirectory`, `RunningMountStoresLostDataDirectoryId` and
+**Tests.** `RecoverySessionTest`: `LostSessionTableRefusesAnotherDataDirectory`, `BackupWithoutSessionTableRefusesAnotherDataDirectory`, `LostSessionTableRequiresTheObjectsOfTheTrash`,
+`LostSessionTableRequiresTheObjectsOfUnsettledFiles`, `RunningMountStoresLostDataDirectoryId` and
 `LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileHasAnObject`.

@@ -261,7 +261,8 @@ void DataDirectory::check_has_objects() const {
   throw ConfigurationError(fmt::format(
       "{} has no objects, so it is not this cluster's data directory; after a restore, replace it "
       "with the original cluster's subdirectory. If all contents are lost, remove the files that "
-      "had any with `canopy fs`, and run `canopy fsck --repair`",
+      "had any or were open for writing with `canopy fs`, purge the trash, and run `canopy fsck "
+      "--repair`",
       path_.native()));
 }
 

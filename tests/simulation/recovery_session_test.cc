@@ -1,4 +1,5 @@
 // The sessions that exist before a restore, a salvage or a repair.
+#include "client/trash.h"
 #include "client/tree_sealer.h"
 #include "simulation/recovery_fixture.h"
 #include "support/known_bug.h"
@@ -164,6 +165,30 @@ TEST_F(RecoverySessionTest, LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileH
   cluster->require_success(make_unlink(parent + "/file"));
   run_repair();
   EXPECT_NE(renew_session(), 0);
+}
+
+TEST_F(RecoverySessionTest, LostSessionTableRequiresTheObjectsOfTheTrash) {
+  const TrashContext trash{*client, {}, [](const std::string& path, int error) {
+                             ADD_FAILURE() << path << ": error=" << error;
+                           }};
+  cluster->require_success(make_mkdir("/b/top"));
+  set_trash_policy(trash, "/b/top", 3600);
+  create_file("/b/top/file");
+  write_file("/b/top/file", "contents");
+  cluster->require_success(make_unlink("/b/top/file"));
+  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  expect_only_directory_with_objects_is_adopted();
+}
+
+TEST_F(RecoverySessionTest, LostSessionTableRequiresTheObjectsOfUnsettledFiles) {
+  create_file("/b/file");
+  {
+    const auto mount = start_mount();
+    const auto file = require_value(mount->open_file(make_stat("/b/file")));
+    ASSERT_EQ(mount->write_text(*file, "contents").error, 0);
+  }
+  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  expect_only_directory_with_objects_is_adopted();
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRepeatsNoId) {

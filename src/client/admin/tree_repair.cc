@@ -24,6 +24,12 @@ std::optional<Record> try_decode_record(Table table, std::string_view key,
   return std::nullopt;
 }
 
+// Only a settlement counts the blocks, and an orphan outside the trash is about to lose its object.
+bool may_need_object(const Inode& inode) {
+  return !inode.is_directory() && (!inode.is_orphan() || inode.retention) &&
+         (inode.attributes.block_count > 0 || inode.attributes.writer_count > 0);
+}
+
 class TreeRepairPlanner {
  public:
   TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records)
@@ -101,13 +107,13 @@ class TreeRepairPlanner {
       if (is_holder_key(key)) holder_keys_.emplace_back(key);
       if (key == session_header_key_) session_header_ = value;
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
+      has_objects_ |= may_need_object(removed->inode);
       add_removed_inode(std::string(key), removed->inode);
     } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
       trash_entries_.emplace_back(key, *entry);
     } else if (auto* inode = std::get_if<Inode>(&record)) {
       has_seals_ |= inode->has_seal_fields();
-      has_objects_ |=
-          inode->attributes.block_count > 0 && !inode->is_directory() && !inode->is_orphan();
+      has_objects_ |= may_need_object(*inode);
       const auto copies = duplicates_.find(inode->attributes.inode_number);
       if (copies != duplicates_.end()) copies->second.emplace_back(key);
       if (copies != duplicates_.end() || table == Table::kInode || inode->is_directory()) {

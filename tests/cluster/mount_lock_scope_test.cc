@@ -151,9 +151,12 @@ TEST_F(MountLockScopeTest, WritesDoNotWaitForAnEmptyRequestQueue) {
                                    "CANOPY_POLL_LOG_FILE=" + poll_log.native()});
   const FileDescriptor file = open_file(busy / "file", O_RDWR | O_CREAT);
   write_text(poll_log, "");
-  for (size_t index = 0; index < kWriteCount; ++index) ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    const size_t initial_poll_count = fs::file_size(poll_log);
+    ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
+    ASSERT_LT(fs::file_size(poll_log) - initial_poll_count, kMaxPollCount) << index;
+  }
   EXPECT_GE(fs::file_size(poll_log), kWriteCount);
-  EXPECT_LT(fs::file_size(poll_log), kWriteCount * kMaxPollCount);
 }
 
 TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {

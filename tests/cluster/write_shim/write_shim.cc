@@ -24,6 +24,7 @@ void wait_for_pause_file(const char* variable) {
 }  // namespace
 
 // If CANOPY_POLL_LOG_FILE names a file, a non-blocking poll appends a byte to it and reports input.
+// It takes 20 ms, so that scheduling delays add few polls to a loop that waits for another thread.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int poll(pollfd* descriptors, nfds_t count, int timeout_ms) {
   const char* path = std::getenv("CANOPY_POLL_LOG_FILE");
@@ -36,6 +37,7 @@ extern "C" int poll(pollfd* descriptors, nfds_t count, int timeout_ms) {
   }
   if (write(log, "x", 1) != 1) std::abort();
   close(log);
+  usleep(20'000);
   descriptors->revents = POLLIN;
   return 1;
 }

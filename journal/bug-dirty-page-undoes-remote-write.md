@@ -7,7 +7,7 @@ Found by an independent check of the mount.
 **Cause.** The kernel knows only that a page is dirty, and sends all of it, cut at the cached size (`fuse_send_writepage`).
 
 **Fix, for byte-range locks.** A granted exclusive lock drops the pages in which it begins or ends, [from Linux 6.6 on](bug-invalidation-undoes-cached-write.md). The mount keeps a copy of such a page when the kernel reads it, and writes back only the bytes that differ, [if all of them are locked](bug-lock-drops-mapped-store.md).
-The locked bytes of that copy are current, so this is exact. It costs one write per run of changed bytes in those pages, and a pass over the file's locks per page fault and write-back. Punching a hole into such a page discards the copy, until the next lock.
+The locked bytes of that copy are current, so this is exact. It costs one write per run of changed bytes in those pages, and a pass over the file's locks per page fault and write-back.
 
 **Open, without locks.** Suppose that a page held `a`, and another mount has written `b` there. The write-back carries `a` whether the program has left that byte alone or has stored `a`, so each answer loses one of the two writes.
 Comparing every page would corrupt the records of programs that overwrite a region in turns, which work today, and an error would fail them.

@@ -13,4 +13,4 @@ The cost: there, a page that was cached before the lock has no copy in the mount
 **What remains.** An unlock must still invalidate. The mount cannot drop the stale page before its reply, because the kernel keeps a page that was not up to date locked until then, and the request does not tell which case it is.
 After the reply, the caller can already have read the old bytes.
 
-**Test.** None: it needs an older kernel and a race.
+**Tests.** None for the race. For the cost, `MountCachedSizeTest.ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite` is expected to fail on those kernels.

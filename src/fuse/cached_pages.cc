@@ -128,10 +128,11 @@ Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> bu
   if (const std::lock_guard lock(version_mutex_); pending_overwrite_)
     pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
   ASSIGN_OR_RETURN(read_size, read());
+  // A concurrent read with an older list of locks must not discard the new baselines.
+  const std::lock_guard lock(version_mutex_);
   baselines_.record_read({buffer.data(), read_size}, offset, size,
                          registration_.list_exclusive_locks());
   // The kernel lowers its size to the end of a short read.
-  const std::lock_guard lock(version_mutex_);
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
   return read_size;
 }
@@ -188,6 +189,18 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
   }
   cached_size_ = std::max(cached_size_, growth.size);
   return size;
+}
+
+Status CachedPages::zero_range(uint64_t offset, uint64_t length,
+                               absl::FunctionRef<Status()> change) {
+  const std::lock_guard lock(cache_mutex_);
+  const Status result = change();
+  if (result.is_ok()) {
+    baselines_.record_zeroing(offset, length);
+  } else if (result.error != EOPNOTSUPP) {
+    baselines_.discard_range(offset, offset + length - 1);
+  }
+  return result;
 }
 
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {

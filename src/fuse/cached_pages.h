@@ -63,9 +63,7 @@ class CachedPages {
   Result<size_t> write_uncached_bytes(PageCache& cache, std::string_view bytes, uint64_t offset,
                                       bool is_append, absl::FunctionRef<Result<size_t>()> write);
   // An fallocate(2), after which the kernel zeroes the range in its pages.
-  void record_zeroing(uint64_t offset, uint64_t length) {
-    baselines_.discard_range(offset, offset + length - 1);
-  }
+  Status zero_range(uint64_t offset, uint64_t length, absl::FunctionRef<Status()> change);
   // A truncation. Waits for no PageCache call, because the kernel suspends write-backs meanwhile.
   Status set_size(uint64_t size, absl::FunctionRef<Status()> change);
 

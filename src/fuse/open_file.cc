@@ -200,9 +200,9 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
                                 uint64_t length) {
   return change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    if ((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0)
-      pages.record_zeroing(offset, length);
-    return object.allocate_range(mode, offset, length);
+    const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
+    const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
+    return is_zeroing ? pages.zero_range(offset, length, allocate) : allocate();
   });
 }
 

@@ -99,6 +99,16 @@ void PageBaselines::record_truncation(uint64_t size) {
     std::ranges::fill(last->second.begin() + size % page_size, last->second.end(), '\0');
 }
 
+void PageBaselines::record_zeroing(uint64_t offset, uint64_t length) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [index, baseline] : baselines_) {
+    const uint64_t page_offset = index * get_page_size();
+    const uint64_t end_offset = std::min(offset + length, page_offset + baseline.size());
+    for (uint64_t position = std::max(offset, page_offset); position < end_offset; ++position)
+      baseline[position - page_offset] = '\0';
+  }
+}
+
 void PageBaselines::discard_range(uint64_t offset, uint64_t end_offset) {
   const std::lock_guard lock(mutex_);
   baselines_.erase(baselines_.lower_bound(offset / get_page_size()),

@@ -35,7 +35,9 @@ class PageBaselines {
   void record_write(std::string_view bytes, uint64_t offset);
   // The kernel zeroes or drops its pages from `size` on.
   void record_truncation(uint64_t size);
-  // For a request after which the kernel changes its pages from `offset` to `end_offset` itself.
+  // The object's range has been zeroed, and the kernel zeroes or drops it in its pages.
+  void record_zeroing(uint64_t offset, uint64_t length);
+  // For a failed request that may have changed the object from `offset` to `end_offset`.
   void discard_range(uint64_t offset, uint64_t end_offset);
 
  private:

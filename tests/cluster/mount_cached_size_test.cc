@@ -1,4 +1,5 @@
 // Calls that the kernel serves from its cached size and pages, after another mount's write.
+#include <sys/file.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 
@@ -13,8 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 using testing::AnyOf;
 
-void set_lock(int descriptor, int16_t type, off_t offset) {
-  const struct flock lock { .l_type = type, .l_start = offset, .l_len = 1 };
+void set_lock(int descriptor, int16_t type, off_t offset, off_t length = 1) {
+  const struct flock lock { .l_type = type, .l_start = offset, .l_len = length };
   check_system_call(fcntl(descriptor, F_OFD_SETLKW, &lock), "F_OFD_SETLKW");
 }
 
@@ -34,8 +35,9 @@ class MountCachedSizeTest : public MountObjectTest {
   }
   // Locks the last byte, and stores `text` through a mapping after another mount has overwritten
   // it. Returns the file's contents.
-  std::string store_beside_lock(int16_t lock_type, std::string_view text) {
+  std::string store_beside_lock(int16_t lock_type, std::string_view text, bool has_flock = false) {
     const SharedMapping mapping(add_proxied_mount() / "file");
+    if (has_flock) check_system_call(flock(mapping.get_descriptor(), LOCK_EX), "flock");
     set_lock(mapping.get_descriptor(), lock_type, 3);
     EXPECT_EQ(mapping.load_byte(), 'a');
     write_text(open_file(second / "file", O_WRONLY), "BB");
@@ -89,6 +91,7 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a granted lock does not invalidate its pages";
   const SharedMapping mapping(add_proxied_mount() / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
@@ -107,6 +110,24 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange
   EXPECT_EQ(read_small_file(second / "file"), "ADaa");
 }
 
+TEST_F(MountCachedSizeTest, ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(remote.get(), F_WRLCK, 1);
+  ASSERT_EQ(pwrite(remote.get(), "B", 1, 1), 1);
+  mapping.store_byte('A');
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("ABaa", "Aaaa"));
+  if (has_kernel_version("6.6")) {
+    EXPECT_EQ(contents, "ABaa");
+  } else {
+    EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "ABaa"));
+  }
+}
+
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation) {
   const SharedMapping mapping(add_proxied_mount() / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
@@ -120,12 +141,65 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncatio
   EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  set_lock(remote.get(), F_WRLCK, 1);
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  ASSERT_EQ(fallocate(mapping.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1),
+            0);
+  ASSERT_EQ(pwrite(remote.get(), "B", 1, 1), 1);
+  mapping.store_byte('a');  // The value before the hole punch.
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  EXPECT_EQ(read_small_file(second / "file"), "aBaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
+  if (!has_kernel_version("7.3")) GTEST_SKIP() << "not confirmed on earlier kernels";
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  set_lock(remote.get(), F_WRLCK, 4);
+  ASSERT_EQ(pwrite(remote.get(), "B", 1, 4), 1);
+  ASSERT_EQ(fsync(remote.get()), 0);
+  mapping.store_byte('A');
+  ASSERT_EQ(ftruncate(mapping.get_descriptor(), 5), 0);
+  ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("AaaaB", std::string("Aaaa\0", 5)));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "AaaaB"));
+}
+
+// The load must fault during the unlock, so the sequence is repeated.
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterPartialUnlock) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  const FileDescriptor remote = open_file(second / "file", O_RDWR);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ASSERT_EQ(mapping.load_byte(3), 'a');
+  });
+  for (char expected = 'A'; expected <= 'Z'; ++expected) {
+    set_lock(mapping.get_descriptor(), F_WRLCK, 0, /*length=*/0);
+    set_lock(mapping.get_descriptor(), F_UNLCK, 1, /*length=*/0);
+    set_lock(remote.get(), F_WRLCK, 1);
+    ASSERT_EQ(pwrite(remote.get(), &expected, 1, 1), 1);
+    mapping.store_byte(expected);
+    set_lock(mapping.get_descriptor(), F_UNLCK, 0, /*length=*/0);
+    ASSERT_EQ(read_small_file(second / "file"), std::string(2, expected) + "aa");
+    set_lock(remote.get(), F_UNLCK, 1);
+  }
+}
+
 TEST_F(MountCachedSizeTest, ProxiedStoreBesideSharedLockIsWrittenBack) {
   EXPECT_EQ(store_beside_lock(F_RDLCK, "aa"), "aaaa");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBack) {
   EXPECT_EQ(store_beside_lock(F_WRLCK, "aX"), "aXaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBackUnderFlock) {
+  EXPECT_EQ(store_beside_lock(F_WRLCK, "aX", /*has_flock=*/true), "aXaa");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack) {

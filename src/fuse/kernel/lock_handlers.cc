@@ -64,8 +64,15 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   const bool ends_exclusion =
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);
-  if (ends_exclusion) request.invalidate_all_pages(file.get_inode_number());
-  RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
+  std::optional<FileRegistration::Downgrade> downgrade;
+  if (ends_exclusion) {
+    // A page that is read after the invalidation needs a baseline if `lock` divides it.
+    downgrade = file.registration.begin_downgrade(lock);
+    request.invalidate_all_pages(file.get_inode_number());
+  }
+  const Status result = (is_blocking ? wait_for_lock : try_lock)(request, description, lock);
+  if (downgrade) file.registration.end_downgrade(*downgrade);
+  RETURN_IF_ERROR(result);
   if (lock.type == LockType::kUnlocked)
     return send_status(request, ends_exclusion ? file.object.get_writeback_status() : Status{});
   // A page that was read before has no baseline. But an invalidation can undo a cached write; see

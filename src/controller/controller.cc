@@ -99,6 +99,8 @@ class Controller::Components {
     if (now_ns >= check_deadline_ns_) {
       check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
       monitor_.expire_reports();
+      for (ServerId server = 0; server < map_.servers.size(); ++server)
+        schedule_overdue_check(server);
       monitor_.track_commit_records(map_);
       needs_plan_ = true;
     }
@@ -257,10 +259,14 @@ class Controller::Components {
     }
     if (const std::optional<Nanoseconds> delay_ns = monitor_.record_load(server, report))
       count_false_failover(server, *delay_ns);
-    if (const auto delay_ns = monitor_.get_primary_policy().find_overdue_delay_ns(server))
-      check_deadline_ns_ = std::min(check_deadline_ns_, clock_.get_monotonic_ns() + *delay_ns);
+    schedule_overdue_check(server);
     needs_plan_ |= report.map_version > map_.version;
     needs_plan_ |= monitor_.record_report(server, std::move(report));
+  }
+
+  void schedule_overdue_check(ServerId reporter) {
+    if (const auto delay_ns = monitor_.get_primary_policy().find_overdue_delay_ns(reporter))
+      check_deadline_ns_ = std::min(check_deadline_ns_, clock_.get_monotonic_ns() + *delay_ns);
   }
 
   void count_false_failover(ServerId server, Nanoseconds delay_ns) {

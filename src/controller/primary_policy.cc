@@ -193,12 +193,10 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
   }
 }
 
-bool PrimaryPolicy::is_long_overdue(ServerId primary) const {
-  return absl::c_any_of(records_, [&](const auto& entry) {
-    const auto start = entry.second.overdue_start_ns.find(primary);
-    return start != entry.second.overdue_start_ns.end() &&
-           now_ns_ - start->second >= kSuspendedFailoverDelayNs;
-  });
+bool PrimaryPolicy::is_long_overdue(ServerId primary, ServerId reporter) const {
+  const auto& overdue_start_ns = get_record(reporter).overdue_start_ns;
+  const auto start = overdue_start_ns.find(primary);
+  return start != overdue_start_ns.end() && now_ns_ - start->second >= kSuspendedFailoverDelayNs;
 }
 
 std::optional<Nanoseconds> PrimaryPolicy::find_overdue_delay_ns(ServerId reporter) const {
@@ -211,9 +209,9 @@ std::optional<Nanoseconds> PrimaryPolicy::find_overdue_delay_ns(ServerId reporte
   return min_delay_ns;
 }
 
-bool PrimaryPolicy::allows_early_failover(ServerId server) const {
+bool PrimaryPolicy::allows_early_failover(ServerId server, ServerId reporter) const {
   return settings_.is_failover_adaptive &&
-         (now_ns_ >= suspension_end_ns_ || is_long_overdue(server)) &&
+         (now_ns_ >= suspension_end_ns_ || is_long_overdue(server, reporter)) &&
          absl::c_all_of(records_, [&](const auto& entry) {
            return entry.first == server ||
                   now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;

@@ -24,10 +24,10 @@ class PrimaryPolicy {
   // Compares the servers in `reports`. The results below change only here and in record_map.
   void assess_servers(const std::map<ServerId, ServerReport>& reports, Nanoseconds now_ns);
 
-  // Whether ReplicaReport::is_primary_overdue justifies a failover from `server`. It does not soon
-  // after a failover from another server, whose load may be the cause, and does later
-  // after a false failover.
-  bool allows_early_failover(ServerId server) const;
+  // Whether the ReplicaReport::is_primary_overdue of `reporter` justifies a failover from
+  // `server`. It does not soon after a failover from another server, whose load may be the cause,
+  // and does later after a false failover.
+  bool allows_early_failover(ServerId server, ServerId reporter) const;
   // The time until the next overdue primary in the last report of `reporter` has been overdue for
   // long enough despite a false failover. Call assess_servers then.
   std::optional<Nanoseconds> find_overdue_delay_ns(ServerId reporter) const;
@@ -63,7 +63,7 @@ class PrimaryPolicy {
 
   const ServerRecord& get_record(ServerId server) const;
   void record_overdue_primaries(ServerRecord& record, const ServerReport& report) const;
-  bool is_long_overdue(ServerId primary) const;
+  bool is_long_overdue(ServerId primary, ServerId reporter) const;
   void record_failover(ServerId server, uint64_t version);
   void start_backoff(ServerRecord& record) const;
   // Lets a backoff that is running last at least `duration_ns` more, but no more than its length.

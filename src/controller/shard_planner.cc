@@ -168,9 +168,9 @@ ServerId ShardPlanner::choose_primary(ShardId shard,
   });
 }
 
-bool ShardPlanner::allows_early_failover(ServerId server) const {
+bool ShardPlanner::allows_early_failover(ServerId server, ServerId reporter) const {
   return failed_server_.value_or(server) == server &&
-         monitor_.get_primary_policy().allows_early_failover(server);
+         monitor_.get_primary_policy().allows_early_failover(server, reporter);
 }
 
 bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
@@ -230,7 +230,7 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
     return replica != nullptr && replica->epoch == entry.epoch &&
            (replica->is_eligible || entry.members.empty()) &&
            (replica->suspects_primary ||
-            (replica->is_primary_overdue && allows_early_failover(old_primary)));
+            (replica->is_primary_overdue && allows_early_failover(old_primary, member)));
   });
   if (accusers.size() >= get_majority(members.size())) {
     failed_server_ = old_primary;

@@ -26,7 +26,7 @@ class ShardPlanner {
   Decision plan_shard(ShardId shard);
 
  private:
-  bool allows_early_failover(ServerId server) const;
+  bool allows_early_failover(ServerId server, ServerId reporter) const;
   // Whether the logs of all members end before the recorded commit. `is_absent_old` is the
   // assumption for a member that is not up.
   bool has_old_disks(ShardId shard, bool is_absent_old) const;

@@ -106,8 +106,17 @@ bool Gatherer::is_awaited(const std::shared_ptr<Gather>& gather) const {
 
 // Other gathers keep their backoff, so that they expire while `shard` refuses connections.
 void Gatherer::handle_disconnect(ShardId shard, size_t max_count) {
+  // For a gather that no task holds, is_awaited costs a lookup, so `max_count` bounds those too.
+  size_t remaining_lookup_count = max_count;
   for (auto& [ticket, gather] : sent_gathers_) {
-    if (std::ranges::count(gather->destinations, shard) == 0 || !is_awaited(gather)) continue;
+    const bool needs_lookup = gather.use_count() == 1;
+    if (needs_lookup && remaining_lookup_count == 0) continue;
+    if (std::ranges::count(gather->destinations, shard) == 0) continue;
+    if (needs_lookup) {
+      mark_trace_point("probe.looked_up_waiters");
+      --remaining_lookup_count;
+    }
+    if (!is_awaited(gather)) continue;
     if (max_count-- == 0) return;
     gather->timer.restart_backoff(transport_.context);
     next_deadline_ns_ = std::min(next_deadline_ns_, gather->timer.deadline_ns);

@@ -208,6 +208,18 @@ TEST_F(ProbeBacklogTest, ProbesBackOffWhileConnectionsAreRefused) {
   wait_for_calls();
 }
 
+TEST_F(ProbeBacklogTest, RefusedConnectionLooksUpFewQueries) {
+  get_etcd().get_settings().failure_percent = 100;  // Prevents the failover.
+  crash_server(kShardB);
+  start_calls();
+  run_for(20 * kSecond);
+  // At most 16 for each disconnect, of which there are about 80 per second. Unbounded: 275,000.
+  EXPECT_THAT(get_trace_point_count("probe.looked_up_waiters"),
+              testing::AllOf(testing::Gt(0), testing::Le(16 * 80 * 20)));
+  get_etcd().get_settings().failure_percent = 0;
+  wait_for_calls();
+}
+
 TEST_F(ProbeBacklogTest, FirstReplyRestartsAllBackoffs) {
   hold_shard_messages(kShardA, kShardB);
   start_calls();
@@ -253,6 +265,23 @@ class FalseFailoverTest : public ReplicationFixture {
     cluster->run_for(duration_ns);
     set_paused(0, false);
   }
+  // Returns the number of failovers that a pause of `duration_ns` causes after a false failover.
+  uint64_t count_suspended_failovers_with_broken_link(Nanoseconds duration_ns) {
+    start_cluster();
+    start_writers(4);
+    cluster->run_for(3 * kSecond);
+    pause_primary(180 * kMillisecond);
+    cluster->run_for(3 * kSecond);
+    wait_until_restored();
+    EXPECT_EQ(get_entry().failover_count, 1);
+    block_link(0, 2);
+    block_link(2, 0);
+    cluster->run_for(2 * kSecond);
+    pause_primary(duration_ns);
+    cluster->run_for(200 * kMillisecond);
+    heal_partitions();
+    return get_entry().failover_count - 1;
+  }
 };
 
 TEST_F(FalseFailoverTest, RepeatedShortPausesCauseAtMostOneFailover) {
@@ -288,6 +317,14 @@ TEST_F(FalseFailoverTest, LongPausesAfterAShortOneMarkServerAsSlow) {
   }
   EXPECT_LT(stop_writers(), kMaxWriteLatencyNs);
   EXPECT_EQ(count_trace_points("controller.mark_slow_server"), 1);
+}
+
+TEST_F(FalseFailoverTest, BrokenLinkDoesNotEndTheSuspension) {
+  EXPECT_EQ(count_suspended_failovers_with_broken_link(150 * kMillisecond), 0);
+}
+
+TEST_F(FalseFailoverTest, LongPauseCausesFailoverDespiteSuspensionAndBrokenLink) {
+  EXPECT_EQ(count_suspended_failovers_with_broken_link(300 * kMillisecond), 1);
 }
 
 TEST_F(FalseFailoverTest, PausesAboveTheLatencyBoundCauseEarlyFailovers) {

@@ -48,7 +48,7 @@ TEST(PrimaryPolicyTest, AnswerBeforeTheMapSuspendsEarlyFailovers) {
     report.map_version = reported_version;
     policy.record_report(0, report, kSecond);
     policy.record_map(previous, next, kSecond + kMillisecond);
-    EXPECT_EQ(policy.allows_early_failover(0), reported_version < next.version);
+    EXPECT_EQ(policy.allows_early_failover(0, 1), reported_version < next.version);
   }
 }
 

@@ -50,8 +50,7 @@ class ClientLimitsTest : public AccessFixture {
       Decoder decoder(message);
       decoder.read<MessageType>();
       const auto header = decoder.read<ReplyHeader>();
-      if (header.status != ReplyStatus::kExecuted && header.status != ReplyStatus::kOverLimit)
-        return;
+      if (header.status == ReplyStatus::kForwarded) return;
       const auto [first_reply, is_new] = reply_statuses_.emplace(encode(header.id), header.status);
       if (is_new) {
         ++reply_counts_[header.status];

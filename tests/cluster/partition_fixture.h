@@ -33,7 +33,7 @@ class PartitionTest : public FaultTest {
         fmt::format("ip link set lo up; ip address add {} dev lo; "
                     "echo 1 >/proc/sys/net/ipv4/ip_forward",
                     kControllerHost));
-    start_cluster(kServerCount);
+    start_cluster(kServerCount, get_cluster_options());
     kill_processes({"controller-0", "controller-1", "controller-2", "server-0", "server-1",
                     "server-2", "server-3"});
     replace_hosts(get_client_configuration(), "controllers", kControllerHost);
@@ -115,6 +115,8 @@ class PartitionTest : public FaultTest {
     start_in_namespace(server);
   }
   pid_t get_process_id(const std::string& name) const { return processes_.at(name).get_pid(); }
+  // Further options of `canopy cluster up`.
+  virtual Arguments get_cluster_options() const { return {}; }
   // A command prefix that must exec the server.
   virtual std::string get_server_launcher(ServerId /*server*/) { return {}; }
 

@@ -31,6 +31,19 @@ TEST_F(ProcessFaultTest, ServerIsPaused) {
   });
 }
 
+using FixedTimeoutFaultTest = FaultTest;
+
+// No server is marked as slow, so each must regain its shard without a restart.
+TEST_F(FixedTimeoutFaultTest, ServerIsPaused) {
+  start_cluster(kServerCount, {"--adaptive-failover", "off"});
+  run_under_load([&](ServerId server) {
+    send_signal(get_server_name(server), SIGSTOP);
+    require_progress();
+    send_signal(get_server_name(server), SIGCONT);
+    wait_until_healthy();
+  });
+}
+
 TEST_F(ProcessFaultTest, DiskIsReplacedByAnEmptyAndThenByAnOldOne) {
   run_under_load([&](ServerId server) {
     const std::filesystem::path old_data = get_scratch().get_path() / "old-data";

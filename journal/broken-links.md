@@ -47,7 +47,7 @@ On separate machines these checks had [three faults](fault-series.md#three-fault
 
 `BrokenLinkTest` (simulated) finishes each create, rename, link, stat and listing in under 300 ms from 2 s after the break,
 with one or both directions dropped. Three in ten random simulations end with a round that must finish while a link is
-broken. `PartitionTest` repeats both faults with real processes and dropped packets, and asserts progress, not latency.
+broken. `ServerPartitionTest` repeats both faults with real processes and dropped packets, and asserts progress, not latency.
 
 - Above about 120 servers, the first forwarded request over a link that broke while idle waits for the client's timeout of 1 s.
 - A proxy that acknowledges and then discards a client's data looks like a slow server.

@@ -156,7 +156,7 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch
 }
 
 TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
-  if (!has_kernel_version("7.3")) GTEST_SKIP() << "not confirmed on earlier kernels";
+  if (!has_kernel_version("7.3")) GTEST_SKIP() << "only some earlier kernels have this bug";
   const SharedMapping mapping(add_proxied_mount() / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);

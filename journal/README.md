@@ -146,12 +146,15 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
 - [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
 - [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
+- [One broken link ended the suspension of early failovers](bug-broken-link-ends-suspension.md)
 - [A burst exports to an unavailable shard (open)](bug-burst-exports-to-unavailable-shard.md)
 - [Moves of large records delay writes on slow links (open)](bug-burst-splits-congest-slow-links.md)
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
 - [`subtree cancel` succeeded, and the move ran to its end](bug-cancel-misses-move.md)
 - [The default memory limit ignored a cgroup of version 1](bug-cgroup-1-limit-ignored.md)
+- [A restart or a few removals filled a disk with little free space](bug-checkpoint-after-removals-fills-disk.md)
+- [A checkpoint that exceeds the free space fills the disk (open)](bug-checkpoint-exceeds-free-space.md)
 - [A remote chmod was ignored while the file was written](bug-chmod-ignored-while-file-is-written.md)
 - [A chown to root left a permanent writer](bug-chown-leaves-permanent-writer.md)
 - [A chown ignored CAP_FOWNER and CAP_FSETID](bug-chown-set-id-ignores-capabilities.md)
@@ -183,6 +186,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
 - [Locks on directories and special files are local (open)](bug-directory-locks-are-local.md)
 - [Without passthrough, the write-back of a mapping loses bytes (open)](bug-dirty-page-undoes-remote-write.md)
+- [Each refused connection looked up the query of every waiting probe](bug-disconnect-looks-up-every-probe.md)
 - [Creates kept failing at the disk limit after all files were removed](bug-disk-limit-outlasts-removal.md)
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
@@ -197,6 +201,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
+- [With an exclusive `flock`, `msync` stored a mixture of two records](bug-flock-hides-unlocked-store.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
 - [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
 - [A forked child hung when it opened its own client](bug-forked-child-open-hangs.md)
@@ -210,6 +215,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [getcwd is outdated after another mount's move (open)](bug-getcwd-outdated-after-move.md)
 - [A handle expires early after a failover (open)](bug-handle-expires-early-after-failover.md)
 - [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
+- [After a hole punch, a dirty page undid another mount's locked byte](bug-hole-punch-discards-page-baseline.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
 - [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
@@ -267,6 +273,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [getxattr("..") returned an outdated ACL](bug-parent-acl-is-outdated.md)
 - [A listing had a wrong inode number for ".."](bug-parent-entry-has-wrong-inode.md)
 - [".." failed with EACCES after a move](bug-parent-path-refused-after-move.md)
+- [After a partial unlock, a dirty page undid another mount's locked write](bug-partial-unlock-loses-page-baseline.md)
 - [A partition split a large append](bug-partition-splits-large-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
@@ -376,6 +383,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An added server copied and discarded a replica that did not fit, without end](bug-small-server-rejoins-forever.md)
 - [A replica that took over two thirds of the memory limit never caught up](bug-snapshot-never-fits.md)
 - [Creates failed with ENOSPC while a backup received a snapshot](bug-snapshot-refuses-creates.md)
+- [Overwrites keep a large replica from catching up (open)](bug-spill-counts-overwrites.md)
+- [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`copy_file_range`, `sendfile` and `splice` use the cached size (open)](bug-splice-ends-at-cached-size.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
@@ -400,6 +409,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
 - [Open: renames fail with EXDEV during `trash enable`](bug-trash-enable-fails-concurrent-renames.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
+- [`ftruncate` zeroes another mount's locked append (open)](bug-truncation-zeroes-remote-append.md)
 - [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
 - [An open file on an unavailable shard stopped the settlement of others](bug-unavailable-open-file-stops-settlements.md)
 - [256 unavailable quota roots stopped all other quotas](bug-unavailable-quotas-stop-other-scans.md)

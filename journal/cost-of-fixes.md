@@ -19,4 +19,18 @@ Cells are the median and the range. Times are in ms.
 
 The medians of the peak rates are 5% and 8% lower. All ranges overlap, and no difference was traced to a fix.
 
+The same comparison of c78da57 and 2547b47, with `LOAD_PERCENT=25` and the default `FILE_COUNT` of 200,000:
+
+| Benchmark | Measure | 0.2 | With the fixes |
+| --- | --- | --- | --- |
+| `hard-links` | Longest write | 26 (24–39) | 29 (28–29) |
+| `ancestor-rename` | Longest write | 12 (11–17) | 13 (12–13) |
+| `full-load` | Longest write | 133 (113–163) | 115 (68–161) |
+| | Server CPU µs per operation | 40 (40–41) | 41 (41–41) |
+| `many-processes` | Longest write | **454** (253–713) | **389** (327–601) |
+| `one-directory` | Million creates/s | 1.91 (1.84–1.92) | 1.88 (1.74–1.90) |
+| `rename-file` | Thousand renames/s | 299 (277–313) | 299 (276–309) |
+
+All ranges overlap here too. `many-processes` misses the 300 ms promise and has no relief with either build; its slow writes were not traced.
+
 The mount was not timed. Its fixes add requests, which each bug's entry counts; the largest is probably the default `--acl full`.

@@ -200,6 +200,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
+- [After a failed hole punch, a dirty page undid another mount's locked write](bug-failed-punch-discards-page-baseline.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
 - [With an exclusive `flock`, `msync` stored a mixture of two records](bug-flock-hides-unlocked-store.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
@@ -432,5 +433,6 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
+- [A concurrent write-back undoes a hole punch (open)](bug-write-back-undoes-hole-punch.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

@@ -6,7 +6,7 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 
 **Cause.** The mount discarded its copy of the page, but the kernel only zeroes the range in a partial page, which was then written back whole.
 
-**Fix.** The mount zeroes the range in its copy. It discards the copy only after an error that may have left the object partly zeroed.
+**Fix.** The mount zeroes the range in its copy. After an error it [keeps the copy](bug-failed-punch-discards-page-baseline.md).
 
 **Cost.** Page faults and proxied writes of that file wait for the call, as for a truncation.
 

@@ -194,13 +194,9 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
 Status CachedPages::zero_range(uint64_t offset, uint64_t length,
                                absl::FunctionRef<Status()> change) {
   const std::lock_guard lock(cache_mutex_);
-  const Status result = change();
-  if (result.is_ok()) {
-    baselines_.record_zeroing(offset, length);
-  } else if (result.error != EOPNOTSUPP) {
-    baselines_.discard_range(offset, offset + length - 1);
-  }
-  return result;
+  RETURN_IF_ERROR(change());  // The kernel then leaves its pages unchanged.
+  baselines_.record_zeroing(offset, length);
+  return {};
 }
 
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {

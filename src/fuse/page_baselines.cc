@@ -109,10 +109,4 @@ void PageBaselines::record_zeroing(uint64_t offset, uint64_t length) {
   }
 }
 
-void PageBaselines::discard_range(uint64_t offset, uint64_t end_offset) {
-  const std::lock_guard lock(mutex_);
-  baselines_.erase(baselines_.lower_bound(offset / get_page_size()),
-                   baselines_.upper_bound(end_offset / get_page_size()));
-}
-
 }  // namespace canopy::fuse

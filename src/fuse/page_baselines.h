@@ -37,8 +37,6 @@ class PageBaselines {
   void record_truncation(uint64_t size);
   // The object's range has been zeroed, and the kernel zeroes or drops it in its pages.
   void record_zeroing(uint64_t offset, uint64_t length);
-  // For a failed request that may have changed the object from `offset` to `end_offset`.
-  void discard_range(uint64_t offset, uint64_t end_offset);
 
  private:
   std::mutex mutex_;

@@ -91,9 +91,10 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
-  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a granted lock does not invalidate its pages";
   const SharedMapping mapping(add_proxied_mount() / "file");
-  ASSERT_EQ(mapping.load_byte(), 'a');
+  if (has_kernel_version("6.6")) {  // Before, a granted lock does not invalidate its pages.
+    ASSERT_EQ(mapping.load_byte(), 'a');
+  }
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(remote.get(), F_WRLCK, 1);
@@ -153,6 +154,22 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch
   mapping.store_byte('a');  // The value before the hole punch.
   ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
   EXPECT_EQ(read_small_file(second / "file"), "aBaa");
+}
+
+TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch) {
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  set_lock(mapping.get_descriptor(), F_WRLCK, 0);
+  set_lock(remote.get(), F_WRLCK, 1);
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  if (fallocate(mapping.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 4,
+                off_t{1} << 62) == 0) {
+    GTEST_SKIP() << "the data directory allows files of 2^62 bytes";
+  }
+  mapping.store_byte('A');
+  ASSERT_EQ(pwrite(remote.get(), "B", 1, 1), 1);
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {

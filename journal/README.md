@@ -385,6 +385,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A replica that took over two thirds of the memory limit never caught up](bug-snapshot-never-fits.md)
 - [Creates failed with ENOSPC while a backup received a snapshot](bug-snapshot-refuses-creates.md)
 - [Overwrites keep a large replica from catching up (open)](bug-spill-counts-overwrites.md)
+- [A snapshot that would fit the disk is not spilled (open)](bug-spill-refused-although-it-fits.md)
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`copy_file_range`, `sendfile` and `splice` use the cached size (open)](bug-splice-ends-at-cached-size.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)

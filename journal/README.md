@@ -248,6 +248,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
 - [A store to a mapping changes a sealed file after its mount has stalled (open)](bug-mapping-changes-sealed-file.md)
 - [With passthrough, a store to a mapping outlasts its lock (open)](bug-mapping-outlasts-lock.md)
+- [LeakSanitizer reported a marker at a mount's exit](bug-marker-leaks-at-exit.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)

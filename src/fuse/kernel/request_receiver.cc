@@ -8,6 +8,13 @@
 
 #include "fuse/kernel/file_descriptions.h"
 
+#ifdef CANOPY_HAS_SANITIZERS
+// libfuse frees its record of a marker with the reply, but not if the session ends before that.
+extern "C" const char* __lsan_default_suppressions() {
+  return "leak:fuse_lowlevel_notify_retrieve\n";
+}
+#endif
+
 namespace canopy::fuse {
 namespace {
 

@@ -71,6 +71,7 @@ class RedoChannels {
   void set_trash_clock_state(const std::optional<TrashClockState>& state) {
     trash_clock_state_ = state;
   }
+  const std::optional<TrashClockState>& get_trash_clock_state() const { return trash_clock_state_; }
 
   // Returns whether `batch` is the next one. If so, the caller must deliver it in this turn.
   [[nodiscard]] bool accept_batch(ShardId sender, const ChannelBatch& batch);

@@ -114,6 +114,9 @@ void run_server(const ServerConfiguration& configuration) {
   settings.replication.start_apply_task = [&](std::function<void()> task) {
     return asio::post(apply_thread, asio::use_future(std::move(task)));
   };
+  settings.replication.start_load_task = [](std::function<void()> task) {
+    return std::async(std::launch::async, std::move(task));
+  };
   Server server(settings, loop.get_clock(), network, disk);
   // Turns that are much more frequent than syncs complete no write sooner.
   loop.set_coalescing_interval(std::min(settings.log.sync_interval_ns / 2, kMillisecond));

@@ -102,6 +102,27 @@ void restore_freeze(Plan& plan, const ServerMonitor& monitor) {
   }
 }
 
+// A salvaged shard is frozen until its repair has used these values, and reports none meanwhile.
+void record_sessions(Plan& plan, const ServerMonitor& monitor) {
+  for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
+    ShardEntry& entry = plan.map.shards[shard];
+    const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
+    if (primary == nullptr || !primary->sessions || primary->epoch != entry.epoch ||
+        primary->entry_version != entry.changed_version || entry.is_frozen ||
+        *primary->sessions ==
+            SessionSummary{entry.data_directory_id, entry.max_session_timeout_ms}) {
+      continue;
+    }
+    entry.data_directory_id = primary->sessions->data_directory_id;
+    entry.max_session_timeout_ms = primary->sessions->max_timeout_ms;
+    entry.changed_version = plan.map.version;
+    plan.events.push_back(
+        fmt::format("shard {}: recorded data_directory_id={} max_session_timeout_ms={}", shard,
+                    entry.data_directory_id, entry.max_session_timeout_ms));
+    plan.justifies_takeover = true;
+  }
+}
+
 // Returns whether the plan has changed.
 bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_commits) {
   bool is_changed = false;
@@ -156,6 +177,7 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
     plan_slow_servers(plan, monitor, settings.is_failover_adaptive);
     plan_shards(plan, monitor);
     restore_freeze(plan, monitor);
+    record_sessions(plan, monitor);
   }
   const bool has_new_commits =
       !is_new_cluster && record_commits(plan, monitor, records_all_commits);

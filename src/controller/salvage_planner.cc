@@ -134,6 +134,7 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
     entry.primary_incarnation = map.servers[entry.primary].incarnation;
     entry.members = {entry.primary};
     entry.change.reset();
+    entry.old_disk_servers.clear();
     entry.committed_epoch = entry.committed_index = 0;
   }
   if (plan.events.empty() && has_unrepaired_salvage(map)) return plan_repeated_salvage();

@@ -8,6 +8,9 @@ namespace {
 // Each attempt briefly brings the server to its limit, and with it all of its shards.
 constexpr Nanoseconds kMinOverflowBackoffNs = 60 * kSecond;
 constexpr Nanoseconds kMaxOverflowBackoffNs = 4 * 3600 * kSecond;
+// The only possible server waits for this fraction of the backoff, because the shard lacks a
+// replica.
+constexpr int kBackoffPerJoinPause = 6;
 // A standby controller can learn of a cancellation after the server has discarded its copy.
 constexpr Nanoseconds kMaxFullReportAgeNs = 5 * kSecond;
 
@@ -91,6 +94,13 @@ std::vector<ServerId> ServerMonitor::list_overflowed_servers(ShardId shard) cons
     }
   }
   return servers;
+}
+
+bool ServerMonitor::is_join_paused(ShardId shard, ServerId server) const {
+  if (!contains_server(list_overflowed_servers(shard), server)) return false;
+  const Overflow& overflow = overflows_.at({shard, server});
+  const Nanoseconds start_ns = overflow.expiry_ns - overflow.backoff_ns;
+  return checked_ns_ < start_ns + overflow.backoff_ns / kBackoffPerJoinPause;
 }
 
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {

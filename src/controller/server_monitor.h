@@ -58,6 +58,8 @@ class ServerMonitor {
   }
   // The servers that reached a limit while they joined `shard`, until their backoff ends.
   std::vector<ServerId> list_overflowed_servers(ShardId shard) const;
+  // Whether `server` is in the first part of that backoff, in which it is not even the last choice.
+  bool is_join_paused(ShardId shard, ServerId server) const;
   // Whether the server has been down for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;
   // The latest one that any primary has reported, even if it is down now.

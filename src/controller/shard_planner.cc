@@ -148,6 +148,7 @@ void ShardPlanner::raise_epoch(ShardEntry& entry, ServerId primary) {
   ++entry.epoch;
   entry.primary = primary;
   entry.primary_incarnation = map_.servers[primary].incarnation;
+  entry.old_disk_servers.clear();
   if (entry.change) entry.change->is_voting = false;
 }
 
@@ -183,18 +184,18 @@ bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
          });
 }
 
-bool ShardPlanner::shares_old_disks(ShardId shard, bool is_absent_old) const {
+std::vector<ServerId> ShardPlanner::list_old_disk_servers(ShardId shard, bool is_absent_old) const {
   const ShardEntry& entry = map_.shards[shard];
   std::vector<ServerId> remaining = entry.members;
   for (ShardId other = 0; other < map_.shards.size(); ++other) {
     if (other != shard && has_old_disks(other, is_absent_old))
       remaining = exclude_servers(std::move(remaining), map_.shards[other].members);
   }
-  return entry.members.size() - remaining.size() >= get_majority(entry.members.size());
+  return exclude_servers(entry.members, remaining);
 }
 
-size_t ShardPlanner::count_restarted_members(const ShardEntry& entry) const {
-  return absl::c_count_if(entry.members, [&](ServerId member) {
+std::vector<ServerId> ShardPlanner::list_restarted_servers(const ShardEntry& entry) const {
+  return filter_servers(entry.old_disk_servers, [&](ServerId member) {
     return map_.servers[member].is_up &&
            map_.servers[member].changed_version > entry.changed_version;
   });
@@ -211,11 +212,29 @@ bool ShardPlanner::needs_suspension(ShardId shard) const {
   // The candidate of a shard with old disks refuses them itself, and names them.
   if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
     return false;
-  if (shares_old_disks(shard, /*is_absent_old=*/is_suspended(entry))) return true;
+  if (!list_old_disk_servers(shard, /*is_absent_old=*/is_suspended(entry)).empty()) return true;
   // One current disk ends the other shard's refusal, but the members still have their old ones.
   return is_suspended(entry) && !has_unrepaired_salvage(map_) &&
-         entry.members.size() - count_restarted_members(entry) >=
-             get_majority(entry.members.size());
+         list_restarted_servers(entry).size() <
+             std::min(entry.old_disk_servers.size(), get_seal_quorum(entry.members.size()));
+}
+
+ShardPlanner::Decision ShardPlanner::plan_suspension(ShardId shard) {
+  ShardEntry& entry = map_.shards[shard];
+  std::vector<ServerId> servers = list_old_disk_servers(shard, /*is_absent_old=*/false);
+  if (!is_suspended(entry)) {
+    raise_epoch(entry, entry.primary);
+    entry.primary_incarnation = 0;
+    entry.old_disk_servers = std::move(servers);
+    return "suspended, because its servers have old copies of their data directories";
+  }
+  const std::vector<ServerId> awaited =
+      exclude_servers(entry.old_disk_servers, list_restarted_servers(entry));
+  if (exclude_servers(servers, awaited).empty()) return std::nullopt;
+  // The decision advances `changed_version`, so that the restarts so far no longer count.
+  absl::c_copy(exclude_servers(awaited, servers), std::back_inserter(servers));
+  entry.old_disk_servers = std::move(servers);
+  return "still suspended, because its servers have restarted with old data directories";
 }
 
 ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
@@ -311,7 +330,7 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
   if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
   const std::optional<ServerId> joining =
       choose_new_member(entry, leaving, list_avoided_servers(primary));
-  if (!joining) return std::nullopt;
+  if (!joining || monitor_.is_join_paused(shard, *joining)) return std::nullopt;
   set_change(entry, leaving, *joining);
   return fmt::format("server {} catches up to become a member", *joining);
 }
@@ -479,17 +498,7 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
 
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
-  if (needs_suspension(shard)) {
-    if (is_suspended(entry)) {
-      // The decision advances `changed_version`, so that this restart no longer counts.
-      if (count_restarted_members(entry) > 0 && shares_old_disks(shard, /*is_absent_old=*/false))
-        return "still suspended, because its servers have restarted with old data directories";
-      return std::nullopt;
-    }
-    raise_epoch(entry, entry.primary);
-    entry.primary_incarnation = 0;
-    return "suspended, because its servers have old copies of their data directories";
-  }
+  if (needs_suspension(shard)) return plan_suspension(shard);
   if (Decision decision = plan_failover(shard)) return decision;
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
   if (primary == nullptr) return std::nullopt;

@@ -30,12 +30,13 @@ class ShardPlanner {
   // Whether the logs of all members end before the recorded commit. `is_absent_old` is the
   // assumption for a member that is not up.
   bool has_old_disks(ShardId shard, bool is_absent_old) const;
-  // Whether a majority of the members belong to other shards that have old disks.
-  bool shares_old_disks(ShardId shard, bool is_absent_old) const;
-  // The members that are up, and whose server entries have changed after the shard's entry.
-  size_t count_restarted_members(const ShardEntry& entry) const;
-  // Whether the shard recovers from a restart of all members, of which a majority have old disks.
+  // The members that belong to other shards that have old disks.
+  std::vector<ServerId> list_old_disk_servers(ShardId shard, bool is_absent_old) const;
+  // Those of `entry.old_disk_servers` that are up, and whose server entries have changed after it.
+  std::vector<ServerId> list_restarted_servers(const ShardEntry& entry) const;
+  // Whether the shard recovers from a restart of all members, of which any has an old disk.
   bool needs_suspension(ShardId shard) const;
+  Decision plan_suspension(ShardId shard);
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
   Decision record_members(ShardId shard, const ReplicaReport& primary);

@@ -68,12 +68,18 @@ struct ShardEntry {
   // The only repair that may change or thaw the shard: the `map_version` of the request that froze
   // it. 0 unless a request has frozen it.
   uint64_t repair_id = 0;
+  // While the shard is suspended: the members whose data directories other shards have refused.
+  std::vector<ServerId> old_disk_servers;
+  // From the shard's part of the session table, for a repair after its loss. Each is 0 without one.
+  uint64_t data_directory_id = 0;
+  uint64_t max_session_timeout_ms = 0;  // Of the open sessions, if it exceeds the default.
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
                          preferred_members, change, changed_version, failover_count,
-                         committed_epoch, committed_index, is_frozen, salvaged_epoch, repair_id)
+                         committed_epoch, committed_index, is_frozen, salvaged_epoch, repair_id,
+                         old_disk_servers, data_directory_id, max_session_timeout_ms)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {
@@ -84,5 +90,13 @@ struct ClusterMap {
   std::vector<uint64_t> revoked_key_ids;  // Sorted.
 };
 CANOPY_EXTENSIBLE_FIELDS(ClusterMap, version, servers, shards, active_controller, revoked_key_ids)
+
+// Returns 0 if no entry has ShardEntry::data_directory_id.
+inline uint64_t get_data_directory_id(const ClusterMap& map) {
+  for (const ShardEntry& entry : map.shards) {
+    if (entry.data_directory_id != 0) return entry.data_directory_id;
+  }
+  return 0;
+}
 
 }  // namespace canopy

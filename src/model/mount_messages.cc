@@ -49,9 +49,8 @@ std::string make_session_table_key(uint32_t partition, uint64_t record_index) {
   return make_inode_key(make_record_key({placement}), record_index);
 }
 
-std::string make_lost_session_header() {
-  constexpr uint64_t kDataDirectoryId = 1;  // The header's first field; the others are omitted.
-  return encode_payload_record(kDataDirectoryId);
+std::string make_lost_session_header(uint64_t data_directory_id) {
+  return encode_payload_record(data_directory_id);  // The first field; the others are omitted.
 }
 
 Handle get_session_table_handle(SessionId session) {

@@ -48,9 +48,11 @@ constexpr uint32_t get_key_tag(const Registration& registration) {
   return registration.open_id >> kKeyTagShift;
 }
 
-// The value that a repair gives a lost header of partition 0 if files have objects. It has the
-// sequence 0, like a missing header, but a nonzero `data_directory_id`.
-std::string make_lost_session_header();
+// Stands for an unknown id, in a cluster whose files have objects.
+inline constexpr uint64_t kLostDataDirectoryId = 1;
+// The value that a repair gives a lost header of partition 0. It has the sequence 0, like a missing
+// header, but a nonzero `data_directory_id`.
+std::string make_lost_session_header(uint64_t data_directory_id);
 
 // Calls on get_session_table_handle(). Those that advance a partition's clock end its overdue
 // sessions.

@@ -39,9 +39,10 @@ struct SnapshotStatus {
   uint32_t shard_count = 0;
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
+  Nanoseconds trash_delay_ns = 0;  // TrashClockState::delay_ns, unless it has run out.
 };
 CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
-                         allocated_inode_count)
+                         allocated_inode_count, trash_delay_ns)
 
 // Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
 // `cursor` becomes unreadable. Must not be sent before every shard has answered OpenSnapshot.
@@ -107,8 +108,10 @@ struct SwapRestoreState {
   // Lower bounds for the shard's counters.
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
+  Nanoseconds trash_delay_ns = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count)
+CANOPY_EXTENSIBLE_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count,
+                         trash_delay_ns)
 
 // Sets a lower bound for the shard's inode counter, in any phase. Returns the RestoreState.
 struct RaiseInodeCounter {

@@ -41,6 +41,14 @@ void TrashClock::observe_peer_state(const TrashClockState& state) {
   publish_state();
 }
 
+void TrashClock::raise_delay(Nanoseconds delay_ns) {
+  if (delay_ns == 0) return;
+  update_state();
+  state_ = {logical_time_ms_, wall_ns_, std::max(delay_ns, get_delay_ns(state_))};
+  is_state_dirty_ = true;
+  publish_state();
+}
+
 void TrashClock::update_state() {
   logical_time_ms_ = transport_.clocks.get_logical_time_ms();
   wall_ns_ = transport_.context.clock.get_wall_ns();

@@ -19,6 +19,8 @@ class TrashClock {
   // Takes over the state of the sender of a channel batch, if that delays expiry further. A shard
   // that was added after a step has not observed it.
   void observe_peer_state(const TrashClockState& state);
+  // For restored removals, whose cluster had `delay_ns`.
+  void raise_delay(Nanoseconds delay_ns);
   // As of the last observe_clocks.
   bool is_expired(const Removal& removal) const;
 

@@ -92,6 +92,10 @@ void Backup::handle_append(const Append& append) {
   record_heartbeat(append.is_stalled);
   silence_detector_.record_message(append.is_busy);
   if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
+  if (context_.process.log_store.is_replica_malformed(context_.shard)) {
+    // The primary has sealed an intact quorum, and its log may have the malformed entry too.
+    return context_.store.mark_diverged();
+  }
   if (append.session != session_) {
     needs_session_start_ = true;
     return;
@@ -119,7 +123,8 @@ void Backup::handle_append(const Append& append) {
 }
 
 void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
-  if (chunk.session != session_) return;
+  if (chunk.session != session_ || context_.process.log_store.is_replica_malformed(context_.shard))
+    return;
   if (chunk.sequence == 0 && (!snapshot_ || chunk.transfer > snapshot_->get_transfer())) {
     cancel_snapshot();
     snapshot_.emplace(context_, primary_, chunk.transfer);
@@ -127,7 +132,11 @@ void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
   if (!snapshot_) return;
   if (!context_.process.has_memory_for_snapshot()) {
     mark_trace_point("replication.abandon_snapshot");
-    context_.log_event("abandoned a snapshot that exceeds this server's memory limit");
+    context_.log_event(fmt::format(
+        "abandoned a snapshot that exceeds this server's memory limit; a transfer to disk needs {} "
+        "MiB of free space, and {} MiB are free",
+        context_.store.get_spill_disk_bytes() >> 20,
+        context_.process.capacity.free_disk_bytes >> 20));
     return start_session();
   }
   snapshot_->handle_chunk(chunk);
@@ -183,9 +192,10 @@ Nanoseconds Backup::check_busy_primary() {
 
 void Backup::send_replies() {
   const ReplicaStore& store = context_.store;
-  // Paces the snapshots that would be abandoned at once.
+  // Paces the snapshots that would be abandoned at once. Applying an entry would wait for a load.
   const bool may_start_session =
-      context_.process.has_memory_for_snapshot() || context_.process.is_heartbeat_due;
+      (context_.process.has_memory_for_snapshot() || context_.process.is_heartbeat_due) &&
+      !store.is_loading();
   if (may_start_session && std::exchange(needs_session_start_, false)) {
     context_.send_message(
         primary_, SessionStart{session_, store.get_log().make_summary(store.get_committed_index()),

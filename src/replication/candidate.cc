@@ -55,7 +55,7 @@ void Candidate::handle_transfer_progress(ServerId server, Nanoseconds transfer_n
 
 void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
   // A more recent log holds every entry of this one that can have been committed, so adopting it
-  // is safe before the seal is complete. That is unknown for a stored log that was not loaded.
+  // is safe before the seal is complete. That is unknown for the entries from a malformed one on.
   if (reply.excerpt && reply.last > context_.store.get_log().get_last_position() &&
       !context_.process.log_store.is_replica_malformed(context_.shard)) {
     if (!context_.store.merge_excerpt(*reply.excerpt, 0)) {

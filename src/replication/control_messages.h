@@ -13,6 +13,15 @@
 
 namespace canopy {
 
+// See ShardEntry::data_directory_id and ShardEntry::max_session_timeout_ms.
+struct SessionSummary {
+  uint64_t data_directory_id = 0;
+  uint64_t max_timeout_ms = 0;
+
+  bool operator==(const SessionSummary&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(SessionSummary, data_directory_id, max_timeout_ms)
+
 struct ReplicaReport {
   ShardId shard = 0;
   Epoch epoch = 0;             // 0 until the server is registered.
@@ -38,12 +47,15 @@ struct ReplicaReport {
   // From a primary: joining servers, present or recent, whose catch-up has made no progress, or
   // that have caught up but received no vote.
   std::vector<ServerId> stalled_servers;
+  // From a primary that executes requests, if the cluster map has other values.
+  std::optional<SessionSummary> sessions;
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
-                         silent_backups, is_primary_overdue, needs_freeze, stalled_servers)
+                         silent_backups, is_primary_overdue, needs_freeze, stalled_servers,
+                         sessions)
 
 struct CommitReport {
   ShardId shard = 0;

@@ -44,8 +44,8 @@ inline bool has_unrepaired_salvage(const ClusterMap& map) {
                         [](const ShardEntry& entry) { return entry.salvaged_epoch != 0; });
 }
 
-// Whether a controller has left the entry's epoch without a primary, because a majority of its
-// members have old copies of their data directories.
+// Whether a controller has left the entry's epoch without a primary, because some of its members
+// have old copies of their data directories.
 inline bool is_suspended(const ShardEntry& entry) {
   return !entry.members.empty() && entry.primary_incarnation == 0;
 }

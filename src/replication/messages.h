@@ -102,8 +102,9 @@ struct SnapshotChunk {
   uint64_t sequence = 0;  // Dense from 0.
   ChunkKind kind = ChunkKind::kRedo;
   std::string_view payload;
+  uint64_t namespace_bytes = 0;  // Of the sender's whole state. 0 from release 0.2.
 };
-CANOPY_EXTENSIBLE_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload)
+CANOPY_EXTENSIBLE_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload, namespace_bytes)
 
 struct SnapshotReply {
   uint64_t transfer = 0;

@@ -80,11 +80,12 @@ bool Replica::must_rejoin_empty(const ShardEntry& entry) const {
 
 void Replica::remove_data() {
   mark_trace_point("replication.remove_replica");
-  context_.log_event(has_diverged() ? "removing a replica from before a salvage"
+  context_.log_event(has_diverged() ? "removing a replica whose log the shard has replaced"
                                     : "no longer a member; removing the replica");
   end_epoch();
-  context_.process.log_store.remove_replica(context_.shard);
+  // In this order, because the state may still be loading from the checkpoint.
   context_.process.log_store.dispose_state(std::move(get_state()));
+  context_.process.log_store.remove_replica(context_.shard);
   context_.process.is_report_stale = true;
 }
 
@@ -127,7 +128,9 @@ bool Replica::run_background_work() {
       store.get_log().count_bytes(store.get_stable_index(), store.get_committed_index());
   const bool has_backlog =
       store.apply_committed(context_.process.settings.slice_bytes + backlog_bytes / 16);
-  return store.run_checkpoint(context_.process.capacity.free_disk_bytes) || has_backlog;
+  return store.run_checkpoint(context_.process.capacity.free_disk_bytes,
+                              context_.process.clock.get_monotonic_ns()) ||
+         has_backlog;
 }
 
 ReplicaReport Replica::make_report() const {
@@ -143,6 +146,8 @@ ReplicaReport Replica::make_report() const {
 }
 
 ReplicaStatus Replica::get_status() const {
+  if (context_.store.is_loading())
+    return {.shard = context_.shard, .state = ReplicaState::kCatchingUp, .epoch = context_.epoch};
   ReplicaStatus status{.shard = context_.shard,
                        .epoch = context_.epoch,
                        .applied_index = context_.store.get_applied_index(),

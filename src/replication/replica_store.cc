@@ -16,8 +16,12 @@ bool has_space_for_checkpoint(uint64_t namespace_bytes, uint64_t free_disk_bytes
   return free_disk_bytes >= namespace_bytes + namespace_bytes / 4 + ReplicaStore::kLogReserveBytes;
 }
 
-}  // namespace
-namespace {
+// On a disk that is exhausted already, only a checkpoint can free the space of the log.
+bool does_checkpoint_fit(uint64_t checkpoint_bytes, uint64_t free_disk_bytes) {
+  constexpr uint64_t kReserveBytes = Capacity::kMinFreeDiskBytes;
+  return checkpoint_bytes + (free_disk_bytes < kReserveBytes ? 0 : kReserveBytes) <=
+         free_disk_bytes;
+}
 
 // Exceeds the usual lag of a backup, so that fsck can compare it with its primary at one index.
 constexpr size_t kRetainedDigestCount = 128;
@@ -161,16 +165,24 @@ bool ReplicaStore::try_become_eligible(uint64_t catch_up_index) {
   return is_eligible_;
 }
 
-bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes) {
+bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns) {
+  if (is_loading()) return false;
   const uint64_t namespace_bytes = estimate_namespace_bytes();
   peak_namespace_bytes_ = std::max(peak_namespace_bytes_, namespace_bytes);
   if (are_checkpoints_suspended_) return false;
   if (!is_checkpoint_running_) {
     // A checkpoint that does not fit would take the space in which further removals are logged.
-    const uint64_t removed_bytes = has_space_for_checkpoint(namespace_bytes, free_disk_bytes)
-                                       ? peak_namespace_bytes_ - namespace_bytes
-                                       : 0;
+    const bool has_ample_space = has_space_for_checkpoint(namespace_bytes, free_disk_bytes);
+    const uint64_t removed_bytes = has_ample_space ? peak_namespace_bytes_ - namespace_bytes : 0;
     if (!log_store_.is_checkpoint_due(shard_, get_stable_index(), removed_bytes)) return false;
+    if (!has_ample_space) {
+      if (!checkpoint_sizer_.is_current(namespace_bytes, now_ns)) {
+        checkpoint_sizer_.measure_slice(get_state(), now_ns);
+        return true;
+      }
+      if (!does_checkpoint_fit(checkpoint_sizer_.get_size(), free_disk_bytes)) return false;
+    }
+    checkpoint_sizer_ = {};
     mark_trace_point("replication.begin_checkpoint");
     peak_namespace_bytes_ = namespace_bytes;
     log_store_.begin_checkpoint(shard_, log_.get_position(get_stable_index()));
@@ -214,7 +226,7 @@ void ReplicaStore::record_spill_failure(Nanoseconds now_ns) {
 
 bool ReplicaStore::should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const {
   return has_snapshot_overflowed_ && estimate_entry_count() > 0 && now_ns >= next_spill_ns_ &&
-         has_space_for_checkpoint(estimate_namespace_bytes(), free_disk_bytes);
+         free_disk_bytes >= get_spill_disk_bytes();
 }
 
 void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition position) {
@@ -223,10 +235,10 @@ void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition
   if (state) {
     log_store_.dispose_state(std::exchange(get_state(), *std::move(state)));
   } else {
-    get_state() = StateStore();
-    get_state() = log_store_.load_finished_checkpoint(shard_);
+    applier_.load_state(log_store_.make_checkpoint_loader(shard_));
   }
   snapshot_bytes_ = peak_namespace_bytes_ = 0;
+  checkpoint_sizer_ = {};
   has_snapshot_overflowed_ = false;
   spill_backoff_ns_ = next_spill_ns_ = 0;
   log_ = EntryLog(position);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "model/server_status.h"
+#include "replication/checkpoint_sizer.h"
 #include "replication/entry_log.h"
 #include "replication/state_applier.h"
 #include "storage/log_store.h"
@@ -42,8 +43,9 @@ class ReplicaStore {
   bool has_entry(LogPosition position) const {
     return position.index < log_.get_base_index() || log_.contains_position(position);
   }
-  // Whether detect_divergence has returned true. The replica must then be replaced by an empty one.
+  // After detect_divergence or mark_diverged. The replica must then be replaced by an empty one.
   bool has_diverged() const { return has_diverged_; }
+  void mark_diverged() { has_diverged_ = true; }
   // `position` is from a log that is at least as recent. Returns whether that log has replaced
   // entries that this one has committed, which happens if this disk has missed a salvage.
   bool detect_divergence(LogPosition position);
@@ -73,14 +75,16 @@ class ReplicaStore {
   // if it is not, call again after the next sync.
   bool try_become_eligible(uint64_t catch_up_index);
 
-  // Starts a checkpoint if one is due, or advances it. Returns whether to call again at once.
-  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX);
+  // Starts a checkpoint if one is due and fits, or advances it. Returns whether to call again at
+  // once.
+  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX, Nanoseconds now_ns = 0);
   // Between these calls, the replica's one running checkpoint is that of a received snapshot.
   void suspend_checkpoints();
   void resume_checkpoints() { are_checkpoints_suspended_ = false; }
   // Replaces the state and the log. The LogStore holds a finished checkpoint of `state`. Without
-  // `state`, frees the old state and then loads that checkpoint, which blocks.
+  // `state`, frees the old state and then loads that checkpoint, as in StateApplier::load_state.
   void install_snapshot(std::optional<StateStore> state, LogPosition position);
+  bool is_loading() const { return applier_.is_loading(); }
   // StateStore::get_namespace_bytes of the partial snapshot in memory.
   void set_snapshot_bytes(uint64_t byte_count) { snapshot_bytes_ = byte_count; }
   // The part of that which the installation will free again.
@@ -91,6 +95,8 @@ class ReplicaStore {
   void record_snapshot_overflow() { has_snapshot_overflowed_ = true; }
   // Starts an exponential backoff, which limits the disk writes of spills that cannot succeed.
   void record_spill_failure(Nanoseconds now_ns);
+  // The free disk space that a spill needs at its start. It is abandoned below kLogReserveBytes.
+  uint64_t get_spill_disk_bytes() const { return estimate_namespace_bytes() + kLogReserveBytes; }
   // Whether a snapshot transfer that starts at `now_ns` goes to a spill file.
   bool should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const;
 
@@ -128,6 +134,7 @@ class ReplicaStore {
   // The most namespace bytes since the last checkpoint began. Unknown, and thus the maximum, after
   // a recovery or an aborted checkpoint.
   uint64_t peak_namespace_bytes_ = 0;
+  CheckpointSizer checkpoint_sizer_;
   bool are_checkpoints_suspended_ = false;
   bool is_checkpoint_running_ = false;
   // Once the copy is finished: the last entry whose effects it may contain.

@@ -50,6 +50,8 @@ struct ReplicationSettings {
   // them. Fewer take less time than waking a thread does.
   TaskStarter start_apply_task;
   uint64_t min_apply_task_bytes = 8 << 10;
+  // Unless null, loads a spilled snapshot, which would otherwise stop the event loop for seconds.
+  TaskStarter start_load_task;
 
   // A sync, a commit or the catch-up of a joining server is stalled after this long without
   // progress.

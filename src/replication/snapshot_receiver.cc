@@ -23,8 +23,11 @@ void SnapshotReceiver::add_batch(std::string_view batch) {
       spilled_bytes_ += mutation->key.size() + mutation->operand.size();
   }
   context_.process.log_store.append_to_spill(context_.shard, batch);
+  // The puts include overwrites, so they can exceed the size of the state that they build.
+  const uint64_t state_bytes =
+      sender_bytes_ == 0 ? spilled_bytes_ : std::min(spilled_bytes_, sender_bytes_);
   const uint64_t growth_bytes =
-      spilled_bytes_ - std::min(spilled_bytes_, context_.store.estimate_namespace_bytes());
+      state_bytes - std::min(state_bytes, context_.store.estimate_namespace_bytes());
   const bool has_memory =
       context_.process.has_memory_for_snapshot(estimate_heap_bytes(growth_bytes));
   if (has_memory && context_.process.capacity.free_disk_bytes >= ReplicaStore::kLogReserveBytes)
@@ -42,6 +45,7 @@ void SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   if (chunk.transfer != transfer_ || chunk.sequence != chunk_count_) return;
   mark_trace_point(is_spilled_ ? "replication.spill_snapshot_chunk"
                                : "replication.receive_snapshot_chunk");
+  sender_bytes_ = chunk.namespace_bytes;
   if (chunk.kind == ChunkKind::kRedo) {
     add_batch(chunk.payload);
   } else if (chunk.kind == ChunkKind::kUndo) {

@@ -40,6 +40,7 @@ class SnapshotReceiver {
   bool needs_reply_ = false;
   bool is_spilled_;
   uint64_t spilled_bytes_ = 0;  // Of the keys and values that were put.
+  uint64_t sender_bytes_ = 0;   // SnapshotChunk::namespace_bytes of the last chunk.
   bool is_spill_too_large_ = false;
   StateStore state_;                     // Empty if `is_spilled_`.
   std::optional<LogPosition> position_;  // Set by the last chunk.

@@ -30,7 +30,8 @@ bool SnapshotSender::can_send() const {
 void SnapshotSender::send_chunk(ChunkKind kind, std::string_view payload) {
   const uint64_t sequence = acknowledged_count_ + window_.size();
   window_.push_back({std::string(context_.encode_message(
-                         SnapshotChunk{session_, transfer_, sequence, kind, payload})),
+                         SnapshotChunk{session_, transfer_, sequence, kind, payload,
+                                       context_.store.estimate_namespace_bytes()})),
                      scanned_bytes_});
   const std::string& message = window_.back().message;
   window_bytes_ += message.size();

@@ -15,7 +15,7 @@ StateApplier::~StateApplier() {
 }
 
 void StateApplier::apply_batch(std::string batch) {
-  wait_for_tasks(kMaxPendingTaskCount - 1);
+  wait_for_tasks(has_load_task_ ? 0 : kMaxPendingTaskCount - 1);
   if (!start_task_ || (tasks_.empty() && batch.size() < min_task_bytes_)) {
     return state_.apply_batch(batch);
   }
@@ -25,6 +25,23 @@ void StateApplier::apply_batch(std::string batch) {
     state_.apply_batch(batch);
     publish_sizes();
   }));
+}
+
+void StateApplier::load_state(std::function<StateStore()> load) {
+  wait_for_tasks(0);
+  const auto task = [this, load = std::move(load)] {
+    state_ = StateStore();
+    state_ = load();
+  };
+  if (!start_load_task_) return task();
+  entry_count_ = namespace_bytes_ = 0;
+  tasks_.push_back(start_load_task_(task));
+  has_load_task_ = true;
+}
+
+bool StateApplier::is_loading() {
+  if (has_load_task_) wait_for_tasks(1);
+  return has_load_task_;
 }
 
 void StateApplier::publish_sizes() {
@@ -38,6 +55,7 @@ void StateApplier::wait_for_tasks(size_t max_pending_count) {
           tasks_.front().wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
     std::future<void> task = std::move(tasks_.front());
     tasks_.pop_front();
+    has_load_task_ = false;
     task.get();
   }
 }

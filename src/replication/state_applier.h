@@ -18,6 +18,7 @@ class StateApplier {
   StateApplier(StateStore state, const ReplicationSettings& settings)
       : state_(std::move(state)),
         start_task_(settings.start_apply_task),
+        start_load_task_(settings.start_load_task),
         min_task_bytes_(settings.min_apply_task_bytes) {}
   StateApplier(const StateApplier&) = delete;
   StateApplier& operator=(const StateApplier&) = delete;
@@ -38,6 +39,10 @@ class StateApplier {
   }
   // Blocks while too many earlier batches are pending.
   void apply_batch(std::string batch);
+  // Frees the state, and then replaces it by the result of `load`.
+  void load_state(std::function<StateStore()> load);
+  // Whether get_state and apply_batch would wait for that. The estimates are 0 meanwhile.
+  bool is_loading();
 
  private:
   // Removes the finished tasks, and waits until at most `max_pending_count` remain. Rethrows a
@@ -47,8 +52,10 @@ class StateApplier {
 
   StateStore state_;
   TaskStarter start_task_;
+  TaskStarter start_load_task_;
   uint64_t min_task_bytes_;
   std::deque<std::future<void>> tasks_;
+  bool has_load_task_ = false;  // It is then the only one in `tasks_`.
   // Both are valid while `tasks_` is not empty.
   std::atomic<uint64_t> entry_count_ = 0;
   std::atomic<uint64_t> namespace_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "namespace/operations/sessions.h"
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
 #include "server/output_queue.h"
@@ -34,6 +35,7 @@ struct ShardHost::PrimaryState {
   Shard shard;
   std::deque<std::pair<OutputBarrier, uint64_t>> uncommitted_turns;  // Each with its work.
   uint64_t uncommitted_work_bytes = 0;
+  std::optional<SessionSummary> sessions;  // As of the last heartbeat.
 };
 
 ShardHost::ShardHost(const HostContext& context, RecoveredReplica recovered)
@@ -76,6 +78,13 @@ ReplicaStatus ShardHost::get_status() const {
   status.has_unfinished_restore =
       primary_state_ && load_restore_state(replica_.get_state()).is_unfinished();
   return status;
+}
+
+std::optional<SessionSummary> ShardHost::find_unrecorded_sessions() const {
+  if (!primary_state_) return std::nullopt;
+  const ShardEntry& entry = context_.map.shards[shard_];
+  const SessionSummary recorded{entry.data_directory_id, entry.max_session_timeout_ms};
+  return primary_state_->sessions == recorded ? std::nullopt : primary_state_->sessions;
 }
 
 std::optional<ShardMetrics> ShardHost::get_metrics() const {
@@ -272,6 +281,10 @@ Nanoseconds ShardHost::finish_turn() {
     start_execution();
     is_executing_ = true;
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
+  }
+  if (context_.process.is_heartbeat_due) {
+    primary_state_->sessions = {read_data_directory_id(replica_.get_state()),
+                                find_long_session_timeout_ms(replica_.get_state())};
   }
   primary_state_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
   primary_state_->output.release_messages(*primary);

@@ -49,6 +49,7 @@ class ShardHost {
   bool is_overloaded() const;
   // See ReplicaReport.
   bool needs_freeze() const { return frozen_ && !context_.map.shards[shard_].is_frozen; }
+  std::optional<SessionSummary> find_unrecorded_sessions() const;
   size_t get_held_reply_count() const;
   // Of the entries that this host has executed.
   uint64_t get_max_entry_bytes() const { return max_entry_bytes_; }

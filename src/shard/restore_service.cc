@@ -48,6 +48,7 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   transport_.clocks.observe_hybrid_time(request.hybrid_time_ns);
   if (state_.phase == RestorePhase::kLoading) {
     transport_.clocks.skip_lost_inode_numbers(request.allocated_inode_count);
+    file_system_.get_trash_clock().raise_delay(request.trash_delay_ns);
     store_.erase_range(Table::kDirectoryTime, "", kKeySpaceEnd);
   }
   return state_;

@@ -118,8 +118,12 @@ Nanoseconds SnapshotService::compute_expiry(bool holds_replies) const {
 }
 
 SnapshotStatus SnapshotService::get_status() const {
-  return {context_.epoch, highest_number_, context_.shard_count,
-          transport_.clocks.issue_hybrid_time(), transport_.clocks.get_allocated_inode_count()};
+  return {context_.epoch,
+          highest_number_,
+          context_.shard_count,
+          transport_.clocks.issue_hybrid_time(),
+          transport_.clocks.get_allocated_inode_count(),
+          transport_.channels.get_trash_clock_state().value_or(TrashClockState()).delay_ns};
 }
 
 }  // namespace canopy

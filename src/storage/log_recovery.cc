@@ -80,6 +80,7 @@ struct ReplicaLoader {
       for (MutationReader reader(redo); reader.read_mutation();) {
       }
     } catch (const DecodeError& error) {
+      malformed_index = position.index;
       decode_error = fmt::format("entry {} of shard {} is malformed despite a valid checksum: {}",
                                  position.index, recovered.shard, error.what());
     }
@@ -90,7 +91,24 @@ struct ReplicaLoader {
   RecoveredReplica recovered;
   std::string damage;
   std::string decode_error;  // Of the first malformed entry.
+  uint64_t malformed_index = 0;
 };
+
+// Loads the replica again, because the malformed entry may have been applied in part. Returns what
+// the log store tracks for the result.
+StoredReplica load_valid_prefix(const StorageDirectory& directory, const LogLayout& layout,
+                                ReplicaLoader& loader) {
+  ScannedReplica prefix = loader.scanned;
+  prefix.entries.resize(loader.malformed_index - prefix.first_index);
+  prefix.row.committed_index = std::min(prefix.row.committed_index, loader.malformed_index - 1);
+  prefix.row.is_intact = false;
+  loader.recovered = {};
+  ReplicaLoader prefix_loader(prefix);
+  prefix_loader.load_replica(directory, layout);
+  if (!prefix_loader.damage.empty()) throw DiskError(prefix_loader.damage);
+  loader.recovered = std::move(prefix_loader.recovered);
+  return std::move(prefix_loader.stored);
+}
 
 std::vector<ReplicaLoader> load_replicas(const StorageDirectory& directory, const LogScan& scan) {
   std::vector<ReplicaLoader> loaders;
@@ -122,8 +140,7 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
     const CatalogRow& row = loader.scanned.row;
     if (!loader.decode_error.empty()) {
       decode_errors.push_back(loader.decode_error);
-      log.malformed_shards.insert(row.shard);
-      loader.recovered = {.shard = row.shard};
+      log.valid_prefixes.emplace(row.shard, load_valid_prefix(directory, scan.layout, loader));
     }
     if (loader.damage.empty()) {
       log.replicas.push_back(std::move(loader.recovered));
@@ -145,8 +162,8 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
   }
   if (!decode_errors.empty()) {
     log.damage_report += fmt::format(
-        "{}in data directory {}, {}. Each such replica starts empty, and its data is kept until "
-        "the other replicas or a salvage replace it",
+        "{}in data directory {}, {}. Each such replica ends before that entry, and the rest is "
+        "kept until the other replicas or a salvage replace it",
         damages.empty() ? "" : "; ", directory.get_disk().get_path(),
         fmt::join(decode_errors, "; "));
   }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,8 +16,9 @@ struct RecoveredLog {
   std::vector<RecoveredReplica> replicas;
   std::map<ShardId, StoredReplica> stored_replicas;
   std::vector<ShardId> damaged_shards;  // Omitted above; the caller must log their removal.
-  // These are empty in `replicas`, but complete in `stored_replicas`.
-  std::set<ShardId> malformed_shards;
+  // The replicas with a malformed entry. They end before it here and in `replicas`, and are not
+  // intact, but are complete in `stored_replicas`.
+  std::map<ShardId, StoredReplica> valid_prefixes;
   std::string damage_report;
 };
 

@@ -53,7 +53,7 @@ struct LogStore::State {
                  settings.checkpoint_log_bytes),
         writer(clock, directory.get_disk(), segments, settings.sync_interval_ns),
         replicas(std::move(log.stored_replicas)),
-        malformed_shards(std::move(log.malformed_shards)) {
+        valid_prefixes(std::move(log.valid_prefixes)) {
     auto unreferenced = directory.list_files(DataFileKind::kCheckpoint);
     last_checkpoint_number = std::max(log.last_checkpoint_number,
                                       unreferenced.empty() ? 0 : unreferenced.rbegin()->first);
@@ -65,12 +65,16 @@ struct LogStore::State {
 
   // For a new record of the replica, which must not follow entries that recovery has not returned.
   StoredReplica& get_replica(ShardId shard) {
-    if (malformed_shards.contains(shard)) remove_replica(shard);
+    if (auto prefix = valid_prefixes.extract(shard)) {
+      // The next entry replaces the malformed one, once this catalog has made that uncommitted.
+      replicas.at(shard) = std::move(prefix.mapped());
+      add_catalog(std::nullopt, {});
+    }
     return replicas.try_emplace(shard, shard, false, CheckpointReference()).first->second;
   }
 
   LogSequence remove_replica(ShardId shard) {
-    malformed_shards.erase(shard);
+    valid_prefixes.erase(shard);
     const auto node = replicas.extract(shard);
     return add_catalog(shard, node ? node.mapped().get_row().checkpoint : CheckpointReference());
   }
@@ -147,7 +151,7 @@ struct LogStore::State {
   LogSegments segments;
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
-  std::set<ShardId> malformed_shards;
+  std::map<ShardId, StoredReplica> valid_prefixes;  // See RecoveredLog.
   std::map<ShardId, RunningCheckpoint> checkpoints;
   std::map<ShardId, CheckpointWriter> spills;
   uint64_t last_checkpoint_number = 0;
@@ -179,7 +183,7 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
 }
 
 bool LogStore::is_replica_malformed(ShardId shard) const {
-  return state_->malformed_shards.contains(shard);
+  return state_->valid_prefixes.contains(shard);
 }
 
 // Truncation always keeps the last catalog.
@@ -235,7 +239,9 @@ LogSequence LogStore::get_durable_sequence() const { return state_->writer.get_d
 bool LogStore::is_checkpoint_due(ShardId shard, uint64_t committed_index,
                                  uint64_t removed_bytes) const {
   const auto found = state_->replicas.find(shard);
-  if (!state_->checkpoints.empty() || found == state_->replicas.end()) return false;
+  if (!state_->checkpoints.empty() || found == state_->replicas.end() ||
+      is_replica_malformed(shard))
+    return false;
   const StoredReplica& replica = found->second;
   const CheckpointReference& checkpoint = replica.get_row().checkpoint;
   if (is_space_low_ && committed_index > checkpoint.start.index &&
@@ -311,10 +317,12 @@ void LogStore::abort_spill(ShardId shard) {
     state_->remove_checkpoint_file(node.mapped().get_reference());
 }
 
-StateStore LogStore::load_finished_checkpoint(ShardId shard) const {
+std::function<StateStore()> LogStore::make_checkpoint_loader(ShardId shard) const {
   const CheckpointWriter& writer = state_->checkpoints.at(shard).writer;
   CHECK_INVARIANT(writer.is_durable(), "shard={} has no finished checkpoint", shard);
-  return read_checkpoint(state_->directory, writer.get_reference());
+  return [&directory = state_->directory, checkpoint = writer.get_reference()] {
+    return read_checkpoint(directory, checkpoint);
+  };
 }
 
 uint64_t LogStore::get_disposed_bytes() const {

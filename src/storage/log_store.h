@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -71,8 +72,8 @@ class LogStore {
   const std::string& get_damage_report() const { return damage_report_; }
   // Whether it found damage, or an earlier start did and has left no replica.
   bool is_directory_damaged() const { return is_directory_damaged_; }
-  // Whether recover_replicas has returned the replica as empty because an entry is malformed, and
-  // its data is still stored. The replica's first record deletes that data.
+  // Whether recover_replicas has returned the replica as not intact and without a malformed entry
+  // and the later ones, which are still stored. The replica's first record discards those.
   bool is_replica_malformed(ShardId shard) const;
 
   // Whether recover_replicas found any record or damage, so that the cluster is not new.
@@ -139,8 +140,9 @@ class LogStore {
   // begin_checkpoint for the file's state. Pass an empty state to advance_checkpoint.
   void finish_spill(ShardId shard, LogPosition start);
   void abort_spill(ShardId shard);  // Does nothing if the replica has no spill file.
-  // Reads the finished checkpoint. Blocks. Throws DiskError.
-  StateStore load_finished_checkpoint(ShardId shard) const;
+  // Returns a function that reads the finished checkpoint, on any thread, while its file exists.
+  // That function throws DiskError.
+  std::function<StateStore()> make_checkpoint_loader(ShardId shard) const;
 
   // Frees `state` in slices during later turns, so that a large one does not stall the event loop.
   void dispose_state(StateStore state);

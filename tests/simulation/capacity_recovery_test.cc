@@ -1,6 +1,5 @@
 // Limits whose usage follows from what a server stores and receives.
 #include "simulation/replication_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -22,6 +21,11 @@ class CapacityRecoveryTest : public ReplicationFixture {
     options.server.replication.slice_bytes = options.server.replication.window_bytes = kXattrBytes;
     options.network.minimum_delay_ns = options.network.maximum_delay_ns = 10 * kMillisecond;
     options.server.replication.retained_log_bytes = kStateBytes / 10;
+    options.server.replication.start_load_task = [this](std::function<void()> load) {
+      const auto task = std::make_shared<std::packaged_task<void()>>(std::move(load));
+      cluster->get_scheduler().schedule_after(load_delay_ns, [task] { (*task)(); });
+      return task->get_future();
+    };
     start_cluster();
     cluster->set_trace_point_listener([this](NodeId node, std::string_view name) {
       if (node == make_server_node(kLimitedServer) && name == "replication.begin_checkpoint")
@@ -66,6 +70,17 @@ class CapacityRecoveryTest : public ReplicationFixture {
     cluster->run_for(kSecond);
   }
 
+  // Those of shard 0 on kLimitedServer, complete or not. The other shards are nearly empty.
+  std::vector<std::string> list_large_checkpoints() {
+    std::vector<std::string> names;
+    SimulatedDisk& disk = cluster->get_disk(kLimitedServer);
+    disk.sync_directory(DiskQueue::kBackground);
+    for (const auto& [name, size] : disk.list_files()) {
+      if (name.starts_with("checkpoint-") && size > kXattrBytes) names.push_back(name);
+    }
+    return names;
+  }
+
   // Leaves kLimitedServer stopped, with a state that only a spilled snapshot can replace.
   void prepare_spill() {
     set_memory_limit(kStateBytes * 100 / 85);
@@ -80,6 +95,7 @@ class CapacityRecoveryTest : public ReplicationFixture {
 
   std::function<Capacity()> measure_capacity = ServerSettings().measure_capacity;
   uint64_t free_disk_bytes = UINT64_MAX;
+  Nanoseconds load_delay_ns = 0;  // Of a spilled snapshot.
   uint64_t checkpoint_count = 0;  // Started by kLimitedServer.
 
  private:
@@ -163,6 +179,14 @@ TEST_F(CapacityRecoveryTest, SpillRequiresFreeDiskSpace) {
   wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
 }
 
+TEST_F(CapacityRecoveryTest, SpillStartsIfItFitsBesideTheLogReserve) {
+  prepare_spill();
+  free_disk_bytes = (256 << 20) + kStateBytes * 11 / 10;
+  cluster->restart_server(kLimitedServer);
+  cluster->run_for(10 * kSecond);
+  EXPECT_GT(count_trace_points("replication.install_snapshot"), 0);
+}
+
 TEST_F(CapacityRecoveryTest, SpilledSnapshotIsInstalledDuringOverwrites) {
   prepare_spill();
   cluster->restart_server(kLimitedServer);
@@ -172,8 +196,22 @@ TEST_F(CapacityRecoveryTest, SpilledSnapshotIsInstalledDuringOverwrites) {
     cluster->require_success(request);
   }
   ASSERT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
-  EXPECT_KNOWN_BUG(EXPECT_GT(count_trace_points("replication.install_snapshot"), 0));
+  EXPECT_GT(count_trace_points("replication.install_snapshot"), 0);
+}
+
+TEST_F(CapacityRecoveryTest, ServerServesWhileItLoadsASpilledSnapshot) {
+  cluster->require_success(make_mkdir("/other"));
+  cluster->move_subtree("/other", kLimitedServer);
+  prepare_spill();
+  load_delay_ns = 5 * kSecond;
+  cluster->restart_server(kLimitedServer);
   wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
+  const uint64_t failover_count = cluster->get_cluster_map().shards[kLimitedServer].failover_count;
+  for (const char* path : {"/other/file", "/file"}) cluster->require_success(make_create(path));
+  cluster->run_for(3 * kSecond);
+  EXPECT_EQ(get_status(kLimitedServer).state, ReplicaState::kCatchingUp);
+  EXPECT_EQ(cluster->get_cluster_map().shards[kLimitedServer].failover_count, failover_count);
+  wait_until_restored();
 }
 
 TEST_F(CapacityRecoveryTest, PrimaryWithoutBackupsHasABoundedLog) {
@@ -220,8 +258,21 @@ TEST_F(CapacityRecoveryTest, LogGrowthStartsNoCheckpointThatExhaustsTheDisk) {
                     .free_disk_bytes = Capacity::kMinFreeDiskBytes + kStateBytes / 2};
   };
   cluster->run_for(kSecond);
+  const auto names = list_large_checkpoints();
   write_xattrs('b');
-  EXPECT_KNOWN_BUG(EXPECT_EQ(checkpoint_count, 0));
+  write_xattrs('c');
+  EXPECT_EQ(list_large_checkpoints(), names);
+}
+
+TEST_F(CapacityRecoveryTest, LogGrowthStartsCheckpointThatJustFits) {
+  measure_capacity = [] {
+    return Capacity{.disk = {95, 100},
+                    .free_disk_bytes = Capacity::kMinFreeDiskBytes + kStateBytes * 11 / 10};
+  };
+  cluster->run_for(kSecond);
+  const auto names = list_large_checkpoints();
+  write_xattrs('b');
+  EXPECT_NE(list_large_checkpoints(), names);
 }
 
 TEST_F(CapacityRecoveryTest, RemovalOfAllFilesEndsDiskLimit) {

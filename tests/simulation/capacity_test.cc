@@ -107,6 +107,28 @@ TEST_F(CapacityTest, PlacesNoReplicaOnLimitedServer) {
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 2, 4));
 }
 
+TEST_F(CapacityTest, OnlyReplacementPausesAfterItReachesItsLimit) {
+  options.server_count = 4;
+  options.controller.replacement_delay_ns = kSecond;
+  start_cluster();
+  // The transfer of shard 0 never ends, and brings server 3 to its limit.
+  const FilterId filter = drop_entries_to(3);
+  cluster->crash_server(1);
+  int attempt_count = 0;
+  bool is_joining = false;
+  for (int step = 0; step < 300; ++step) {
+    cluster->run_for(100 * kMillisecond);
+    const bool was_joining = std::exchange(is_joining, get_entry().change.has_value());
+    attempt_count += is_joining && !was_joining;
+    cluster->set_memory_percent(3, is_joining ? 100 : 0);
+  }
+  EXPECT_EQ(attempt_count, 2);
+  cluster->set_memory_percent(3, 0);
+  release_messages(filter);
+  wait_until([&] { return absl::c_linear_search(get_entry().members, 3); });
+  cluster->restart_server(1);
+}
+
 TEST_F(CapacityTest, ReceivesNoSnapshotBeyondMemoryMargin) {
   options.server.replication.retained_log_bytes = 1;
   start_cluster();

@@ -215,7 +215,7 @@ TEST_F(DisasterRecoveryTest, AcceptsCurrentDisksAfterRefusingOldOnes) {
   EXPECT_TRUE(cluster->is_healthy());
 }
 
-TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithMajorityOfOldDisks) {
+TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithOldDisks) {
   const DiskCopies old_disks = start_and_copy_old_disks(6);
   const DiskCopies current_disks = copy_disks();
   replace_disks(old_disks);
@@ -228,7 +228,7 @@ TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithMajorityOfOldDisks) {
     }
     return shards;
   };
-  ASSERT_THAT(list_suspended_shards(), ElementsAre(1, 5));
+  ASSERT_THAT(list_suspended_shards(), ElementsAre(1, 2, 4, 5));
   const auto [servers, controllers] = client->fetch_process_statuses(kSecond);
   EXPECT_THAT(assess_health(client->wait_for_cluster_map(), servers, controllers),
               testing::Contains(testing::Field(&HealthFinding::cause,
@@ -237,11 +237,32 @@ TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithMajorityOfOldDisks) {
   for (const ServerId server : {0, 1, 2}) {
     cluster->crash_server(server);
     cluster->run_for(3 * kSecond);
-    EXPECT_THAT(list_suspended_shards(), ElementsAre(1, 5));
+    EXPECT_THAT(list_suspended_shards(), ElementsAre(1, 2, 4, 5));
   }
   for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
   wait_until_restored();
   EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+// Shard 4 is on servers 4, 5 and 0. Only shard 0 is known to have committed after the copies.
+TEST_F(DisasterRecoveryTest, ShardWithTwoUndetectedOldDisksWaitsForItsCurrentDisk) {
+  start_with_client(6);
+  cluster->require_success(make_mkdir("/d"));
+  cluster->move_subtree("/d", 4);
+  cluster->run_for(3 * kSecond);
+  const DiskCopies old_disks = copy_disks();
+  cluster->get_network().block_link(make_server_node(4), make_controller_node(0));
+  create_files(1);
+  cluster->require_success(make_create("/d/unrecorded"));
+  cluster->run_for(kSecond);
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  heal_partitions();
+  restart_all_servers();
+  for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
+  for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/d"), ElementsAre("unrecorded"));
 }
 
 TEST_F(DisasterRecoveryTest, SuspensionLastsWhileDisksAreReplacedOneByOne) {

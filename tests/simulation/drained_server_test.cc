@@ -1,5 +1,6 @@
 // Drained servers in a salvage, and after the loss of etcd's data.
 #include "client/admin/repair.h"
+#include "replication/membership.h"
 #include "simulation/operator_fixture.h"
 
 namespace canopy::simulation {
@@ -29,6 +30,7 @@ class DrainedServerTest : public OperatorFixture {
     for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
     cluster->run_for(kSecond);
     RebuildMap request{6};
+    ASSERT_EQ(cluster->get_cluster_map().version, 0);
     if (has_damaged_disks) {
       // Only the operator knows that those servers were drained.
       EXPECT_THAT([&] { call_controller(*client, request); },
@@ -40,7 +42,14 @@ class DrainedServerTest : public OperatorFixture {
     }
     call_controller(*client, request);
     EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+    EXPECT_FALSE(has_unrepaired_salvage(cluster->get_cluster_map()));
+    // All six servers run in the end, and none of the damaged ones displaces a replica.
     for (const ServerId server : request.absent_servers) cluster->restart_server(server);
+    wait_until([&] {
+      return absl::c_all_of(cluster->get_cluster_map().servers, std::mem_fn(&ServerEntry::is_up)) &&
+             cluster->is_healthy();
+    });
+    EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
   }
 };
 

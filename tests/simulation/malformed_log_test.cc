@@ -84,6 +84,31 @@ TEST_F(MalformedLogTest, ShardWithoutQuorumKeepsItsEntriesWhileOthersServe) {
   for (const ServerId server : {0, 1, 2}) EXPECT_FALSE(has_malformed_entry(server, 1));
 }
 
+TEST_F(MalformedLogTest, SalvageKeepsCheckpointAndValidEntries) {
+  options.server.log.segment_bytes = options.server.log.checkpoint_log_bytes = 16 << 10;
+  for (const bool is_committed : {true, false}) {
+    start_cluster();
+    create_files(100);
+    cluster->run_for(kSecond);
+    ASSERT_GT(count_trace_points("storage.checkpoint_committed"), 0);
+    add_malformed_entries({0, 1, 2}, /*shard=*/0, is_committed);
+    for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
+    cluster->run_for(5 * kSecond);
+    BlockingClient client = cluster->add_client().make_blocking_client();
+    call_controller(client, SalvageShards{{}, true});
+    repair_cluster(client);
+    wait_until_restored();
+    ASSERT_EQ(cluster->list_directory("/").size(), 100);
+
+    for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
+    for (const ServerId server : {0, 1, 2}) {
+      EXPECT_FALSE(has_malformed_entry(server, 0));
+      cluster->restart_server(server);
+    }
+    EXPECT_EQ(cluster->list_directory("/").size(), 100);
+  }
+}
+
 // The entries may include commits that the third replica lacks.
 TEST_F(MalformedLogTest, CandidateKeepsItsEntriesDespiteLogOfThirdReplica) {
   start_cluster();

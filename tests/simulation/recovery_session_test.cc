@@ -10,6 +10,9 @@ namespace {
 class RecoverySessionTest : public RecoveryFixture {
  protected:
   static constexpr Nanoseconds kTimeoutNs = 30 * kSecond;
+  // The id of `data` is kLostDataDirectoryId, which the cluster map does not record. Tests that use
+  // it stand for the loss of both the session table and the map.
+  static constexpr uint64_t kRecordedDirectoryId = 7;
 
   SessionId renew_session(SessionId session = 0, Nanoseconds timeout_ns = kTimeoutNs) {
     const RenewSession call{session, session, static_cast<uint64_t>(timeout_ns / kMillisecond),
@@ -40,18 +43,23 @@ class RecoverySessionTest : public RecoveryFixture {
     const SetFileLock call{{.registration = {session, 1}, .type = LockType::kExclusive}};
     return !decode<LockResult>(execute_call(file, call).value).conflict;
   }
+  SessionStatus open_session(uint64_t id, bool has_objects = false) {
+    const RenewSession call{.timeout_ms = kDefaultSessionTimeoutMs,
+                            .data_directory_id = id,
+                            .has_objects = has_objects};
+    return decode<SessionStatus>(execute_call(get_session_table_handle(), call).value);
+  }
+  void expect_recorded_directory_id() {
+    EXPECT_EQ(open_session(kRecordedDirectoryId + 1).session, 0);
+    EXPECT_EQ(open_session(kRecordedDirectoryId + 1, /*has_objects=*/true).session, 0);
+    EXPECT_NE(open_session(kRecordedDirectoryId).session, 0);
+  }
   void lose_session_table_after_write() {
     create_file("/b/file");
     write_file("/b/file", "contents");
     salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
   }
   void expect_only_directory_with_objects_is_adopted() {
-    const auto open_session = [&](uint64_t id, bool has_objects) {
-      const RenewSession call{.timeout_ms = kDefaultSessionTimeoutMs,
-                              .data_directory_id = id,
-                              .has_objects = has_objects};
-      return decode<SessionStatus>(execute_call(get_session_table_handle(), call).value);
-    };
     const SessionStatus refusal = open_session(data.get_id() + 1, false);
     EXPECT_EQ(refusal.session, 0);
     EXPECT_TRUE(refusal.requires_objects);
@@ -134,8 +142,39 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
 
 // Such a mount's lease lasts for half of its session's timeout, without a limit.
 TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSessionOfRelease02) {
+  EXPECT_FALSE(is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs));
+}
+
+TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfRelease02ThatBeganWithoutEtcd) {
+  set_etcd_down(true);
+  // The servers lose their disks 4 s from now.
+  cluster->get_scheduler().schedule_after(5 * kSecond, [this] { set_etcd_down(false); });
   const bool is_granted = is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs);
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
+}
+
+TEST_F(RecoverySessionTest, SalvageDoesNotWaitForALongSessionThatWasClosed) {
+  const SessionId session = renew_session(0, 10 * kTimeoutNs);
+  cluster->run_for(kSecond);
+  execute_call(get_session_table_handle(session), CloseSession{session});
+  const Nanoseconds start_ns = cluster->get_now_ns();
+  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  EXPECT_LT(cluster->get_now_ns() - start_ns, 2 * kTimeoutNs);
+}
+
+// A mount of release 0.2 never sets `has_objects`.
+TEST_F(RecoverySessionTest, LostSessionTableKeepsDataDirectoryIdWithoutObjects) {
+  ASSERT_NE(open_session(kRecordedDirectoryId).session, 0);
+  salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+  expect_recorded_directory_id();
+}
+
+TEST_F(RecoverySessionTest, BackupWithoutSessionTableKeepsDataDirectoryId) {
+  ASSERT_NE(open_session(kRecordedDirectoryId).session, 0);
+  cluster->run_for(kSecond);
+  create_partial_backup(*client, backup_file, {0});
+  restore_into_new_cluster();
+  expect_recorded_directory_id();
 }
 
 TEST_F(RecoverySessionTest, LostSessionTableRefusesAnotherDataDirectory) {

@@ -30,7 +30,8 @@ SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::pat
 BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file) {
   std::optional<BackupWriter> writer;
   const SnapshotResult snapshot = write_snapshot(client, file, {}, writer);
-  return writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count);
+  return writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
+                             snapshot.trash_delay_ns);
 }
 
 PartialBackup create_partial_backup(BlockingClient& client, const std::filesystem::path& file,
@@ -47,7 +48,8 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   const std::filesystem::path unrepaired_file = unrepaired->finish_unlinked_file();
   const auto scan = [&](NamespaceVisitor visit) { read_backup_file(unrepaired_file, visit); };
   TreeRepair repair =
-      plan_tree_repair(scan, snapshot.allocated_inode_count, /*has_lost_records=*/true);
+      plan_tree_repair(scan, snapshot.allocated_inode_count, /*has_lost_records=*/true,
+                       get_data_directory_id(client.wait_for_cluster_map()));
   scan([&](Table table, std::string_view key, std::string_view value) {
     if (table == Table::kDirectoryTime || !repair.writes.contains(key))
       writer.add_record(table, key, value);
@@ -55,13 +57,14 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   for (const auto& [key, value] : repair.writes) {
     if (!value.empty()) writer.add_record(get_record_table(key), key, value);
   }
-  return {writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count),
+  return {writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
+                             snapshot.trash_delay_ns),
           std::move(repair.problems)};
 }
 
-BackupSummary verify_backup(const std::filesystem::path& file, NamespaceVisitor visit) {
+BackupMetadata verify_backup(const std::filesystem::path& file, NamespaceVisitor visit) {
   bool has_root = false;
-  const BackupSummary summary =
+  const BackupMetadata summary =
       read_backup_file(file, [&](Table table, std::string_view key, std::string_view value) {
         try {
           validate_backup_record(table, key, value);

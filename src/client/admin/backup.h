@@ -11,7 +11,7 @@ namespace canopy {
 BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file);
 
 // Checks every record of `file` as a restore does, and then visits it.
-BackupSummary verify_backup(const std::filesystem::path& file, NamespaceVisitor visit);
+BackupMetadata verify_backup(const std::filesystem::path& file, NamespaceVisitor visit);
 
 struct PartialBackup {
   BackupSummary summary;

@@ -15,7 +15,9 @@ constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kFrameSizeThreshold = 1 << 20;
 constexpr size_t kMaxFrameSize = 64 << 20;
 
-using Frame = NumberedVariant<Alternative<0, std::string_view>, Alternative<1, BackupSummary>>;
+// Records, the last frame, and BackupMetadata::trash_delay_ns.
+using Frame = NumberedVariant<Alternative<0, std::string_view>, Alternative<1, BackupSummary>,
+                              Alternative<2, Nanoseconds>>;
 
 class FrameReader {
  public:
@@ -96,9 +98,10 @@ void BackupWriter::add_record(Table table, std::string_view key, std::string_vie
   if (records_.get_size() >= kFrameSizeThreshold) write_records();
 }
 
-BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns,
-                                        uint64_t allocated_inode_count) {
+BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count,
+                                        Nanoseconds trash_delay_ns) {
   write_records();
+  if (trash_delay_ns != 0) write_frame(encode(Frame(trash_delay_ns)));
   const BackupSummary summary{entry_count_, hybrid_time_ns, allocated_inode_count,
                               compute_checksum(encode(hybrid_time_ns), checksum_)};
   write_frame(encode(Frame(summary)));
@@ -126,12 +129,17 @@ void BackupWriter::write_frame(std::string_view payload) {
   unwritten_bytes_.clear();
 }
 
-BackupSummary read_backup_file(const std::filesystem::path& file, NamespaceVisitor visit) {
+BackupMetadata read_backup_file(const std::filesystem::path& file, NamespaceVisitor visit) {
+  Nanoseconds trash_delay_ns = 0;
   for (FrameReader frames(file);;) {
     const Frame frame = frames.read_frame();
     if (const auto* summary = std::get_if<BackupSummary>(&frame)) {
       frames.require_end();
-      return *summary;
+      return {*summary, trash_delay_ns};
+    }
+    if (const auto* delay_ns = std::get_if<Nanoseconds>(&frame)) {
+      trash_delay_ns = *delay_ns;
+      continue;
     }
     MutationReader reader(std::get<std::string_view>(frame));
     while (const auto record = reader.read_mutation()) {

@@ -19,6 +19,10 @@ struct BackupSummary {
 };
 CANOPY_FIELDS(BackupSummary, entry_count, hybrid_time_ns, allocated_inode_count, backup_id)
 
+struct BackupMetadata : BackupSummary {
+  Nanoseconds trash_delay_ns = 0;  // Has its own frame, unless it is 0.
+};
+
 // Writes a temporary file beside `file`, which must not exist. The destructor removes it.
 class BackupWriter {
  public:
@@ -27,7 +31,8 @@ class BackupWriter {
 
   void add_record(Table table, std::string_view key, std::string_view value);
   // Makes the backup durable under its final name.
-  BackupSummary commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count);
+  BackupSummary commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count,
+                            Nanoseconds trash_delay_ns = 0);
   // Instead of commit_file, completes the file without a name. The result is valid for the lifetime
   // of the writer.
   std::filesystem::path finish_unlinked_file();
@@ -46,6 +51,6 @@ class BackupWriter {
 };
 
 // Verifies each frame before it visits its records, so damage may be found after the first visit.
-BackupSummary read_backup_file(const std::filesystem::path& file, NamespaceVisitor visit);
+BackupMetadata read_backup_file(const std::filesystem::path& file, NamespaceVisitor visit);
 
 }  // namespace canopy

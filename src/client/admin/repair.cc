@@ -46,6 +46,10 @@ class ClusterRepair {
       counters.allocated_inode_count =
           std::max(counters.allocated_inode_count, stored.allocated_inode_count);
     }
+    for (const ShardEntry& entry : client_.wait_for_cluster_map().shards) {
+      if (entry.salvaged_epoch != 0)
+        remaining_session_ms = std::max(remaining_session_ms, entry.max_session_timeout_ms);
+    }
     // A lease of release 0.2 lasts for half of its session's timeout; later ones are no longer.
     const Nanoseconds lease_end_ns =
         client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kLeaseMarginNs;
@@ -57,7 +61,8 @@ class ClusterRepair {
       throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
     }
     TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this),
-                                       inode_count, is_any_shard_salvaged());
+                                       inode_count, is_any_shard_salvaged(),
+                                       get_data_directory_id(client_.wait_for_cluster_map()));
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
     absl::c_move(tree.problems, std::back_inserter(problems));

@@ -211,7 +211,7 @@ void erase_records(BlockingClient& client) {
 
 BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path& file) {
   KeySampler sampler;
-  const BackupSummary summary =
+  const BackupMetadata summary =
       verify_backup(file, [&](Table table, std::string_view key, std::string_view) {
         if (table != Table::kDirectoryTime) sampler.add_key(key);
       });
@@ -230,8 +230,9 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
       }
     }
     if (reached_phase < RestorePhase::kFinished) {
-      advance_phase(client, {fenced, loading, summary.hybrid_time_ns,
-                             summary.allocated_inode_count + kSkippedInodeCount});
+      advance_phase(client,
+                    {fenced, loading, summary.hybrid_time_ns,
+                     summary.allocated_inode_count + kSkippedInodeCount, summary.trash_delay_ns});
       load_records(client, file, summary.backup_id, attempt_id);
     }
     advance_phase(client, {loading, {RestorePhase::kFinished, attempt_id}});
@@ -239,7 +240,7 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     throw UnavailableError(fmt::format("{}; resume the restore by repeating this command, or {}",
                                        error.what(), kAbortAdvice));
   }
-  return summary;
+  return static_cast<const BackupSummary&>(summary);
 }
 
 AbortResult abort_restore(BlockingClient& client) {

@@ -85,6 +85,7 @@ class SnapshotAttempt {
       result.hybrid_time_ns = std::max(result.hybrid_time_ns, status.hybrid_time_ns);
       result.allocated_inode_count =
           std::max(result.allocated_inode_count, status.allocated_inode_count);
+      result.trash_delay_ns = std::max(result.trash_delay_ns, status.trash_delay_ns);
     }
     return result;
   }

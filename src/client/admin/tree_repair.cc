@@ -32,8 +32,10 @@ bool may_need_object(const Inode& inode) {
 
 class TreeRepairPlanner {
  public:
-  TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records)
+  TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records,
+                    uint64_t data_directory_id)
       : has_lost_records_(has_lost_records),
+        data_directory_id_(data_directory_id),
         last_number_(allocated_inode_count << kInodeShardBits) {}
 
   TreeRepair plan_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
@@ -124,7 +126,11 @@ class TreeRepairPlanner {
 
   // Otherwise the first mount could fix an empty directory as the cluster's data directory.
   void mark_lost_data_directory_id() {
-    const std::string lost_header = make_lost_session_header();
+    if (session_header_.empty() && data_directory_id_ != 0) {
+      repair_.writes[session_header_key_] = make_lost_session_header(data_directory_id_);
+      return;
+    }
+    const std::string lost_header = make_lost_session_header(kLostDataDirectoryId);
     if (session_header_.empty() && has_objects_) repair_.writes[session_header_key_] = lost_header;
     if (session_header_ == lost_header && !has_objects_) erase_record(session_header_key_);
   }
@@ -504,6 +510,7 @@ class TreeRepairPlanner {
   }
 
   const bool has_lost_records_;
+  const uint64_t data_directory_id_;
   QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
@@ -529,8 +536,10 @@ class TreeRepairPlanner {
 }  // namespace
 
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
-                            uint64_t allocated_inode_count, bool has_lost_records) {
-  return TreeRepairPlanner(allocated_inode_count, has_lost_records).plan_repair(scan);
+                            uint64_t allocated_inode_count, bool has_lost_records,
+                            uint64_t data_directory_id) {
+  return TreeRepairPlanner(allocated_inode_count, has_lost_records, data_directory_id)
+      .plan_repair(scan);
 }
 
 }  // namespace canopy

@@ -17,8 +17,9 @@ struct TreeRepair {
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid
 // records. New directories get inode numbers above the counter `allocated_inode_count`.
 // Trash entries get a lost directory back only with `has_lost_records`, because they also outlast
-// its purge or expiry.
+// its purge or expiry. A lost session table gets `data_directory_id`, unless that is 0.
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
-                            uint64_t allocated_inode_count = 0, bool has_lost_records = false);
+                            uint64_t allocated_inode_count = 0, bool has_lost_records = false,
+                            uint64_t data_directory_id = 0);
 
 }  // namespace canopy

@@ -39,6 +39,10 @@ struct Header {
   uint64_t get_max_time_step_ms() const {
     return timeout_ms == 0 ? kDefaultTimeStepMs : std::min(timeout_ms / 4, kMaxTimeStepMs);
   }
+  // See make_lost_session_header.
+  bool has_data_directory_id() const {
+    return sequence != 0 || data_directory_id > kLostDataDirectoryId;
+  }
 };
 CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
                      has_other_partitions, start_sequence, timeout_groups, declining_sessions,
@@ -201,6 +205,12 @@ Result<bool> redirect_mount(OperationContext& context, Partition& partition, Hea
   return true;
 }
 
+template <typename T>
+T read_stored_record(const StateStore& state, uint32_t partition, uint64_t index) {
+  return decode_payload_record<T>(std::string(
+      state.find_value(Table::kInode, make_session_table_key(partition, index)).value_or("")));
+}
+
 }  // namespace
 
 void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns) {
@@ -218,14 +228,10 @@ void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns) {
 uint64_t find_max_remaining_session_ms(const StateStore& state) {
   uint64_t remaining_ms = 0;
   for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
-    const auto read_value = [&](uint64_t index) {
-      return std::string(
-          state.find_value(Table::kInode, make_session_table_key(partition, index)).value_or(""));
-    };
-    const auto header = decode_payload_record<Header>(read_value(kHeaderIndex));
+    const auto header = read_stored_record<Header>(state, partition, kHeaderIndex);
     if (header.sequence == 0) continue;
     for (uint64_t index = 1; index <= kSessionBucketCount; ++index) {
-      for (const Session& session : decode_payload_record<Bucket>(read_value(index))) {
+      for (const Session& session : read_stored_record<Bucket>(state, partition, index)) {
         if (session.deadline_ms > header.time_ms)
           remaining_ms = std::max(remaining_ms, session.deadline_ms - header.time_ms);
       }
@@ -234,11 +240,33 @@ uint64_t find_max_remaining_session_ms(const StateStore& state) {
   return remaining_ms;
 }
 
+uint64_t find_long_session_timeout_ms(const StateStore& state) {
+  uint64_t timeout_ms = 0;
+  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
+    const auto header = read_stored_record<Header>(state, partition, kHeaderIndex);
+    for (const TimeoutGroup& group : header.timeout_groups) {
+      if (group.timeout_ms <= std::max(timeout_ms, kDefaultSessionTimeoutMs)) continue;
+      // The close of a partition's last session leaves its group.
+      for (uint64_t index = 1; index <= kSessionBucketCount && timeout_ms < group.timeout_ms;
+           ++index) {
+        if (!read_stored_record<Bucket>(state, partition, index).empty())
+          timeout_ms = group.timeout_ms;
+      }
+    }
+  }
+  return timeout_ms;
+}
+
+uint64_t read_data_directory_id(const StateStore& state) {
+  const uint64_t id = read_stored_record<Header>(state, 0, kHeaderIndex).data_directory_id;
+  return id == kLostDataDirectoryId ? 0 : id;
+}
+
 std::optional<uint64_t> find_data_directory_id(std::string_view key, std::string_view value) {
   static const std::string header_key = make_session_table_key(0, kHeaderIndex);
   if (key != header_key) return std::nullopt;
   const auto header = decode_payload_record<Header>(value);
-  return header.sequence == 0 ? std::nullopt : std::optional(header.data_directory_id);
+  return header.has_data_directory_id() ? std::optional(header.data_directory_id) : std::nullopt;
 }
 
 Result<bool> is_session_open(Execution& execution, SessionId session) {
@@ -268,12 +296,12 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
   if (index == 0) {
     // See make_lost_session_header. A mount with a session has passed the check of the lost id.
-    const bool is_id_lost = header.sequence == 0 && header.data_directory_id != 0;
+    const bool is_id_lost = !header.has_data_directory_id() && header.data_directory_id != 0;
     if (is_id_lost && call.session == 0 && !call.has_objects) {
       context.response.value = encode(SessionStatus{.requires_objects = true});
       return {};
     }
-    if (header.sequence == 0) header.data_directory_id = call.data_directory_id;
+    if (!header.has_data_directory_id()) header.data_directory_id = call.data_directory_id;
     if (header.data_directory_id != call.data_directory_id) {
       context.response.value = encode(SessionStatus{.data_directory_id = header.data_directory_id});
       return {};

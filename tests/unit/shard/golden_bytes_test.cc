@@ -579,6 +579,15 @@ TEST(GoldenBytesTest, ReplicationLayer) {
 
 TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0d00000000000000000000000005", ShardEntry{.repair_id = 5});
+  expect_bytes(
+      "110000000000000000000000000001010203",
+      ShardEntry{.old_disk_servers = {1}, .data_directory_id = 2, .max_session_timeout_ms = 3});
+  expect_bytes("020102", SessionSummary{.data_directory_id = 1, .max_timeout_ms = 2});
+  expect_bytes("140000000000000000000000000000000001020102",
+               ReplicaReport{.sessions = SessionSummary{1, 2}});
+  expect_bytes("06000000000001", SnapshotChunk{.namespace_bytes = 1});
+  expect_bytes("06000000000001", SnapshotStatus{.trash_delay_ns = 1});
+  expect_bytes("09020000020000000001", SwapRestoreState{.trash_delay_ns = 1});
   expect_bytes("050000010501", SetServerMode{.map_version = 5, .preserves_drain = true});
   expect_bytes("0400000105", SalvageShards{.map_version = 5});
   expect_bytes("0400010506", SetFrozen{.map_version = 5, .repair_id = 6});

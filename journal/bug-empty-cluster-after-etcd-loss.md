@@ -12,6 +12,8 @@ keeps the last catalog record, so this holds for existing directories and needs 
 a catalog to a log without records.
 
 **Limit.** If all initial servers start with empty directories before any other server reports, nothing distinguishes that from an installation.
+No fix is possible with the present state: the controllers store nothing outside etcd, so every running process has the same inputs as at the installation, where it must create the cluster.
+An explicit command for the creation would distinguish the two, but would stop every installation that follows the manual of 0.2.
 The manual's procedure therefore starts empty servers last. `DisasterRecoveryTest.StartsNoEmptyClusterIfInitialServersAndEtcdHaveLostTheirData` shows it, and is expected to fail.
 
 **Tests.** `DrainedServerTest.StartsNoNewCluster*`.

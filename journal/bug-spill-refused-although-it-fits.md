@@ -1,9 +1,11 @@
-# A snapshot that would fit the disk is not spilled (open)
+# A snapshot that would fit the disk was not spilled
 
 Found by a model that tested the fixes of capacity.
 
 **Symptom.** A backup whose 400 MiB of state did not fit its memory twice had 732 MiB of free disk space. It abandoned about 50 transfers in 30 s, and its log named only the memory.
 
-**Cause.** A spill requires 125% of the state plus 256 MiB. Without that margin it caught up, but with 60 MiB less it filled its disk. Release 0.2 never catches up at this size.
+**Cause.** A spill required 125% of the state plus 256 MiB.
 
-**Not tried.** The log should name the missing disk space. There is no test yet.
+**Fix.** It requires the state's size plus 256 MiB. It needs no other margin, because it is abandoned once the free space falls below those 256 MiB. The log names the required and the free space.
+
+**Test.** `CapacityRecoveryTest.SpillStartsIfItFitsBesideTheLogReserve`.

@@ -1,11 +1,15 @@
-# A store to a mapping changes a sealed file after its mount has stalled (open)
+# A store to a mapping changed a sealed file after its mount had stalled
 
-Found by a model that tested the operator's tools. A mount with passthrough was paused beyond its session while a file was mapped. Another mount evicted its writer, and `subtree seal` succeeded.
-A later store changed the sealed file, and `msync` and `close` succeeded. A mount without passthrough kept the old bytes.
+Found by a model that tested the operator's tools.
+
+**Symptom.** A mount with passthrough was paused beyond its session while a file was mapped. Another mount evicted its writer, and `subtree seal` succeeded.
+A later store changed the sealed file, and `msync` and `close` succeeded. A mount that SIGTERM ended removed its own writer, with the same effect.
 
 **Cause.** [Nothing revokes such a mapping](bug-mapping-outlasts-lock.md), and only the writer's record prevents the seal.
 
-**Attempt.** The eviction kept the writers while a read lease showed that the object was open for writing. That also holds for each ordinary descriptor of a stalled mount, and of any live writer,
-so ended writers stayed. Five tests of the settlement failed, and the change was not kept. A `Writer` would have to record that it is mappable, which adds a field to `RegisterWriter` and to the disk format.
+**Fix.** An `O_RDWR` open with passthrough sets the sticky bit of the object. While a read lease shows that such an object is open for writing, an eviction settles the file but keeps its writers.
+An ending mount keeps its own too, and registers the file so that the scan finds it. The lease alone, as in a first attempt, also kept the writer of each `O_WRONLY` descriptor of a stalled mount.
 
-**Test.** `MountSealedMappingTest.MappingOfExpiredMountPreventsSeal` is expected to fail.
+**Cost.** One `fstat` per such open, and one `fchmod` per object. A stalled mount that has such an object open for writing delays a seal until it resumes or is killed, even without a mapping. A mount of release 0.2 neither sets nor checks the bit.
+
+**Tests.** `MountSealedMappingTest`.

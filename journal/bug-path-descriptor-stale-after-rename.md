@@ -6,7 +6,9 @@ Found by models that tested the mount and read users' reports.
 
 **Cause.** The kernel sends no OPEN for these, so the mount never registers them, and their handles depend on a forwarding record, which expires.
 
-**Fix.** The rename of a FIFO makes its inode separate. Regular files are open; these designs were rejected on paper:
+**Fix.** The rename of a FIFO makes its inode separate. A mount [knows the new handle](bug-renamed-open-file-lost-after-pause.md) after its own rename.
+
+**Still open.** Another client's rename of a regular file, until this mount looks up the new name. These designs were rejected on paper:
 
 | Design | Why not |
 | --- | --- |
@@ -14,4 +16,4 @@ Found by models that tested the mount and read users' reports.
 | The mount refreshes its handles every minute | It cannot tell such a reference from a cached dentry, so it would read every cached inode; and a pause still loses them. |
 | Keep a forwarding record while its inode exists | One more permanent record per rename, and a garbage collection across shards. |
 
-**Tests.** `MountExpiryTest.FifoFollowsItsRename`; `UnopenedInodeFollowsItsRename`, which is expected to fail.
+**Tests.** `MountExpiryTest.FifoFollowsItsRename` and `UnopenedInodeFollowsItsRename`; `UnopenedInodeFollowsAnotherClientsRename`, which is expected to fail.

@@ -6,8 +6,10 @@ Found by a model that tested the mount.
 
 **Cause.** Only the mount's registration, 4 to 8 s after the open, makes the inode a separate record. Until then its handle depends on a forwarding record, which expires.
 
-**Attempt, reverted.** A rename made the inode separate if it had a writer. That missed a file that was synced before its rename, or not yet written, because
-those have no writer. And it [tied files to the shard of their temporary name](bug-open-rename-needs-former-shard.md) in plain use.
-The other designs are those for [unregistered references](bug-path-descriptor-stale-after-rename.md).
+**Fix.** After its own rename, a mount computes the handle that the inode has under the new name. A call that fails with ESTALE tries that handle, and the one of the latest lookup.
+The old one comes first, because it stays valid if the inode is separate. That costs no request unless a call fails.
 
-**Test.** `MountExpiryTest.RenamedOpenFileSurvivesLongPause`, which is expected to fail.
+**Still open.** Another client's rename, until this mount looks up the new name. Making an inode with a writer separate at its rename was built and reverted: it missed files that were synced or not yet written,
+and [tied files to the shard of their temporary name](bug-open-rename-needs-former-shard.md). The other designs are those for [unregistered references](bug-path-descriptor-stale-after-rename.md).
+
+**Tests.** `MountExpiryTest.RenamedOpenFileSurvivesLongPause` and `RenamedSeparateInodeKeepsItsHandle`; `OpenFileThatAnotherClientRenamesSurvivesLongPause` is expected to fail.

@@ -1,9 +1,10 @@
-# `RWF_APPEND` from io_uring or an untraceable caller overwrites an append (open)
+# `RWF_APPEND` from an untraceable caller overwrites an append (open)
 
 Found by an independent check of the mount. The write goes to the size that this mount last saw, over another mount's append.
 
 **Cause.** In Linux 6.12, `generic_write_checks` replaces the offset with the cached size, without a request. `fuse_write_flags` sends the flags of the description, O_DSYNC and O_SYNC, but not `IOCB_APPEND`.
-So this call and a `pwrite` at the cached size send the same request, and need different results. An io_uring worker shows no arguments in `/proc`.
+So this call and a `pwrite` at the cached size send the same request, and need different results. Only the caller's registers or memory differ, so no fix exists without the right to read them.
+[That fixed most writes from io_uring](bug-ring-append-overwrites-append.md).
 
 **Options, judged from the source.**
 

@@ -13,6 +13,6 @@ from call to call, so after holding it for 2 ms the mount leaves it free for 2 m
 **Cost.** One run each, on a loaded machine: an untraceable stream of 300-byte appends fell from 18,000 to 2,800 calls/s, and one of 64 KiB from 11,600 to 3,800. The slowest append of another mount meanwhile rose from 6 to 76 ms.
 A mount that is paused during such an append now delays other mounts' appends to that file until it resumes or is killed, also on local storage and after its session has ended. A timeout would [split the append](bug-paused-mount-splits-append.md).
 
-**What remains.** If the lease ends between two parts and the outage lasts 10 s more, the lock expires. The next part cannot be told from a new call, and refusing that would fail ordinary appends after each outage.
+**What remains.** [A partition between two parts](bug-partition-splits-untraceable-append.md).
 
 **Tests.** `MountCachedSizeTest.UntraceableAppendOfManyBuffersIsAtomic`, `UntraceableAppendsDoNotStarveAnotherMount`, `MountAppendTest.StalledUntraceableAppendIsAtomic`.

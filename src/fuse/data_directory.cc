@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "io/configuration.h"
 #include "io/files.h"
@@ -97,6 +98,21 @@ Result<ObjectState> read_object_state(int descriptor, const char* path) {
                      state.stx_mtime.tv_sec * kSecond + state.stx_mtime.tv_nsec};
 }
 
+// The kernel refuses a read lease on a file that is open for writing.
+bool has_writable_description(int descriptor) {
+  fcntl(descriptor, F_SETSIG, SIGURG);  // An open that breaks the lease would send a fatal SIGIO.
+  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) < 0) return errno == EAGAIN;
+  fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+// Linux ignores the sticky bit of a regular file.
+void mark_mappable_object(int descriptor) {
+  struct stat attributes {};
+  if (fstat(descriptor, &attributes) == 0 && (attributes.st_mode & S_ISVTX) == 0)
+    fchmod(descriptor, (attributes.st_mode & ALLPERMS) | S_ISVTX);
+}
+
 DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory)
     : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
   if (creates_subdirectory && mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
@@ -154,6 +170,16 @@ Result<std::optional<ObjectState>> DataDirectory::find_object(uint64_t inode_num
   if (state.get_status().error == ENOENT) return std::optional<ObjectState>();
   RETURN_IF_ERROR(state.get_status());
   return std::optional(state.get_value());
+}
+
+bool DataDirectory::may_be_mapped(uint64_t inode_number) const {
+  if (storage_kind_ != StorageKind::kLocal) return false;
+  Result<FileDescriptor> object = open_object(inode_number);
+  if (!object.get_status().is_ok()) return object.get_status().error != ENOENT;
+  const int descriptor = object.get_value().get();
+  struct stat attributes {};
+  return fstat(descriptor, &attributes) < 0 ||
+         ((attributes.st_mode & S_ISVTX) != 0 && has_writable_description(descriptor));
 }
 
 fs::path DataDirectory::find_object_path(uint64_t inode_number) const {

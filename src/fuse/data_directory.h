@@ -31,6 +31,12 @@ enum class StorageKind : uint8_t {
 // network file system.
 Result<ObjectState> read_object_state(int descriptor, const char* path = "");
 
+// Whether any process on this host has the file of the read-only `descriptor` open for writing,
+// which includes the kernel for a passthrough mapping.
+bool has_writable_description(int descriptor);
+// Records for good, in the mode of the object `descriptor`, that the kernel may map it for writing.
+void mark_mappable_object(int descriptor);
+
 // Thread-safe.
 class DataDirectory {
  public:
@@ -55,6 +61,8 @@ class DataDirectory {
   Result<std::optional<ObjectState>> find_object(uint64_t inode_number) const;
   // Returns the empty path for such a file.
   std::filesystem::path find_object_path(uint64_t inode_number) const;
+  // Whether a passthrough mapping may still change the object, even one of a mount that has ended.
+  bool may_be_mapped(uint64_t inode_number) const;
   // Opens the object for writing. Unless it exists, it starts atomically as `size` zero bytes,
   // which have the mtime 0. Requires that the file has no object in the first layout.
   Result<FileDescriptor> create_object(uint64_t inode_number, uint64_t size) const;

@@ -22,11 +22,14 @@ Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
 }
 
 Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller, Request request) {
-  request.location.base = handle_;
   const uint64_t sequence = services.session.get_status().sequence;
-  const auto execute_attempt = [&] {
+  const auto execute_on_handle = [&](const Handle& handle) {
+    request.location.base = handle;
     pending_response_ = services.metadata.start_request(request);
     return services.metadata.wait_for_response(caller, pending_response_, /*is_repeatable=*/false);
+  };
+  const auto execute_attempt = [&] {
+    return services.inodes.execute_with_handles(inode_number, handle_, execute_on_handle);
   };
   Result<Response> result = execute_attempt();
   // An outcome is unknown after a partition that outlasts the retry records. The calls on one file

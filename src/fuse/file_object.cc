@@ -6,7 +6,6 @@
 #include <sys/uio.h>
 
 #include <array>
-#include <csignal>
 
 #include "fuse/descriptor_expiry.h"
 #include "fuse/nfs_append.h"
@@ -55,7 +54,6 @@ void FileObject::make_read_only() {
     is_writable_ = false;
 }
 
-// The kernel refuses a read lease on a file that is open for writing.
 bool FileObject::is_writable_elsewhere() {
   const std::lock_guard lock(open_mutex_);
   Result<FileDescriptor> object = data_.open_object(inode_number_);
@@ -63,10 +61,7 @@ bool FileObject::is_writable_elsewhere() {
   const int descriptor = object.get_value().get();
   is_writable_ = false;
   dup3(descriptor, object_.get(), O_CLOEXEC);
-  fcntl(descriptor, F_SETSIG, SIGURG);  // An open that breaks the lease would send a fatal SIGIO.
-  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) < 0) return errno == EAGAIN;
-  fcntl(descriptor, F_SETLEASE, F_UNLCK);
-  return false;
+  return has_writable_description(descriptor);
 }
 
 Result<std::optional<ObjectState>> FileObject::read_state() const {

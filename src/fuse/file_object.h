@@ -32,8 +32,7 @@ class FileObject {
   Status create_object(uint64_t size);
   // Keeps a writable descriptor if that fails. Must not overlap a change.
   void make_read_only();
-  // Whether any process on this host has the object open for writing, which includes the kernel for
-  // a passthrough mapping. Makes this descriptor read-only.
+  // Makes this descriptor read-only, and then calls has_writable_description.
   bool is_writable_elsewhere();
 
   // Also for an object that is not open. Returns std::nullopt if it does not exist.

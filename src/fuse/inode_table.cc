@@ -1,5 +1,7 @@
 #include "fuse/inode_table.h"
 
+#include "model/key.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -69,10 +71,32 @@ void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   if (entry != entries_.end()) merge_inode(entry->second, inode);
 }
 
-void InodeTable::set_parent(uint64_t inode_number, uint64_t parent_inode_number) {
+void InodeTable::record_rename(uint64_t inode_number, uint64_t parent_inode_number,
+                               std::string_view name) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(inode_number);
-  if (entry != entries_.end()) entry->second.inode.parent_inode_number = parent_inode_number;
+  if (entry == entries_.end()) return;
+  entry->second.inode.parent_inode_number = parent_inode_number;
+  const auto parent = entries_.find(parent_inode_number);
+  if (parent == entries_.end() || S_ISDIR(entry->second.inode.attributes.mode)) return;
+  const std::string_view placement = get_handle_placement(parent->second.inode.handle);
+  entry->second.renamed_handle = encode_handle({inode_number, make_entry_key(placement, name)});
+}
+
+Result<Response> InodeTable::execute_with_handles(
+    uint64_t inode_number, const Handle& handle,
+    absl::FunctionRef<Result<Response>(const Handle&)> execute) const {
+  Result<Response> result = execute(handle);
+  if (result.get_status().error != ESTALE) return result;
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.find(inode_number);
+  if (entry == entries_.end()) return result;
+  const Handle latest = entry->second.inode.handle;
+  const Handle renamed = entry->second.renamed_handle;
+  lock.unlock();
+  if (latest != handle) result = execute(latest);
+  const bool has_other_handle = !renamed.empty() && renamed != handle && renamed != latest;
+  return result.get_status().error == ESTALE && has_other_handle ? execute(renamed) : result;
 }
 
 }  // namespace canopy::fuse

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <mutex>
 
@@ -38,8 +39,13 @@ class InodeTable {
   void remove_references(uint64_t inode_number, uint64_t count);
   // Ignores an inode without references.
   void update_inode(uint64_t inode_number, const KnownInode& inode);
-  // The same.
-  void set_parent(uint64_t inode_number, uint64_t parent_inode_number);
+  // The same. This mount has probably renamed the inode to `name` in `parent_inode_number`.
+  void record_rename(uint64_t inode_number, uint64_t parent_inode_number, std::string_view name);
+  // Calls `execute` with `handle`, and after ESTALE with each other handle that may lead to the
+  // inode, because a handle expires some time after a rename.
+  Result<Response> execute_with_handles(
+      uint64_t inode_number, const Handle& handle,
+      absl::FunctionRef<Result<Response>(const Handle&)> execute) const;
 
   // The time of a write: `wall_time_ns`, or later, so that it follows each earlier result and each
   // ctime in the table.
@@ -50,6 +56,7 @@ class InodeTable {
     KnownInode inode;
     uint64_t reference_count = 0;
     uint64_t observed_sequence = 0;  // The highest `linked_sequence` of any response.
+    Handle renamed_handle;  // Valid if this mount's last rename has carried an inline inode.
   };
 
   // Requires `mutex_`.

@@ -92,6 +92,8 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
   } else {
     if (node == 0 || conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
+    Node& named = nodes_.at(node);
+    named.may_have_aliases |= named.reference_count > 0 && named.name != name;
     set_name(node, name);
     if (is_directory) lookups.placements.push_back({node});
   }
@@ -197,6 +199,14 @@ KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = names_.find(name);
   return entry == names_.end() ? 0 : entry->second;
+}
+
+bool NodeTable::has_single_dentry(KernelNodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end() || entry->second.may_have_aliases) return false;
+  const auto inode = inodes_.find(entry->second.inode_number);
+  return inode != inodes_.end() && inode->second.nodes.size() == 1;
 }
 
 void NodeTable::report_permissions(KernelNodeId node, const InodePermissions& permissions) {

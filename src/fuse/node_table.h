@@ -99,6 +99,8 @@ class NodeTable {
   EntryName get_name(KernelNodeId node) const;
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
+  // Whether `node` is the only one of its inode, and has got other names only by record_rename.
+  bool has_single_dentry(KernelNodeId node) const;
 
   // See ReportedPermissions. A node without references has no reports.
   void report_permissions(KernelNodeId node, const InodePermissions& permissions);
@@ -120,7 +122,8 @@ class NodeTable {
     KernelNodeId last_parent = 0;  // Outlives `name`, like the parent of an invalidated dentry.
     KernelNodeId unconfirmed_parent = 0;  // The kernel may or may not have moved the dentry there.
     bool is_move_repeatable =
-        false;  // Whether nothing but that move has affected the dentry since.
+        false;                      // Whether nothing but that move has affected the dentry since.
+    bool may_have_aliases = false;  // Dentries with other names.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
   };

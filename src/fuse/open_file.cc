@@ -132,17 +132,23 @@ Result<AppendLock::Guard> OpenFile::acquire_append_lock(Caller& caller, bool is_
   });
 }
 
-// The retained lock expires while a part waits for the lease of the file's locks.
-Status OpenFile::check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard) {
-  if (write.part.is_first || guard.was_retained()) return {};
+// The retained lock expires while a part waits for the lease. Each part does that if the file has
+// locks, or if the size of the call is unknown.
+Status OpenFile::check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard,
+                                         bool may_be_part) {
+  // Without a wait for the lease, only the end of the previous call has released the lock.
+  may_be_part &= calls.services.session.get_lapse_count() != part_lapse_count_;
+  if ((write.part.is_first && !may_be_part) || guard.was_retained()) return {};
   ASSIGN_OR_RETURN(state, read_object_state(object.get_descriptor()));
   return {state.size == part_end_offset_ ? 0 : EINTR};
 }
 
 Result<size_t> OpenFile::append_bytes(const KernelWrite& write) {
+  const uint64_t lapse_count = calls.services.session.get_lapse_count();
   ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, std::nullopt));
   RETURN_IF_ERROR(object.flush_writes());
-  if (write.part.is_last) return size;
+  if (write.part.is_last && !(write.is_continued && size >= kMinFullPartSize)) return size;
+  part_lapse_count_ = lapse_count;
   Result<ObjectState> state = read_object_state(object.get_descriptor());
   part_end_offset_ = state.get_status().is_ok() ? state.get_value().size : UINT64_MAX;
   return size;
@@ -165,12 +171,15 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
     outcome.size = size;
     return Status{};
   };
+  const bool may_be_part =
+      write.may_follow_full_part &&
+      std::chrono::steady_clock::now() - last_append_time_.load() < kPartTimeout;
   const auto write_object = [&] {
     if (!write.is_append)
       return write_through_pages([&] { return object.write_bytes(write.bytes, write.offset); });
     ASSIGN_OR_RETURN(guard,
                      acquire_append_lock(caller, write.is_continued || !write.part.is_first));
-    RETURN_IF_ERROR(check_append_continuity(write, guard));
+    RETURN_IF_ERROR(check_append_continuity(write, guard, may_be_part));
     return write_through_pages([&]() -> Result<size_t> {
       ASSIGN_OR_RETURN(size, append_bytes(write));
       // A last part then waits for the lease, during which a retained lock could not expire.
@@ -184,6 +193,7 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   };
   RETURN_IF_ERROR(
       change_contents(caller, &user, write_object, /*replaces_contents=*/false, write.part));
+  if (write.is_continued) last_append_time_ = std::chrono::steady_clock::now();
   return outcome;
 }
 

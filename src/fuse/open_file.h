@@ -17,6 +17,12 @@ enum class WritePath : uint8_t {
   kWriteback,  // Of pages that are dirty in a shared mapping.
 };
 
+// A request of this size occupies all of its 256 pages.
+inline constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
+// The next part of an append follows at once, unless its thread is preempted or its buffer is
+// swapped out.
+inline constexpr std::chrono::milliseconds kPartTimeout{10'000};
+
 struct KernelWrite {
   std::string_view bytes;
   uint64_t offset = 0;
@@ -24,6 +30,8 @@ struct KernelWrite {
   bool is_append = false;  // Then `offset` is the cached size, which ignores other mounts' writes.
   bool is_continued = false;  // Of an append: the next one may be a part of the same system call.
   CallPart part;
+  // The size of the call is unknown, and the thread's previous request had kMinFullPartSize.
+  bool may_follow_full_part = false;
 };
 
 struct WriteOutcome {
@@ -120,10 +128,14 @@ class OpenFile {
                          CallPart part = {});
   Result<AppendLock::Guard> acquire_append_lock(Caller& caller, bool is_exclusive);
   // These two require the AppendLock.
-  Status check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard);
+  Status check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard,
+                                 bool may_be_part);
   Result<size_t> append_bytes(const KernelWrite& write);
 
-  std::atomic<uint64_t> part_end_offset_ = 0;  // Of the last part of an append that has a next one.
+  // Of the last part of an append that has a next one, or is full and may have one.
+  std::atomic<uint64_t> part_end_offset_ = 0;
+  std::atomic<uint64_t> part_lapse_count_ = 0;  // Session::get_lapse_count before that part.
+  std::atomic<std::chrono::steady_clock::time_point> last_append_time_;  // Of its reply.
   std::mutex writable_mutex_;  // Orders retain_writable_object and close_writable_object.
   std::atomic<size_t> writable_use_count_ = 0;
 };

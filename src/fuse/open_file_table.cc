@@ -63,8 +63,11 @@ Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint6
     ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
     if (std::shared_ptr<OpenFile> file = add_open(inode)) return file;
     const uint64_t sequence = services_.session.get_status().sequence;
+    const auto stat_inode = [&](const Handle& handle) {
+      return services_.metadata.execute_request(caller, {.location = {handle, {}}});
+    };
     ASSIGN_OR_RETURN(response,
-                     services_.metadata.execute_request(caller, {.location = {inode.handle, {}}}));
+                     services_.inodes.execute_with_handles(inode_number, inode.handle, stat_inode));
     if (response.attributes.link_count == 0) return Status{ESTALE};
     services_.inodes.update_inode(inode_number, {response.handle, response.attributes, sequence});
   }
@@ -128,6 +131,29 @@ void OpenFileTable::abandon_creation(PendingResponse creation, const Registratio
   abandoned_creations_.emplace(writer, std::move(creation));
 }
 
+void OpenFileTable::retain_removed_file(uint64_t inode_number) {
+  const Attributes attributes = services_.inodes.find_attributes(inode_number);
+  if (attributes.link_count != 1 ||
+      (attributes.content_version == 0 && attributes.writer_count == 0))
+    return;
+  const std::lock_guard lock(mutex_);
+  removed_inode_numbers_.push_back(inode_number);
+}
+
+void OpenFileTable::open_removed_files() {
+  std::unique_lock lock(mutex_);
+  const std::vector<uint64_t> inode_numbers = std::exchange(removed_inode_numbers_, {});
+  lock.unlock();
+  for (const uint64_t inode_number : inode_numbers) {
+    Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
+    if (!inode.get_status().is_ok()) continue;
+    const std::shared_ptr<OpenFile> file = add_open(inode.get_value());
+    if (file == nullptr) continue;
+    const std::lock_guard guard(mutex_);
+    removed_files_.insert(file);
+  }
+}
+
 Status OpenFileTable::resume_releases(Caller& caller) {
   std::unique_lock lock(mutex_);
   auto creations = std::exchange(abandoned_creations_, {});
@@ -140,9 +166,17 @@ Status OpenFileTable::resume_releases(Caller& caller) {
     }
   }
   lock.lock();
-  const auto files = unreleased_files_;
+  std::set files(removed_files_.begin(), removed_files_.end());
+  std::erase_if(files, [&](const auto& file) {
+    return services_.inodes.find_inode(file->get_inode_number()).get_status().is_ok();
+  });
+  files.insert(unreleased_files_.begin(), unreleased_files_.end());
   lock.unlock();
   return run_for_files(caller, files, [this](Caller& worker, const auto& file) {
+    if (std::unique_lock guard(mutex_); removed_files_.extract(file)) {
+      guard.unlock();
+      return close_file(worker, file);
+    }
     const Status status = end_registrations(worker, *file);
     if (const std::lock_guard guard(mutex_); status.error != EINTR) unreleased_files_.erase(file);
     return status;
@@ -234,6 +268,7 @@ Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Requ
 
 Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
                                      const std::function<bool(uint64_t)>& is_sealed) {
+  open_removed_files();
   {
     const std::lock_guard lock(mutex_);
     min_linked_sequence_ = sequence;
@@ -277,7 +312,12 @@ Status OpenFileTable::register_open_writer(Caller& caller, const std::shared_ptr
 Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
   return run_for_files(caller, list_files(), [=, this](Caller& worker, const auto& file) -> Status {
     RETURN_IF_ERROR(release_if_unmapped(worker, file));
-    return is_unmounting ? file->writer.release_writer(worker) : file->writer.renew_writer(worker);
+    if (!is_unmounting) return file->writer.renew_writer(worker);
+    if (!file->writer.is_mappable() || !stays_writable_elsewhere(file->object, kReleaseProbeCount))
+      return file->writer.release_writer(worker);
+    // A mapping outlasts the mount. The registration lets ListOrphans find the writer that remains.
+    RETURN_IF_ERROR(file->writer.renew_writer(worker));
+    return file->registration.register_if_older(worker, UINT64_MAX);
   });
 }
 

@@ -31,6 +31,9 @@ class OpenFileTable {
   void abandon_writer(const KnownInode& inode, const Registration& writer);
   // The same for a kCreate that may still take effect.
   void abandon_creation(PendingResponse creation, const Registration& writer);
+  // Follows the removal of a name. If it was the last one of a file with contents, that file counts
+  // as open while it is in the InodeTable.
+  void retain_removed_file(uint64_t inode_number);
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
   // Whether the inode is open, but only as a lost file.
@@ -72,6 +75,7 @@ class OpenFileTable {
   };
 
   std::shared_ptr<OpenFile> add_open(const KnownInode& inode);
+  void open_removed_files();
   // Calls `read_unsettled` if the object is the authority and may differ from the inode.
   Result<Attributes> read_attributes(
       PageCache& cache, uint64_t inode_number,
@@ -93,6 +97,9 @@ class OpenFileTable {
   std::map<uint64_t, std::shared_ptr<OpenFile>> mapped_files_;
   std::map<Registration, PendingResponse> abandoned_creations_;
   std::set<std::shared_ptr<OpenFile>> unreleased_files_;  // For resume_releases.
+  // Of retain_removed_file. Most are forgotten before register_files would open them.
+  std::vector<uint64_t> removed_inode_numbers_;
+  std::multiset<std::shared_ptr<OpenFile>> removed_files_;  // Each counts as one open.
   std::map<uint64_t, WrittenFile> written_files_;
   // Of write-backs that failed after the last close of a descriptor. The next open takes them over.
   std::map<uint64_t, Status> unreported_errors_;

@@ -40,6 +40,7 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
   const bool is_clock_right = min_offset_ns < kMaxClockErrorNs && max_offset_ns > -kMaxClockErrorNs;
   clock_offset_ns_ =
       is_clock_right ? 0 : std::clamp(clock_offset_ns_.load(), min_offset_ns, max_offset_ns);
+  lapse_count_ += clock_.get_monotonic_ns() >= lease_end_ns_;
   // A salvage that has lost this session waits only for the lease of the default timeout.
   lease_end_ns_ =
       sent_ns + std::min<Nanoseconds>(timeout_ns_, kDefaultSessionTimeoutMs * kMillisecond) / 2;

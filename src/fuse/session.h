@@ -39,6 +39,8 @@ class Session {
   Result<SessionId> wait_for_lease(Caller& caller);
   // Whether wait_for_lease would return `session` at once.
   bool has_lease(SessionId session) const;
+  // The number of renewals that have followed the end of a lease.
+  uint64_t get_lapse_count() const { return lapse_count_; }
 
  private:
   MetadataService& metadata_;
@@ -46,6 +48,7 @@ class Session {
   const Nanoseconds timeout_ns_;
   const uint64_t data_directory_id_;
   std::atomic<Nanoseconds> clock_offset_ns_ = 0;
+  std::atomic<uint64_t> lapse_count_ = 0;
   std::atomic<bool> declines_reclamation_ = false;
 
   mutable std::mutex mutex_;  // Guards the members below.

@@ -40,6 +40,9 @@ Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool
     if (has_ended) call.ended_writers.push_back(writer);
   }
   if (call.ended_writers.empty() && !is_forced) return {};
+  // Nothing revokes a mapping, and only a writer keeps the file from being sealed.
+  if (!call.ended_writers.empty() && data_.may_be_mapped(file.address.inode_number))
+    call.ended_writers.clear();
   const auto send = [&](const SettleContents& attempt) {
     return metadata_.execute_call(caller, encode_handle(file.address), attempt);
   };

@@ -1,5 +1,5 @@
 // Descriptors of inodes that have lost their last name.
-#include "cluster/mount_fixture.h"
+#include "cluster/mount_object_fixture.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -8,7 +8,7 @@ namespace {
 namespace fs = std::filesystem;
 using testing::AnyOf;
 
-class MountRemovedInodeTest : public MountTest {
+class MountRemovedInodeTest : public MountObjectTest {
  protected:
   MountRemovedInodeTest() { common_options = {"--session-timeout", "4"}; }
 };
@@ -25,11 +25,34 @@ TEST_F(MountRemovedInodeTest, FifoAndDirectoryAcceptFchmod) {
 }
 
 TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContents) {
+  run_script(first, "for name in unlinked replaced source control; do printf data > $name; done");
+  {
+    const std::array files{open_file(first / "unlinked", O_PATH),
+                           open_file(first / "replaced", O_PATH)};
+    ASSERT_TRUE(fs::remove(first / "unlinked"));
+    fs::rename(first / "source", first / "replaced");
+    // The scan that reclaims this object has found the two earlier orphans too.
+    const fs::path control = find_object(first / "control");
+    ASSERT_TRUE(fs::remove(first / "control"));
+    ASSERT_TRUE(wait_until([&] { return !fs::exists(control); }));
+    for (const FileDescriptor& file : files)
+      EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
+  }
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 1; }));
+}
+
+TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRemoteRemoval) {
   write_text(first / "file", "data");
   const FileDescriptor file = open_file(first / "file", O_PATH);
-  ASSERT_EQ(count_objects(), 1);
-  ASSERT_TRUE(fs::remove(first / "file"));
+  ASSERT_TRUE(fs::remove(second / "file"));
   EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until([&] { return count_objects() == 0; })));
+}
+
+TEST_F(MountRemovedInodeTest, OutdatedDentryDoesNotKeepContents) {
+  write_text(first / "old", "data");
+  fs::rename(second / "old", second / "new");
+  ASSERT_TRUE(fs::remove(first / "new"));
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
 }
 
 TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {

@@ -1,28 +1,58 @@
 // A passthrough mapping that outlasts the session of its mount.
 #include "cluster/mount_object_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
 
 namespace fs = std::filesystem;
 
-using MountSealedMappingTest = MountObjectTest;
+class MountSealedMappingTest : public MountObjectTest {
+ protected:
+  void SetUp() override {
+    common_options = {"--session-timeout", "4"};
+    MountObjectTest::SetUp();
+    if (IsSkipped()) return;
+    if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+    run_script(first, "mkdir tree; printf aaaa > tree/file");
+    object = find_object(first / "tree/file");
+  }
+
+  // Waits for an eviction, whose settlement shows a new size of the object to the library.
+  void check_seal_is_refused() const {
+    const size_t size = fs::file_size(object) + 1;
+    fs::resize_file(object, size);
+    EXPECT_TRUE(wait_until([&] { return has_library_size("/tree/file", size); }));
+    EXPECT_THAT(run_canopy({"subtree", "seal", "/tree"}), fails_with(1, "/tree/file"));
+  }
+
+  bool wait_for_seal() const {
+    return wait_until([&] { return run_canopy({"subtree", "seal", "/tree"}).exit_code == 0; });
+  }
+
+  fs::path object;
+};
 
 TEST_F(MountSealedMappingTest, MappingOfExpiredMountPreventsSeal) {
-  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
-  const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
-  const fs::path evicting = add_mount("evicting", {"--session-timeout", "4"});
-  run_script(first, "mkdir tree; printf aaaa > tree/file");
-  SharedMapping mapping(paused / "tree/file");
-  mapping.close_file();  // The close in a child process would wait for the stopped mount.
+  const fs::path paused = add_mount("paused");
+  std::optional<SharedMapping> mapping(paused / "tree/file");
+  mapping->close_file();  // The close in a child process would wait for the stopped mount.
   signal_mount(paused, SIGSTOP);
-  const auto seal_tree = [&] {
-    read_attributes(evicting / "tree/file");
-    return run_canopy({"subtree", "seal", "/tree"}).exit_code == 0;
-  };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(seal_tree)));
-  signal_mount(paused, SIGCONT);
+  check_seal_is_refused();
+  signal_mount(paused, SIGKILL);  // It may not have closed its own descriptor of the object.
+  check_seal_is_refused();
+  mapping.reset();
+  EXPECT_TRUE(wait_for_seal());
+}
+
+TEST_F(MountSealedMappingTest, MappingOfTerminatedMountPreventsSeal) {
+  const fs::path terminated = add_mount("terminated");
+  std::optional<SharedMapping> mapping(terminated / "tree/file");
+  mapping->close_file();
+  signal_mount(terminated, SIGTERM);
+  wait_for_mount_exit(terminated);
+  check_seal_is_refused();
+  mapping.reset();
+  EXPECT_TRUE(wait_for_seal());
 }
 
 }  // namespace

@@ -21,8 +21,10 @@ import os, signal, sys
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
 print("started", file=sys.stderr, flush=True)
-os.mkdir(sys.argv[1])
-signal.setitimer(signal.ITIMER_REAL, 0))",
+try:
+    os.mkdir(sys.argv[1])
+finally:  # The interpreter's exit removes the handler.
+    signal.setitimer(signal.ITIMER_REAL, 0))",
                         mount_point / "directory"});
     EXPECT_TRUE(process.wait_for_error_text("started"));
     std::this_thread::sleep_for(7s);

@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -65,6 +66,42 @@ TEST_F(FileContentsTest, OnlyFirstPartOfAnAppendWaitsForTheLease) {
   EXPECT_EQ(append_part({.is_first = false, .is_last = false}), 0);
   EXPECT_EQ(append_part({.is_first = false}), 0);
   EXPECT_EQ(append_part({}), EINTR);
+}
+
+// The mount cannot tell the next part of such an append from the next call.
+class UntraceableAppendTest : public FileContentsTest {
+ protected:
+  // Returns the error of the request that follows one of `size` bytes and another mount's append.
+  int append_around_remote_append(size_t size, Nanoseconds delay_ns) {
+    const auto file = require_value(first.create_empty_file("/a/f"));
+    const auto remote = require_value(second.open_file(make_stat("/a/f")));
+    const std::string bytes(size, 'x');
+    fuse::KernelWrite write{.bytes = bytes, .is_append = true, .is_continued = true};
+    EXPECT_EQ(first.session.renew_session(first).error, 0);
+    require_value(file->write_bytes(first, {}, write));
+    file->append_lock.end_retention();
+    run_for(delay_ns);
+    for (SimulatedMount* mount : {&first, &second})
+      EXPECT_EQ(mount->session.renew_session(*mount).error, 0);
+    require_value(remote->write_bytes(second, {}, {.bytes = "y", .is_append = true}));
+    write.may_follow_full_part = size >= fuse::kMinFullPartSize;
+    return file->write_bytes(first, {}, write).get_status().error;
+  }
+};
+
+TEST_F(UntraceableAppendTest, PartitionDoesNotSplitLargeAppend) {
+  EXPECT_EQ(append_around_remote_append(1 << 20, kSessionTimeout / 2), EINTR);
+}
+
+TEST_F(UntraceableAppendTest, NextCallFollowsRemoteAppend) {
+  EXPECT_EQ(append_around_remote_append(1 << 20, 0), 0);
+}
+
+// A writev(2) of over 256 buffers of 4 bytes.
+TEST_F(UntraceableAppendTest, PartitionDoesNotSplitAppendOfManyBuffers) {
+  const int error = append_around_remote_append(1024, kSessionTimeout / 2);
+  ASSERT_THAT(error, testing::AnyOf(0, EINTR));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EINTR));
 }
 
 TEST_F(FileContentsTest, AppendEndsIfAnotherMountAppendsAfterItsLockExpired) {

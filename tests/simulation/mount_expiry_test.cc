@@ -51,6 +51,15 @@ class MountExpiryTest : public SimulatedMountTest {
     return first.write_text(*file, "text").error;
   }
 
+  // What `first` does for a rename(2).
+  void rename_locally(uint64_t inode_number, const std::string& path, const std::string& directory,
+                      const std::string& name) {
+    const Response parent = require_success(make_stat(directory));
+    first.inodes.add_reference({parent.handle, parent.attributes});
+    require_value(first.execute_request(first, make_rename(path, directory + "/" + name)));
+    first.inodes.record_rename(inode_number, parent.attributes.inode_number, name);
+  }
+
   // For SimulatedMount::on_request.
   static std::function<void()> make_one_shot_hook(std::function<void()> action) {
     return [action = std::move(action)]() mutable {
@@ -60,9 +69,28 @@ class MountExpiryTest : public SimulatedMountTest {
 };
 
 TEST_F(MountExpiryTest, RenamedOpenFileSurvivesLongPause) {
+  const auto file = require_value(first.create_file("/a/temporary"));
+  rename_locally(file->get_inode_number(), "/a/temporary", "/b", "output");
+  run_mounts({&second}, 2 * kRetentionNs);
+  ASSERT_EQ(first.session.renew_session(first).error, 0);
+  EXPECT_EQ(first.write_text(*file, "text", 100).error, 0);
+  EXPECT_EQ(file->sync_contents(first).error, 0);
+  EXPECT_EQ(fetch_attributes("/b/output").size, 104);
+}
+
+TEST_F(MountExpiryTest, RenamedSeparateInodeKeepsItsHandle) {
+  const auto file = require_value(first.create_file("/a/temporary"));
+  require_success(make_request(Operation::kRetainHandle, "/a/temporary"));
+  rename_locally(file->get_inode_number(), "/a/temporary", "/b", "output");
+  run_mounts({&second}, 2 * kRetentionNs);
+  ASSERT_EQ(first.session.renew_session(first).error, 0);
+  EXPECT_EQ(first.write_text(*file, "text").error, 0);
+}
+
+TEST_F(MountExpiryTest, OpenFileThatAnotherClientRenamesSurvivesLongPause) {
   const auto unchanged = require_value(first.create_file("/a/unchanged"));
   const auto renamed = require_value(first.create_file("/a/temporary"));
-  require_value(first.execute_request(first, make_rename("/a/temporary", "/a/output")));
+  require_success(make_rename("/a/temporary", "/a/output"));
   run_mounts({&second}, 2 * kRetentionNs);
   ASSERT_EQ(first.session.renew_session(first).error, 0);
   ASSERT_EQ(first.write_text(*unchanged, "text").error, 0);
@@ -90,6 +118,14 @@ TEST_F(MountExpiryTest, FifoFollowsItsRename) {
 
 // The kernel refers to an O_PATH descriptor or a bind mount after a lookup without an open.
 TEST_F(MountExpiryTest, UnopenedInodeFollowsItsRename) {
+  require_success(make_create("/a/f"));
+  const uint64_t inode_number = require_value(first.stat_file("/a/f")).inode_number;
+  rename_locally(inode_number, "/a/f", "/", "renamed");
+  run_mounts({&first, &second}, 2 * kRetentionNs);
+  EXPECT_EQ(first.files.open_file(first, inode_number).get_status().error, 0);
+}
+
+TEST_F(MountExpiryTest, UnopenedInodeFollowsAnotherClientsRename) {
   require_success(make_create("/a/f"));
   const uint64_t inode_number = require_value(first.stat_file("/a/f")).inode_number;
   const auto stat_inode = [&] {

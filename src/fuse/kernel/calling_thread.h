@@ -81,6 +81,7 @@ struct WriteRequest {
 struct WriteCall {
   std::optional<uint64_t> size;  // Of all buffers.
   int flags = 0;                 // Of pwritev2(2).
+  uint64_t max_size = 0;         // Of an append from io_uring, which begins with the request.
   pid_t thread = 0;
   std::array<uint64_t, 6> arguments{};
 
@@ -88,7 +89,7 @@ struct WriteCall {
 };
 
 // The call that has sent `request`. Returns std::nullopt if `thread` cannot be read, or is neither
-// in a variant of write(2) nor in io_submit(2).
+// in a variant of write(2), nor in io_submit(2), nor in an io_uring write with RWF_APPEND.
 std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request);
 // Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
 std::optional<int> read_seek_descriptor(pid_t thread);

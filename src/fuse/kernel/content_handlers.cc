@@ -7,10 +7,6 @@
 namespace canopy::fuse {
 namespace {
 
-// The next part of an append follows at once, unless its thread is preempted or its buffer is
-// swapped out.
-constexpr std::chrono::milliseconds kPartTimeout{10'000};
-
 // The kernel sends no getattr before an uncached read.
 Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::span<char> buffer,
                                    uint64_t offset) {
@@ -110,7 +106,9 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
     const Session& session = request.file_system.session;
     if (outcome.retention_id && !session.has_lease(session.get_status().session))
       file->append_lock.end_retention(outcome.retention_id);
-    status = file->registration.check_locks(request);
+    // After EINTR, the caller would write the bytes again.
+    if (const Status locks = file->registration.check_locks(request); locks.error != EINTR)
+      status = locks;
   }
   if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
 

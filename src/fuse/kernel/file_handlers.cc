@@ -87,6 +87,7 @@ Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool 
       device, request.node, wants_passthrough ? file.object.get_descriptor() : -1);
   if (description.backing_id != 0) {
     description.bypasses_cache = true;
+    if (is_mappable) mark_mappable_object(file.object.get_descriptor());
     const Status status = is_mappable ? file.writer.register_mappable(request) : Status{};
     if (!status.is_ok()) connection.backings.remove_open(device, request.node);
     return status;

@@ -197,8 +197,11 @@ Result<Response> KernelRequest::execute_as_caller(Request request) {
 Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request request) {
   ASSIGN_OR_RETURN(inode, file_system.inodes.find_inode(inode_number));
   const bool has_name = !request.location.path.empty();
-  request.location.base = std::move(inode.handle);
-  Result<Response> result = execute_as_caller(std::move(request));
+  Result<Response> result =
+      file_system.inodes.execute_with_handles(inode_number, inode.handle, [&](const Handle& base) {
+        request.location.base = base;
+        return execute_as_caller(request);
+      });
   // A removed directory has no entries and accepts none.
   if (has_name && result.get_status().error == ESTALE) return Status{ENOENT};
   return result;

@@ -136,6 +136,14 @@ Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
   return result.error == EINTR ? result : Status{};
 }
 
+// Follows the removal of a name of `node`, which may be 0. The kernel sends no request for an open
+// with O_PATH, but forgets a node with its last dentry and descriptor. An outdated dentry of
+// another name would keep the contents indefinitely.
+void retain_removed_file(KernelRequest& request, KernelNodeId node) {
+  if (request.nodes.has_single_dentry(node))
+    request.file_system.files.retain_removed_file(request.nodes.get_inode_number(node));
+}
+
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
   RETURN_IF_ERROR(register_unwritten_file(request, {request.node, name}));
@@ -143,13 +151,15 @@ Status handle_removal(KernelRequest& request, uint64_t directory, const char* na
   RETURN_IF_ERROR(request.execute_at(directory, {kOperation, {{}, name}}).get_status());
   // The kernel marks the node as dead, but the directory may return from the trash.
   if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
+  if (kOperation == Operation::kUnlink) retain_removed_file(request, node);
   return send_status(request, {});
 }
 
-void record_new_parent(KernelRequest& request, const EntryName& old_name, KernelNodeId parent) {
+void record_new_name(KernelRequest& request, const EntryName& old_name, const EntryName& new_name) {
   if (const KernelNodeId node = request.nodes.find_named_node(old_name)) {
-    request.file_system.inodes.set_parent(request.nodes.get_inode_number(node),
-                                          request.nodes.get_inode_number(parent));
+    request.file_system.inodes.record_rename(request.nodes.get_inode_number(node),
+                                             request.nodes.get_inode_number(new_name.parent),
+                                             new_name.name);
   }
 }
 
@@ -162,10 +172,14 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
+  const KernelNodeId replaced_node = request.nodes.find_named_node({new_parent_node, new_name});
   RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
-  record_new_parent(request, {request.node, name}, new_parent_node);
-  if ((flags & RENAME_EXCHANGE) != 0)
-    record_new_parent(request, {new_parent_node, new_name}, request.node);
+  record_new_name(request, {request.node, name}, {new_parent_node, new_name});
+  if ((flags & RENAME_EXCHANGE) != 0) {
+    record_new_name(request, {new_parent_node, new_name}, {request.node, name});
+  } else {
+    retain_removed_file(request, replaced_node);
+  }
   request.nodes.record_rename(request.get_thread(), {request.node, name},
                               {new_parent_node, new_name}, (flags & RENAME_EXCHANGE) != 0);
   return send_status(request, {});

@@ -1,0 +1,112 @@
+// Writes that stall between the mount's checks and the data directory.
+#include <sys/file.h>
+
+#include <future>
+#include <thread>
+
+#include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MountStalledWriteTest : public MountObjectTest {
+ protected:
+  void signal_servers(int signal) const {
+    for (uint32_t server = 0; server < server_count; ++server)
+      send_signal(fmt::format("server-{}", server), signal);
+  }
+
+  // Adds a mount whose writes to objects stall while the result of begin_stall is open.
+  fs::path add_stalling_mount(Arguments command_prefix) {
+    command_prefix.insert(command_prefix.end(),
+                          {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                           "CANOPY_PAUSE_BEFORE_WRITE_FILE=" + pause_path_.native()});
+    return add_mount("stalling", {"--session-timeout", "4"}, command_prefix);
+  }
+
+  FileDescriptor begin_stall() const {
+    FileDescriptor pause_file = open_file(pause_path_, O_CREAT | O_WRONLY);
+    check_system_call(flock(pause_file.get(), LOCK_EX), "flock");
+    return pause_file;
+  }
+
+  bool wait_for_stalled_write() const {
+    return wait_until([&] { return fs::file_size(pause_path_) > 0; });
+  }
+
+ private:
+  fs::path pause_path_ = get_scratch().get_path() / "pause";
+};
+
+// Without a timer, a stall in the shim has the effect of one inside the system call.
+TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
+  const fs::path stalling = add_stalling_mount({"prlimit", "--sigpending=0"});
+  const FileDescriptor contender = open_file(first / "file", O_RDWR | O_CREAT);
+  const FileDescriptor holder = open_file(stalling / "file", O_WRONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  {
+    std::jthread writer;
+    const FileDescriptor stall = begin_stall();
+    writer = std::jthread([&] { std::ignore = write(holder.get(), "old", 3); });
+    ASSERT_TRUE(wait_for_stalled_write());
+    signal_mount(stalling, SIGSTOP);
+    EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+    EXPECT_EQ(write(contender.get(), "new", 3), 3);
+    signal_mount(stalling, SIGCONT);
+  }
+  const std::string contents = read_small_file(first / "file");
+  ASSERT_THAT(contents, testing::AnyOf("old", "new"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
+}
+
+TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
+  const fs::path stalling = add_stalling_mount({"prlimit", "--sigpending=0"});
+  write_text(first / "log", "a");
+  const fs::path object = find_object(first / "log");
+  const FileDescriptor file = open_file(stalling / "log", O_WRONLY | O_APPEND | O_SYNC);
+  ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) {};
+  struct sigaction previous_action {};
+  ASSERT_EQ(sigaction(SIGHUP, &action, &previous_action), 0);
+  FileDescriptor stall = begin_stall();
+  int error = 0;
+  std::thread writer([&] { error = get_errno(write(file.get(), "b", 1)); });
+  EXPECT_TRUE(wait_for_stalled_write());
+  signal_servers(SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));  // The lease lasts 2 s.
+  stall = {};
+  EXPECT_TRUE(wait_until([&] { return fs::file_size(object) == 2; }));
+  pthread_kill(writer.native_handle(), SIGHUP);
+  writer.join();
+  signal_servers(SIGCONT);
+  sigaction(SIGHUP, &previous_action, nullptr);
+  EXPECT_EQ(error, 0);
+}
+
+TEST_F(MountStalledWriteTest, ExpiredMountDoesNotDelaySmallAppend) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const fs::path stalling = add_stalling_mount({"setpriv", "--bounding-set", "-sys_ptrace"});
+  const FileDescriptor remote = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor file = open_file(stalling / "log", O_WRONLY | O_APPEND);
+  const FileDescriptor contender = open_file(first / "lock", O_WRONLY | O_CREAT);
+  const FileDescriptor holder = open_file(stalling / "lock", O_WRONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  std::future<void> append;
+  std::future<void> remote_append;
+  const FileDescriptor stall = begin_stall();
+  append = std::async(std::launch::async, [&] { write_text(file, std::string(300, 'a')); });
+  ASSERT_TRUE(wait_for_stalled_write());
+  signal_mount(stalling, SIGSTOP);
+  remote_append = std::async(std::launch::async, [&] { write_text(remote, "b"); });
+  EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);  // Waits for the end of the session.
+  const std::future_status status = remote_append.wait_for(std::chrono::seconds(1));
+  signal_mount(stalling, SIGCONT);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status, std::future_status::ready));
+}
+
+}  // namespace
+}  // namespace canopy

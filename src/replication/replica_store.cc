@@ -178,7 +178,8 @@ bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns) 
     if (!has_ample_space) {
       if (!checkpoint_sizer_.is_current(namespace_bytes, now_ns)) {
         checkpoint_sizer_.measure_slice(get_state(), now_ns);
-        return true;
+        // The next turn may change a small state by more than the tolerance.
+        if (!checkpoint_sizer_.is_current(estimate_namespace_bytes(), now_ns)) return true;
       }
       if (!does_checkpoint_fit(checkpoint_sizer_.get_size(), free_disk_bytes)) return false;
     }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "model/key.h"
 #include "simulation/simulated_disk.h"
 
 namespace canopy {
@@ -64,6 +65,24 @@ TEST_F(ReplicaStoreTest, CheckpointBecomesValidWithCommit) {
   run_turns();
   restart_process();
   EXPECT_EQ(count_records(), 101);
+}
+
+TEST_F(ReplicaStoreTest, CheckpointStartsAtLowSpaceAlthoughEachTurnChangesTheSize) {
+  restart_process();
+  store->commit_through(101);
+  store->apply_committed(UINT64_MAX);
+  for (uint64_t index = 102; index <= 1000; ++index, now_ns += kMillisecond) {
+    LoggedStore logged(store->get_state());
+    for (int key = 1; key <= 101; ++key) logged.erase_record(Table::kPin, std::to_string(key));
+    logged.put_record(Table::kInode, make_record_key({"", 1}),
+                      std::string(index % 2 * 4000 + 1, 'x'));
+    store->append_executed(1, logged.take_changes());
+    store->commit_through(index);
+    store->run_checkpoint(/*free_disk_bytes=*/80 << 20, now_ns);
+    log_store->finish_turn();
+    for (; !disk_events.empty(); disk_events.pop_front()) disk_events.front()();
+  }
+  EXPECT_LT(log_store->get_log_bytes(), 1 << 20);
 }
 
 TEST_F(ReplicaStoreTest, UndoAbortsCheckpoint) {

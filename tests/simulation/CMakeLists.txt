@@ -58,4 +58,6 @@ endforeach()
 if(NOT CANOPY_SANITIZERS)
   add_test(NAME RandomSimulation.CongestedSeeds1To40
            COMMAND canopy_simulator --congested --seeds 1..40 --jobs 1)
+  add_test(NAME RandomSimulation.RecoverySeeds1To60
+           COMMAND canopy_simulator --recovery --seeds 1..60 --jobs 1)
 endif()

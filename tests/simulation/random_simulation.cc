@@ -3,6 +3,7 @@
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
+#include "simulation/random_recovery.h"
 #include "simulation/random_workload.h"
 #include "simulation/server_faults.h"
 
@@ -120,28 +121,8 @@ void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
   }
 }
 
-}  // namespace
-
-SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
-  Random random(seed);
-  std::string description;
-  ClusterOptions options = draw_cluster_options(random, description);
-  if (mode.is_congested) {
-    options.server.replication.fragment_bytes = 200;
-    options.server_cpu.message_ns = 150 * kMicrosecond;
-  }
-  options.is_verbose = mode.is_verbose;
-  if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);
-  SimulatedCluster cluster(options);
-  for (ServerId server = 0; server < options.server_count; ++server) {
-    const Nanoseconds skew_ns = random.draw_element<Nanoseconds>({0, kMillisecond, 5 * kSecond});
-    cluster.get_host(make_server_node(server))
-        .shift_wall_clock(random.draw_between(-skew_ns, skew_ns));
-    if (random.draw_percent(15)) cluster.get_disk(server).set_latency(0, 10 * kMillisecond);
-  }
-
-  RandomWorkload workload(cluster, random.draw_seed(), mode.is_congested);
-  FaultInjector faults(cluster, random.draw_seed());
+void run_fault_rounds(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
+                      FaultInjector& faults) {
   for (int64_t round_count = random.draw_between(2, 12); round_count > 0; --round_count) {
     const Nanoseconds duration_ns = random.draw_log_uniform(20 * kMillisecond, 1280 * kMillisecond);
     workload.start_round(duration_ns);
@@ -153,13 +134,46 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
   wait_for_workload(cluster, workload, "after the faults stopped");
   wait_until_quiescent(cluster);
   if (random.draw_percent(45)) run_round_with_lasting_fault(cluster, random, workload);
+}
+
+}  // namespace
+
+SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
+  Random random(seed);
+  std::string description;
+  ClusterOptions options = draw_cluster_options(random, description);
+  if (mode.is_congested) {
+    options.server.replication.fragment_bytes = 200;
+    options.server_cpu.message_ns = 150 * kMicrosecond;
+  }
+  if (mode.is_recovery) options.server_count = std::max(options.server_count, 3U);
+  options.is_verbose = mode.is_verbose;
+  if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);
+  SimulatedCluster cluster(options);
+  for (ServerId server = 0; server < options.server_count; ++server) {
+    const Nanoseconds skew_ns = random.draw_element<Nanoseconds>({0, kMillisecond, 5 * kSecond});
+    cluster.get_host(make_server_node(server))
+        .shift_wall_clock(random.draw_between(-skew_ns, skew_ns));
+    if (random.draw_percent(15)) cluster.get_disk(server).set_latency(0, 10 * kMillisecond);
+  }
+
+  RandomWorkload workload(cluster, random.draw_seed(), mode.is_congested);
+  std::optional<FaultInjector> faults;
+  TracePointCounts fault_counts;
+  if (mode.is_recovery) {
+    for (int64_t round_count = random.draw_between(1, 3); round_count > 0; --round_count)
+      run_recovery_round(cluster, random, workload, fault_counts);
+  } else {
+    run_fault_rounds(cluster, random, workload, faults.emplace(cluster, random.draw_seed()));
+    fault_counts = faults->get_fault_counts();
+  }
   check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);
   verify_cluster(cluster);
 
   SimulationResult result{cluster.get_network().get_traffic_digest(),
                           cluster.get_trace_point_counts()};
-  result.counts.insert(faults.get_fault_counts().begin(), faults.get_fault_counts().end());
+  result.counts.merge(fault_counts);
   check_outcomes(cluster, result.counts);
   return result;
 }

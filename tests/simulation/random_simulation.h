@@ -15,6 +15,8 @@ struct SimulationMode {
   bool is_verbose = false;
   // Selects the slowest servers, the smallest fragments and large records, whatever the seed draws.
   bool is_congested = false;
+  // Runs the rounds of random_recovery.h instead of the FaultInjector, on at least three servers.
+  bool is_recovery = false;
 };
 
 // Throws SimulationFailure. A violated invariant of the production code aborts the process.

@@ -34,8 +34,8 @@ int run_seed_range(SeedRange seeds, uint32_t job_count, SimulationMode mode) {
   print_counts(report.counts);
   fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("replay: canopy_simulator --seed {} --verbose{}\n", report.failures.begin()->first,
-             mode.is_congested ? " --congested" : "");
+  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}\n", report.failures.begin()->first,
+             mode.is_congested ? " --congested" : "", mode.is_recovery ? " --recovery" : "");
   return 1;
 }
 
@@ -55,6 +55,9 @@ int main(int argc, char** argv) {
                "Print settings, faults, calls and trace points")
       ->needs(seed_option);
   app.add_flag("--congested", simulation_mode.is_congested, "Use slow links and large records");
+  app.add_flag(
+      "--recovery", simulation_mode.is_recovery,
+      "Combine lasting faults with restarts and drains, start on old disks, and lose etcd's data");
   app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")
       ->check(CLI::Range(1, 1024))
       ->needs(seeds_option);

@@ -1,0 +1,225 @@
+#include "simulation/random_recovery.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "client/admin/server_lifecycle.h"
+#include "replication/membership.h"
+#include "simulation/cluster_checks.h"
+
+namespace canopy::simulation {
+namespace {
+
+using DiskCopies = std::vector<SimulatedDisk::Snapshot>;  // Indexed by ServerId.
+
+class RecoveryRound {
+ public:
+  RecoveryRound(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
+                TracePointCounts& counts)
+      : cluster_(cluster), random_(random), workload_(workload), counts_(counts) {}
+
+  // Each shard keeps two replicas that work and reach each other, except during the restart.
+  void combine_faults() {
+    workload_.start_round(kSecond);
+    run_for_random_time(200 * kMillisecond);
+    const std::vector<ServerId> servers = draw_server_order();
+    const bool is_disk_hung = random_.draw_percent(40);
+    if (is_disk_hung) {
+      record_fault(fmt::format("server{}", servers[0]), "fault.lasting_hung_disk");
+      cluster_.set_disk_stalled(servers[0], true);
+    } else {
+      record_fault(fmt::format("server{} server{}", servers[0], servers[1]),
+                   "fault.lasting_broken_link");
+      const auto [first, second] =
+          std::pair(make_server_node(servers[0]), make_server_node(servers[1]));
+      cluster_.get_network().block_link(first, second);
+      if (random_.draw_percent(50)) cluster_.get_network().block_link(second, first);
+    }
+    run_for_random_time(8 * kSecond);
+
+    const ServerId target = random_.draw_element(servers);
+    // A hung server can be the only one that could join.
+    const bool is_drain =
+        servers.size() > kMaxMemberCount + is_disk_hung && random_.draw_percent(50);
+    is_drain ? drain_server(target) : restart_server(target);
+    wait_until([&] { return workload_.is_idle(); }, "the requests during the second fault");
+    workload_.start_round(100 * kMillisecond);
+    wait_until([&] { return workload_.is_idle(); }, "the requests after the second fault");
+    cluster_.get_network().heal_partitions();
+    cluster_.set_disk_stalled(servers[0], false);
+    if (is_drain) set_server_mode(target, ServerMode::kActive);
+  }
+
+  // No request runs meanwhile, so a shard that serves from old disks shows in the final checks.
+  void start_on_old_disks() {
+    cluster_.run_for(kSecond);
+    const DiskCopies old_disks = copy_disks();
+    std::vector<uint64_t> old_indexes;
+    for (const ShardEntry& entry : cluster_.get_cluster_map().shards)
+      old_indexes.push_back(
+          cluster_.find_replica_status(entry.primary, old_indexes.size())->committed_index);
+    const ClusterMap old_map = cluster_.get_cluster_map();
+    workload_.start_round(20 * kMillisecond);
+    wait_until([&] { return workload_.is_idle(); }, "the requests before the stop");
+    wait_until_quiescent(cluster_);
+    // The controllers may know none, some or all of the last commits.
+    run_for_random_time(2 * kSecond);
+    crash_servers(draw_server_order());
+    const DiskCopies current_disks = copy_disks();
+    cluster_.run_for(3 * kSecond);
+
+    const std::vector<ServerId> refused = list_refused_servers(old_map, old_indexes);
+    if (!refused.empty()) {
+      record_fault(fmt::format("servers {}", fmt::join(refused, ",")), "fault.all_disks_old");
+      // A shard is suspended only if it starts after the one that refuses its disks.
+      start_servers(refused, old_disks);
+      cluster_.run_for(3 * kSecond);
+      start_servers(draw_server_order(), old_disks);
+      cluster_.run_for(3 * kSecond);
+      disturb_suspension(old_disks);
+      crash_servers(draw_server_order());
+    }
+    start_servers(draw_server_order(), current_disks);
+  }
+
+  void lose_etcd_data() {
+    record_fault("", "fault.lost_etcd");
+    workload_.start_round(200 * kMillisecond);
+    run_for_random_time(200 * kMillisecond);
+    crash_servers(draw_server_order());
+    const uint32_t controller_count = cluster_.get_options().controller_count;
+    for (uint32_t index = 0; index < controller_count; ++index) cluster_.crash_controller(index);
+    cluster_.run_for(kSecond);
+    cluster_.get_etcd().lose_data();
+    for (uint32_t index = 0; index < controller_count; ++index) cluster_.restart_controller(index);
+    start_servers(draw_server_order(), copy_disks());
+    cluster_.run_for(3 * kSecond);
+    BlockingClient client = cluster_.get_client().make_blocking_client();
+    call_controller(client, RebuildMap{cluster_.get_server_count()});
+    wait_until([&] { return workload_.is_idle(); }, "the requests after the rebuild");
+  }
+
+ private:
+  void record_fault(std::string_view details, const char* name) {
+    cluster_.log_event(fmt::format("{} {}", name, details));
+    ++counts_[name];
+  }
+
+  void run_for_random_time(Nanoseconds max_ns) {
+    cluster_.run_for(random_.draw_log_uniform(kMillisecond, max_ns));
+  }
+
+  void wait_until(const std::function<bool()>& condition, std::string_view subject) {
+    if (cluster_.run_until(condition)) return;
+    throw SimulationFailure(fmt::format("timeout of {}: {}", subject, describe_activity(cluster_)));
+  }
+
+  std::vector<ServerId> draw_server_order() {
+    std::vector<ServerId> servers(cluster_.get_server_count());
+    std::iota(servers.begin(), servers.end(), 0);
+    for (size_t count = servers.size(); count > 1; --count)
+      std::swap(servers[count - 1], servers[random_.draw_index(count)]);
+    return servers;
+  }
+
+  void set_server_mode(ServerId server, ServerMode mode) {
+    BlockingClient client = cluster_.get_client().make_blocking_client();
+    call_controller(client, SetServerMode{server, mode});
+  }
+
+  void drain_server(ServerId server) {
+    record_fault(fmt::format("server{}", server), "fault.drain_during_fault");
+    set_server_mode(server, ServerMode::kDrained);
+    const auto has_replica = [&](const ShardEntry& entry) {
+      return contains_server(list_hosts(entry), server);
+    };
+    for (int second = 0; absl::c_any_of(cluster_.get_cluster_map().shards, has_replica); ++second) {
+      if (second == 120)
+        throw SimulationFailure("timeout of the drain: " + describe_activity(cluster_));
+      cluster_.run_for(kSecond);
+    }
+  }
+
+  void restart_server(ServerId server) {
+    record_fault(fmt::format("server{}", server), "fault.restart_during_fault");
+    crash_servers({server});
+    run_for_random_time(3 * kSecond);
+    cluster_.restart_server(server);
+  }
+
+  DiskCopies copy_disks() {
+    DiskCopies copies;
+    for (ServerId server = 0; server < cluster_.get_server_count(); ++server)
+      copies.push_back(cluster_.get_disk(server).take_snapshot());
+    return copies;
+  }
+
+  void crash_servers(const std::vector<ServerId>& servers) {
+    const CrashKind kind = random_.draw_percent(70) ? CrashKind::kKill : CrashKind::kPowerLoss;
+    for (const ServerId server : servers) cluster_.crash_server(server, kind);
+  }
+
+  // Skips the running servers.
+  void start_servers(const std::vector<ServerId>& servers, const DiskCopies& disks) {
+    for (const ServerId server : servers) {
+      if (cluster_.find_server(server) != nullptr) continue;
+      cluster_.get_disk(server).restore_snapshot(disks[server]);
+      cluster_.restart_server(server);
+      run_for_random_time(kSecond);
+    }
+  }
+
+  // The members of one shard whose recorded commit follows `old_indexes`. Empty unless every shard
+  // has its old members and one of those servers, because others could serve from old disks.
+  std::vector<ServerId> list_refused_servers(const ClusterMap& old_map,
+                                             const std::vector<uint64_t>& old_indexes) {
+    const std::vector<ShardEntry> shards = cluster_.get_cluster_map().shards;
+    std::vector<ServerId> servers;
+    for (ShardId shard = 0; shard < shards.size(); ++shard) {
+      if (shards[shard].epoch != old_map.shards[shard].epoch) return {};
+      if (shards[shard].committed_index > old_indexes[shard] + 1) servers = shards[shard].members;
+    }
+    const auto has_refused_member = [&](const ShardEntry& entry) {
+      return absl::c_find_first_of(entry.members, servers) != entry.members.end();
+    };
+    return absl::c_all_of(shards, has_refused_member) ? servers : std::vector<ServerId>();
+  }
+
+  // Neither a restart on an old disk nor one of a controller may end a suspension.
+  void disturb_suspension(const DiskCopies& old_disks) {
+    for (int64_t count = random_.draw_between(0, 4); count > 0; --count) {
+      if (random_.draw_percent(30)) {
+        const uint32_t index = random_.draw_index(cluster_.get_options().controller_count);
+        cluster_.crash_controller(index);
+        cluster_.restart_controller(index);
+      } else {
+        const ServerId server = random_.draw_index(cluster_.get_server_count());
+        crash_servers({server});
+        run_for_random_time(3 * kSecond);
+        start_servers({server}, old_disks);
+      }
+      run_for_random_time(3 * kSecond);
+    }
+    counts_["fault.suspended_shard"] +=
+        absl::c_count_if(cluster_.get_cluster_map().shards, is_suspended);
+  }
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  RandomWorkload& workload_;
+  TracePointCounts& counts_;
+};
+
+}  // namespace
+
+void run_recovery_round(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
+                        TracePointCounts& counts) {
+  RecoveryRound round(cluster, random, workload, counts);
+  (round.*
+   random.draw_element({&RecoveryRound::combine_faults, &RecoveryRound::combine_faults,
+                        &RecoveryRound::start_on_old_disks, &RecoveryRound::lose_etcd_data}))();
+  wait_until_quiescent(cluster);
+}
+
+}  // namespace canopy::simulation

@@ -5,6 +5,7 @@
 #include "cli/client_session.h"
 #include "cli/salvage_command.h"
 #include "client/admin/fsck.h"
+#include "client/admin/repair.h"
 #include "fuse/object_checker.h"
 
 namespace canopy {
@@ -58,7 +59,8 @@ FsckReport check_cluster(ClientSession& session, const FsckArguments& arguments)
 }
 
 void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
-  if (arguments.repairs) run_repair(session, arguments.is_json);
+  if (arguments.repairs && needs_repair(session.get_client()))
+    run_repair(session, arguments.is_json);
   const FsckReport report = check_cluster(session, arguments);
   arguments.is_json ? session.print_json(make_fsck_json(report)) : print_fsck_text(session, report);
   if (report.problems.empty()) return;

@@ -1,4 +1,5 @@
 // A restore or a salvage must not repeat an inode number, whose object may still exist.
+#include "model/inode_number.h"
 #include "simulation/recovery_fixture.h"
 #include "support/known_bug.h"
 
@@ -34,6 +35,27 @@ TEST_F(RecoveryInodeNumberTest, SecondRestoreStartsAboveTheFirstIfTheClockWentBa
   create_backup(*client, backup_file);
   const uint64_t first_number = restore_and_create_file();
   wall_offset_ns = -kSecond;
+  const uint64_t second_number = restore_and_create_file();
+  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, first_number));
+}
+
+TEST_F(RecoveryInodeNumberTest, SecondRestoreStartsAboveAFirstThatOutranTheClock) {
+  create_backup(*client, backup_file);
+  // Stands for 65,536 creates per second during the hour until the second restore.
+  const uint64_t count = (restore_and_create_file() >> kInodeShardBits) + uint64_t{65'536} * 3600;
+  client->call_all_shards<RestoreState>(RaiseInodeCounter{count});
+  const uint64_t last_number = create_file("/b/last");
+  const uint64_t second_number = restore_and_create_file();
+  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, last_number));
+}
+
+TEST_F(RecoveryInodeNumberTest, RestoreOfOlderBackupStartsAboveThatOfNewerOne) {
+  const std::filesystem::path older_file = backup_file;
+  create_backup(*client, older_file);
+  restore_into_new_cluster();
+  create_backup(*client, backup_file += "-2");
+  const uint64_t first_number = restore_and_create_file();
+  backup_file = older_file;
   const uint64_t second_number = restore_and_create_file();
   EXPECT_KNOWN_BUG(EXPECT_GT(second_number, first_number));
 }

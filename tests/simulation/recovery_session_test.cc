@@ -202,6 +202,8 @@ TEST_F(RecoverySessionTest, LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileH
   EXPECT_EQ(renew_session(), 0);
   const std::string parent = "/lost+found/" + cluster->list_directory("/lost+found").at(0);
   cluster->require_success(make_unlink(parent + "/file"));
+  wait_until_restored();
+  EXPECT_TRUE(needs_repair(*client));
   run_repair();
   EXPECT_NE(renew_session(), 0);
 }

@@ -65,6 +65,21 @@ class RepairFreezeTest : public OperatorFixture {
   }
 };
 
+// The steps of `canopy fsck --repair`.
+TEST_F(RepairFreezeTest, RepairOfHealthyClusterFailsNoRequestInFlight) {
+  start_writers(8, /*pause_ns=*/0);
+  if (needs_repair(*client)) repair_cluster(*client);
+  stop_writers();
+}
+
+TEST_F(RepairFreezeTest, InterruptedRepairNeedsAnother) {
+  run_interrupted_repair();
+  EXPECT_TRUE(needs_repair(*client));
+  repair_cluster(*client);
+  cluster->run_for(kSecond);
+  EXPECT_FALSE(needs_repair(*client));
+}
+
 TEST_F(RepairFreezeTest, SupersededRepairDoesNotThaw) {
   run_at_step(*client, count_repair_steps(), [&] { run_interrupted_repair(); });
   ASSERT_THAT([&] { repair_cluster(*client); },

@@ -5,7 +5,9 @@
 
 #include "channel/redo_channels.h"
 #include "client/admin/cluster_health.h"
+#include "client/admin/fsck.h"
 #include "client/admin/repair_freeze.h"
+#include "client/admin/replica_checker.h"
 #include "client/admin/restore_attempt.h"
 #include "client/admin/tree_repair.h"
 #include "model/mount_messages.h"
@@ -274,7 +276,41 @@ class ClusterRepair {
   uint64_t record_count_ = 0;
 };
 
+// Only a repair removes the marker of a lost data directory id, once no file has an object.
+class LostIdChecker : public InodeChecker {
+ public:
+  void begin_attempt() override { is_id_lost_ = false; }
+  void add_inode(std::string_view /*key*/, const Inode& /*inode*/) override {}
+  void add_record(std::string_view key, std::string_view value) override {
+    is_id_lost_ |= key == header_key_ && value == make_lost_session_header(kLostDataDirectoryId);
+  }
+  void finish_report(TreeChecker& /*tree*/, FsckReport& report) override {
+    if (is_id_lost_) report.warnings.emplace_back("the id of the data directory is lost");
+  }
+
+ private:
+  const std::string header_key_ = make_session_table_key(0, 0);
+  bool is_id_lost_ = false;
+};
+
 }  // namespace
+
+bool needs_repair(BlockingClient& client) {
+  const auto statuses = client.fetch_server_statuses(kStatusTimeoutNs);
+  const std::vector<ShardEntry> shards = client.wait_for_cluster_map().shards;
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    const ReplicaStatus* primary = find_replica_status(statuses, shards[shard].primary, shard);
+    if (shards[shard].is_frozen || primary == nullptr || primary->state != ReplicaState::kServing)
+      return true;
+  }
+  try {
+    LostIdChecker checker;
+    const FsckReport report = run_fsck(client, &checker);
+    return !report.problems.empty() || !report.warnings.empty();
+  } catch (const std::runtime_error&) {
+    return true;  // The repair may cure the cause, and otherwise reports it.
+  }
+}
 
 std::vector<FsckProblem> repair_cluster(BlockingClient& client) {
   // Frozen shards report none, because only a repair lets their restore continue.

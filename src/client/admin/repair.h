@@ -11,4 +11,8 @@ namespace canopy {
 // An unfinished restore is the exception: the call throws, and leaves the shards to that restore.
 std::vector<FsckProblem> repair_cluster(BlockingClient& client);
 
+// False only if all shards serve, and a check finds nothing for repair_cluster to do. That would
+// only end the sessions, and leave the outcomes of the mutations in flight unknown.
+bool needs_repair(BlockingClient& client);
+
 }  // namespace canopy

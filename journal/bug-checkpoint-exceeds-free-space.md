@@ -12,3 +12,4 @@ writes nothing, and starts it only if it fits. The log uses the space meanwhile,
 **Cost.** While space is that low, one more scan per checkpoint. It is repeated after a minute, or when the state's size has changed by 1/64.
 
 **Tests.** `CapacityRecoveryTest`: `LogGrowthStartsNoCheckpointThatExhaustsTheDisk` and `LogGrowthStartsCheckpointThatJustFits`. The first one counted the checkpoints of two empty shards too, which fit; it now compares the large files.
+`ReplicaStoreTest.CheckpointStartsAtLowSpaceAlthoughEachTurnChangesTheSize` covers a fault of the first fix, which measured such a state without end.

@@ -16,4 +16,5 @@ No fix is possible with the present state: the controllers store nothing outside
 An explicit command for the creation would distinguish the two, but would stop every installation that follows the manual of 0.2.
 The manual's procedure therefore starts empty servers last. `DisasterRecoveryTest.StartsNoEmptyClusterIfInitialServersAndEtcdHaveLostTheirData` shows it, and is expected to fail.
 
-**Tests.** `DrainedServerTest.StartsNoNewCluster*`.
+**Tests.** `DrainedServerTest.StartsNoNewCluster*`. With damaged disks, the rebuild needs `--absent` for the drained servers. Accepting it because three intact replicas end in one epoch would be unsafe:
+they can be a lagging member, a member that has just left and a server that was joining, while only the two damaged disks had the last commits.

@@ -15,4 +15,7 @@ uses up the counter after some hundred restores. `O_EXCL` on the object fails wh
 **Still open** without `fsck --settle`. Two restores of one backup at the same clock reading have the same inputs, so no rule can give the second a higher counter. Only the data directory has the
 evidence, and a mount cannot use it: a library may create files before the first mount, and a client key cannot raise the counters. `SecondRestoreStartsAboveTheFirstIfTheClockWentBack` is expected to fail.
 
+The two other cases have the same proof. The second restore knows only its backup and the time, while the first continuation may have allocated any number of inodes, or have started from a newer backup with any higher counter.
+So no function of those two inputs exceeds it. `SecondRestoreStartsAboveAFirstThatOutranTheClock` and `RestoreOfOlderBackupStartsAboveThatOfNewerOne` are expected to fail.
+
 **Test.** `RecoveryInodeNumberTest`: `SecondRestoreOfOneBackupStartsAboveTheFirst`, `RestoresDifferIfTheBackupIsOfARecentlyRestoredCluster` and `SettlementSkipsSurplusObjectsIfTheClockWentBack`.

@@ -26,7 +26,8 @@ bool has_lease = true;
 hidden byte sealed_tree_is_fixed, cache_is_current, no_mark_remains;
 
 #define IS_VALID_TRANSITION(next) \
-  ((next == UNSEALED && state == UNMARKING) || (next == MARKING && state != SEALED) || \
+  ((next == UNSEALED && (state == UNMARKING || state == UNSEALED)) || \
+   (next == MARKING && state != SEALED) || \
    (next == SEALED && state == MARKING) || (next == REVOKING && state != UNSEALED) || \
    (next == UNMARKING && state == REVOKING))
 
@@ -52,7 +53,7 @@ inline set_state(next) {
     CAN_SET_STATE && IS_VALID_TRANSITION(next) && (next != UNMARKING || CAN_UNMARK);
     state = next;
     last_version++;
-    version = (next == UNSEALED -> 0 : last_version);
+    version = last_version;
     expected_version = version;
     CHECK(no_mark_remains, state != UNSEALED || !(is_marked[DIRECTORY] || is_marked[FILE_INODE]))
   }
@@ -100,6 +101,7 @@ proctype run_command() {
   if
   :: seal_tree()
   :: unseal_tree()
+  :: state == UNSEALED -> set_state(UNSEALED) /* TreeSealer::cancel_pending_seal. */
   fi
 }
 

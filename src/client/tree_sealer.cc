@@ -100,7 +100,8 @@ class TreeSealer {
       set_state(TreeSealState::kMarking);
       mark_tree();
     } catch (const TreeSealError& refusal) {
-      if (refusal.error != ECANCELED && refusal.error != kOutcomeUnknown) unseal_tree();
+      if (refusal.error != ECANCELED && refusal.error != kOutcomeUnknown && seal_.is_top())
+        unseal_tree();
       throw;
     }
     set_state(TreeSealState::kSealed);
@@ -109,7 +110,10 @@ class TreeSealer {
 
   bool unseal_tree() {
     require_top();
-    if (!seal_.is_top()) return false;
+    while (!seal_.is_top()) {
+      if (cancel_pending_seal()) return false;
+      seal_ = fetch_status().seal;
+    }
     list_marked_levels();  // A caller who cannot list the whole tree must not begin.
     set_state(TreeSealState::kRevoking);
     wait_for_holders();
@@ -181,6 +185,19 @@ class TreeSealer {
   void set_state(TreeSealState state) {
     const SetTreeSealState call{seal_.version, state};
     seal_ = decode<TreeSeal>(execute_at_top(make_mount_request(top_.handle, call)).value);
+  }
+
+  // A seal that is still checking the tree has stored nothing, so only a new version stops it.
+  // Returns false if `seal_` is outdated.
+  bool cancel_pending_seal() {
+    try {
+      set_state(TreeSealState::kUnsealed);
+    } catch (const TreeSealError& refusal) {
+      if (refusal.error == ECANCELED) return false;
+      // The caller may not cancel a seal; no seal can start here; the server is of release 0.2.
+      if (refusal.error != EPERM && refusal.error != EBUSY && refusal.error != EINVAL) throw;
+    }
+    return true;
   }
 
   // Omits what is removed meanwhile.

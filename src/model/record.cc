@@ -116,7 +116,7 @@ std::string encode_record(const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
-  const bool has_seal = inode.has_seal_fields();
+  const bool has_seal = inode.has_seal_fields() || inode.seal.version != 0;
   const uint32_t fields =
       (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
       (attributes.quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |

@@ -13,7 +13,8 @@
 namespace canopy {
 
 // Each state follows the previous one, cyclically. In addition, kMarking follows every state but
-// kSealed, and kRevoking follows every state but kUnsealed.
+// kSealed, and kRevoking follows every state but kUnsealed. kUnsealed also follows itself, which
+// cancels a command that has read the version and is about to set kMarking.
 enum class TreeSealState : uint8_t {
   kUnsealed = 0,
   kMarking = 1,    // Marks may be set.
@@ -25,7 +26,7 @@ enum class TreeSealState : uint8_t {
 // A part of each directory's inode.
 struct TreeSeal {
   TreeSealState state = TreeSealState::kUnsealed;  // Of the tree whose top is this directory.
-  uint64_t version = 0;  // Unique for each change of `state`; 0 in kUnsealed.
+  uint64_t version = 0;  // Unique for each assignment of `state`; 0 before the first.
   // The subdirectories that are the top of a tree or above one. While there is one, this directory
   // keeps its name, mode and owner.
   uint32_t sealed_child_count = 0;

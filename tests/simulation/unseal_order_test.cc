@@ -2,7 +2,6 @@
 #include "client/quota_administration.h"
 #include "client/tree_sealer.h"
 #include "simulation/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -39,7 +38,30 @@ TEST_F(UnsealOrderTest, UnsealCancelsSealThatIsCheckingTheTree) {
     ASSERT_EQ(failure.error, ECANCELED);
   }
   ASSERT_TRUE(has_unsealed);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fetch_attributes("/b/tree").sealed_tree, 0));
+  EXPECT_EQ(fetch_attributes("/b/tree").sealed_tree, 0);
+  EXPECT_TRUE(seal_tree(client, root, "/b/tree"));
+}
+
+TEST_F(UnsealOrderTest, SealAndUnsealCancelSealThatIsCheckingTheTree) {
+  BlockingClient other = add_client().make_blocking_client();
+  bool has_unsealed = false;
+  client.set_progress_observer([&](std::string_view) {
+    if (std::exchange(has_unsealed, true)) return;
+    seal_tree(other, root, "/b/tree");
+    unseal_tree(other, root, "/b/tree");
+  });
+  EXPECT_THROW(seal_tree(client, root, "/b/tree"), TreeSealError);
+  EXPECT_EQ(fetch_attributes("/b/tree").sealed_tree, 0);
+}
+
+TEST_F(UnsealOrderTest, UnsealOfUnsealedDirectoryChangesNoAttribute) {
+  ASSERT_TRUE(seal_tree(client, root, "/b/tree"));
+  for (const char* path : {"/a", "/b"}) {
+    const Attributes expected = fetch_attributes(path);
+    for (const Credentials& user : {root, Credentials{.uid = 1000}})
+      EXPECT_FALSE(unseal_tree(client, user, path));
+    EXPECT_EQ(fetch_attributes(path), expected);
+  }
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ bool is_valid_transition(TreeSealState current, TreeSealState next) {
   using enum TreeSealState;
   switch (next) {
     case kUnsealed:
-      return current == kUnmarking;
+      return current == kUnmarking || current == kUnsealed;
     case kMarking:
       return current != kSealed;
     case kSealed:
@@ -152,8 +152,8 @@ Status execute_call(OperationContext& context, const SetTreeSealState& call) {
     ASSIGN_OR_RETURN(holders, list_some_holders(execution, top));
     if (!holders.empty()) return {EBUSY};
   }
-  const bool is_added = !seal.is_top();
-  const bool is_removed = call.state == TreeSealState::kUnsealed;
+  const bool is_added = !seal.is_top() && call.state != TreeSealState::kUnsealed;
+  const bool is_removed = seal.is_top() && call.state == TreeSealState::kUnsealed;
   if (is_added && top.inode.is_sealed()) return {EROFS};
   if (is_added) RETURN_IF_ERROR(check_access(context.user, top.inode, R_OK | X_OK));
   // The other transitions change no attribute, because holders may have cached them.
@@ -164,7 +164,7 @@ Status execute_call(OperationContext& context, const SetTreeSealState& call) {
     raise_ctime(execution, top.inode);
   }
   mark_trace_point("tree_seal.changed_state");
-  seal = {call.state, is_removed ? 0 : execution.allocate_inode_number()};
+  seal = {call.state, execution.allocate_inode_number()};
   execution.write_record(top.key, encode_record(top.inode));
   context.response.value = encode(seal);
   return {};

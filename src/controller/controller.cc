@@ -454,6 +454,7 @@ class Controller::Components {
       return fail_request(
           fmt::format("the etcd key {} is not a usable cluster map: {}", key_, error.what()));
     }
+    map_wall_ns_ = clock_.get_wall_ns();
     failure_cause_.clear();
     is_request_pending_ = false;
     // A swap can take effect after its timeout, or after its controller has crashed.
@@ -467,9 +468,14 @@ class Controller::Components {
       const ShardEntry& after = next.shards[shard];
       const bool is_failover = after.failover_count > before.failover_count;
       if (!is_failover && (before.epoch == 0 || before.primary == after.primary)) continue;
-      ++(is_failover ? status_.failover_count : status_.handover_count);
-      status_.primary_changes.push_front(
-          {clock_.get_wall_ns(), shard, before.primary, after.primary, is_failover});
+      if (is_failover) {
+        status_.failover_count += after.failover_count - before.failover_count;
+      } else {
+        ++status_.handover_count;
+      }
+      status_.primary_changes.push_front({clock_.get_wall_ns(), shard, before.primary,
+                                          after.primary, is_failover,
+                                          after.epoch > before.epoch + 1, map_wall_ns_});
       if (status_.primary_changes.size() > kPrimaryChangeCount) status_.primary_changes.pop_back();
     }
   }
@@ -515,6 +521,7 @@ class Controller::Components {
   ClusterMap map_;
   // The revision alone does not identify `map_`, because a replaced etcd repeats revisions.
   VersionedValue stored_;
+  Nanoseconds map_wall_ns_ = 0;  // When etcd last confirmed `map_`.
   ControllerStatus status_;
   ServerMonitor monitor_;
   MapPublisher publisher_;

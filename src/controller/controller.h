@@ -47,6 +47,9 @@ struct PrimaryChange {
   ServerId previous_primary = 0;
   ServerId primary = 0;
   bool is_failover = false;  // The previous primary was suspected or restarted; else a handover.
+  // The shard had several epochs that this controller did not see, so this may be several changes.
+  bool is_combined = false;
+  Nanoseconds earliest_time_ns = 0;  // Wall time of this controller's previous answer from etcd.
 };
 
 // The changes and counts are those that this process has seen.

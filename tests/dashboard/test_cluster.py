@@ -1,11 +1,15 @@
 """The dashboard of a local cluster whose processes are paused or killed."""
 
+import json
 import os
 import signal
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlparse
 
 import pytest
@@ -34,6 +38,17 @@ class Cluster:
     def send_signal(self, signal_number: int, *process_names: str) -> None:
         for name in process_names:
             os.kill(int(Path(self.directory, name, "pid").read_text()), signal_number)
+
+
+def fetch_report(dashboard_url: str) -> Any:
+    url = urlparse(dashboard_url)
+    connection = HTTPConnection(url.netloc, timeout=60)
+    try:
+        token = url.fragment.removeprefix("token=")
+        connection.request("GET", "/report", headers={"Authorization": f"Bearer {token}"})
+        return json.load(connection.getresponse())
+    finally:
+        connection.close()
 
 
 @pytest.fixture(name="page", scope="module")
@@ -88,6 +103,41 @@ def test_token_failover_and_markup_in_a_name(page: Page, cluster: Cluster) -> No
     page.wait_for_text("#moves", expected_label)
     page.wait_for_text("#map", expected_label)
     assert page.list_texts("img") == []
+
+
+def test_more_pages_than_threads_share_a_slow_report(cluster: Cluster) -> None:
+    url = cluster.get_dashboard_url()
+    cluster.send_signal(signal.SIGSTOP, "server-2")
+
+    def is_report_shared() -> bool:
+        with ThreadPoolExecutor(6) as pool:
+            reports = list(pool.map(fetch_report, [url] * 6))
+        assert any("kill -9" in finding["next_step"] for finding in reports[0]["findings"])
+        return all(report["servers"] == reports[0]["servers"] for report in reports)
+
+    try:
+        wait_until(is_report_shared)
+    finally:
+        cluster.send_signal(signal.SIGCONT, "server-2")
+
+
+def test_paused_controller_reports_a_gap(cluster: Cluster) -> None:
+    url = cluster.get_dashboard_url()
+
+    def get_primary() -> int:
+        return int(fetch_report(other_url)["shards"][2]["server"])
+
+    cluster.send_signal(signal.SIGSTOP, "controller-0")
+    try:
+        other_url = cluster.get_dashboard_url()
+        cluster.send_signal(signal.SIGKILL, "server-2")
+        wait_until(lambda: get_primary() != 2)
+        cluster.run_command("cluster", "start", cluster.directory, "--server", "2")
+        wait_until(lambda: get_primary() == 2)
+    finally:
+        cluster.send_signal(signal.SIGCONT, "controller-0")
+    wait_until(lambda: any(change["shard"] == 2 and change["is_combined"]
+                           for change in fetch_report(url)["primary_changes"]))
 
 
 def test_renamed_directories_have_their_new_paths(page: Page, cluster: Cluster) -> None:

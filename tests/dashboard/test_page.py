@@ -162,6 +162,49 @@ def test_distinct_names_have_distinct_single_lines(page: Page, controller: MockC
         r"/caf\xe9", r"/caf\xe8", r"/caf\\xe9", "/café", r"/a\x0ab\xe2\x80\xae"]
 
 
+def test_valid_text_is_not_escaped(page: Page, controller: MockController) -> None:
+    persian = "/\u0645\u06cc\u200c\u0631\u0648\u0645"
+    controller.report["shards"][0]["ranges"] = [
+        make_range("", path_hex=b"/caf\xc3\xa9\xe9/\xe2\x82".hex()), make_range(persian),
+        make_range("/a\u200cb")]
+    page.open_url(controller.url)
+    assert page.list_texts(".range .text") == [r"/café\xe9/\xe2\x82", persian, r"/a\xe2\x80\x8cb"]
+
+
+def test_right_to_left_name_keeps_its_position(page: Page, controller: MockController) -> None:
+    word = "\u05e9\u05dc\u05d5\u05dd"
+    controller.report["shards"][0]["ranges"] = [make_range(f"/n/{word}/2024/01")]
+    page.open_url(controller.url)
+    offsets = page.evaluate_each(".range .text", """{
+        const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+        const offsets = [];
+        while (walker.nextNode()) {
+          for (let index = 0; index < walker.currentNode.length; ++index) {
+            const range = new Range();
+            range.setStart(walker.currentNode, index);
+            range.setEnd(walker.currentNode, index + 1);
+            offsets.push(range.getBoundingClientRect().left);
+          }
+        }
+        return offsets; }""")[0]
+    offsets[3:7] = reversed(offsets[3:7])
+    assert offsets == sorted(offsets)
+
+
+def test_gaps_and_drained_servers_are_marked(page: Page, controller: MockController) -> None:
+    controller.report["servers"][2].update(is_up=False, is_drained=True)
+    controller.report["shards"][2].update(server=0, is_serving=False)
+    controller.report["primary_changes"] = [{
+        "earliest_time_ms": 0, "time_ms": 60_000, "is_failover": True, "is_combined": True,
+        "shard": 1, "previous_primary": 1, "primary": 1}]
+    page.open_url(controller.url)
+    assert page.list_texts("#map h3")[2] == "Server 2 drained"
+    assert page.list_texts(".down") == []
+    assert "may be outdated" in page.get_text("#summary")
+    assert page.list_texts("#changes td") == [
+        "1970-01-01 00:00:00 to 1970-01-01 00:01:00", "failover", "1", "1 → … → 1"]
+
+
 def test_narrow_dark_window_is_readable(page: Page, controller: MockController) -> None:
     path = "/" + "x" * 200
     controller.report["shards"][0]["ranges"] = [make_range(path)]

@@ -18,6 +18,7 @@ constexpr size_t kMaxClientCount = 10;
 constexpr size_t kMaxMoveCount = 32;
 constexpr size_t kMaxBlockedCount = 100;
 constexpr Nanoseconds kMaxIntervalNs = 60 * kSecond;
+constexpr Nanoseconds kReconnectTimeoutNs = 3 * kSecond;
 
 std::string format_client_id(uint64_t client) { return fmt::format("{:016x}", client); }
 
@@ -80,6 +81,7 @@ ReportJson make_server_json(const ClusterSample& sample, ServerId server) {
   const std::optional<ServerStatus>& status = sample.servers[server];
   return {{"id", server},
           {"is_up", status.has_value()},
+          {"is_drained", sample.map.servers[server].is_drained()},
           {"shards", shards},
           {"request_rate", request_rate},
           {"waiting_count", waiting_count},
@@ -272,10 +274,25 @@ ReportJson make_blocked_json(const ClusterSample& sample) {
   return select_largest(std::move(rows), "wait_ms", kMaxBlockedCount);
 }
 
+// A client keeps using a relay to a server that was down until it has reconnected.
+void ActivityReporter::omit_relays_of_restarts(ClusterSample& sample) {
+  for (ServerId server = 0; server < sample.servers.size(); ++server) {
+    std::optional<ServerStatus>& status = sample.servers[server];
+    const auto incarnation = sample.map.servers[server].incarnation;
+    if (server < previous_.servers.size() &&
+        previous_.map.servers[server].incarnation != incarnation)
+      reconnect_deadlines_ns_[server] = sample.time_ns + kReconnectTimeoutNs;
+    if (!status || sample.time_ns >= reconnect_deadlines_ns_[server]) continue;
+    status->request_relay.reset();
+    status->relayed_client_count = 0;
+  }
+}
+
 ReportJson ActivityReporter::make_report() {
   // The history comes first, so that a move that ends meanwhile is not listed twice.
   ClusterSample sample = take_cluster_sample(
       client_, {GetExportHistory{}, GetShardStatus{}, GetShardActivity{}, GetBlockedRequests{}});
+  omit_relays_of_restarts(sample);
   double total_rate = 0;
   for (const ShardSample& shard : sample.shards)
     total_rate += shard.activity.window.get_request_rate();

@@ -18,9 +18,12 @@ class ActivityReporter {
   ReportJson make_report();
 
  private:
+  void omit_relays_of_restarts(ClusterSample& sample);
+
   BlockingClient& client_;
   ClusterSample previous_;
   DirectoryPaths paths_;  // Kept while a shard is unavailable.
+  std::map<ServerId, Nanoseconds> reconnect_deadlines_ns_;
 };
 
 ReportJson make_health_json(const std::vector<HealthFinding>& findings);

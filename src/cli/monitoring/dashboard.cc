@@ -12,6 +12,9 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kReportLifetimeNs = 900 * kMillisecond;
+// Covers the requests that waited for a thread of the HttpServer. Below the page's
+// MIN_POLL_DELAY_MS.
+constexpr Nanoseconds kFinishedReportLifetimeNs = 100 * kMillisecond;
 
 // Polls the cluster at most about once per second, however many pages are open. Thread-safe.
 class ReportCache {
@@ -23,7 +26,8 @@ class ReportCache {
     const Nanoseconds request_ns = clock_.get_monotonic_ns();
     const std::lock_guard lock(mutex_);
     // A report that was finished while this request waited is recent enough, however long it took.
-    if (request_ns >= std::max(started_ns_ + kReportLifetimeNs, finished_ns_)) {
+    if (request_ns >=
+        std::max(started_ns_ + kReportLifetimeNs, finished_ns_ + kFinishedReportLifetimeNs)) {
       const Nanoseconds start_ns = clock_.get_monotonic_ns();
       runtime_.wait_for_cluster_map(kPollTimeoutNs);
       report_ = reporter_.make_report();
@@ -43,7 +47,7 @@ class ReportCache {
   ActivityReporter reporter_{client_};
   ReportJson report_;
   Nanoseconds started_ns_ = -kReportLifetimeNs;
-  Nanoseconds finished_ns_ = 0;
+  Nanoseconds finished_ns_ = -kFinishedReportLifetimeNs;
 };
 
 ReportJson make_changes_json(const ControllerStatus& status) {
@@ -53,7 +57,9 @@ ReportJson make_changes_json(const ControllerStatus& status) {
                     {"shard", change.shard},
                     {"previous_primary", change.previous_primary},
                     {"primary", change.primary},
-                    {"is_failover", change.is_failover}});
+                    {"is_failover", change.is_failover},
+                    {"is_combined", change.is_combined},
+                    {"earliest_time_ms", change.earliest_time_ns / kMillisecond}});
   }
   return rows;
 }

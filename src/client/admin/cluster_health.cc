@@ -203,8 +203,9 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
   if (!status) {
     return add_finding(
         fmt::format("({}) {}", entry.address, entry.is_up ? "does not answer" : "is down"),
-        fmt::format("check its log and its network, and restart it (in a local cluster: "
-                    "canopy cluster start DIR --server {})",
+        fmt::format("check its log and its network, and restart it (in a local cluster: kill -9 "
+                    "the process in DIR/server-{0}/pid if it still runs, then canopy cluster start "
+                    "DIR --server {0})",
                     server));
   }
   if (!status->problem.empty()) add_finding("is blocked: " + status->problem, "read its log");

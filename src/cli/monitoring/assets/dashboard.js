@@ -1,9 +1,11 @@
 // Polls /report and draws it. Strings reach the page only as text nodes.
 const POLL_INTERVAL_MS = 1000;
+const MIN_POLL_DELAY_MS = 200;  // An earlier request would get the same report.
 const FETCH_TIMEOUT_MS = 15_000;
 const STALE_AGE_MS = 2600;  // A report takes 2 s while a server is silent.
 const FRESHNESS_CHECK_INTERVAL_MS = 200;
 const CHART = {durationMs: 120_000, maxGapMs: 3000, left: 60, top: 8, bottom: 94};
+const MAX_CHANGE_DELAY_MS = 5000;  // A controller reads the cluster map every 2 s.
 const MIN_HOT_RATE = 100;  // Keeps the map of an almost idle cluster pale.
 
 let lastReport = null;
@@ -18,14 +20,32 @@ const formatTime = (timeMs) => new Date(timeMs).toISOString().slice(0, 19).repla
 const formatByte = (byte) => `\\x${byte.toString(16).padStart(2, '0')}`;
 const listSilentShards = (report) => report.shards.filter((shard) => !shard.is_serving);
 
+// A joiner is part of the spelling in Persian, in Indic scripts and in emoji, but not after ASCII.
+const ESCAPED_CHARACTER = /(?!(?<=[^\p{ASCII}\p{C}\p{Z}])[\u200c\u200d])[\\\p{C}\p{Zl}\p{Zp}]/gu;
+
+function escapeText(text) {
+  return text.replace(ESCAPED_CHARACTER, (character) => character === '\\' ? '\\\\' :
+    [...new TextEncoder().encode(character)].map(formatByte).join(''));
+}
+
 // Distinct paths yield distinct, visible text on one line.
 function formatPath({path, path_hex: hex}) {
-  const escapeCharacter = (character) => character === '\\' ? '\\\\' :
-    [...new TextEncoder().encode(character)].map(formatByte).join('');
-  const escapeText = (text) => text.replace(/[\\\p{C}\p{Zl}\p{Zp}]/gu, escapeCharacter);
   if (hex === undefined) return escapeText(path);
-  return hex.match(/../g).map((digits) => parseInt(digits, 16))
-    .map((byte) => byte < 0x80 ? escapeText(String.fromCharCode(byte)) : formatByte(byte)).join('');
+  const bytes = Uint8Array.from(hex.match(/../g), (digits) => parseInt(digits, 16));
+  const decoder = new TextDecoder('utf-8', {fatal: true, ignoreBOM: true});
+  let output = '';
+  let validText = '';
+  for (let offset = 0; offset < bytes.length;) {
+    const size = 1 + [0xc0, 0xe0, 0xf0].filter((lead) => bytes[offset] >= lead).length;
+    try {
+      validText += decoder.decode(bytes.subarray(offset, offset + size));
+      offset += size;
+    } catch {
+      output += escapeText(validText) + formatByte(bytes[offset++]);
+      validText = '';
+    }
+  }
+  return output + escapeText(validText);
 }
 
 function formatRange(range) {
@@ -53,7 +73,13 @@ function makeElement(tag, className, ...children) {
   return element;
 }
 
-const makeWrappedText = (text) => makeElement('span', 'text', text);
+// Without digits, which are written from left to right.
+const RIGHT_TO_LEFT_WORD = /((?:(?!\p{N})[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc][\u200c\u200d]?)+)/u;
+
+// The style of `text` keeps the characters in their stored order, except within each <bdi>.
+const makeWrappedText = (text) => makeElement('span', 'text',
+  ...text.split(RIGHT_TO_LEFT_WORD).map((part, index) => index % 2 ? makeElement('bdi', '', part) : part)
+    .filter((part) => part !== ''));
 
 function makeShape(tag, attributes, text = '') {
   const shape = document.createElementNS(findElement('rate-chart').namespaceURI, tag);
@@ -155,7 +181,10 @@ function makeShardNote(shard) {
     `Shard ${shard.id}, entries: ${formatCount(shard.entry_count)}, ranges: ${formatCount(shard.range_count)}`);
 }
 
+const isRetired = (server, shards) => server.is_drained === true && shards.length === 0;
+
 function describeServer(server, shards) {
+  if (isRetired(server, shards)) return 'drained';
   if (!server.is_up) return 'does not answer';
   const utilization = server.busy_percent === null ? '' : `, ${formatCount(server.busy_percent)}% busy`;
   return formatTotalRate(server.request_rate, shards) + utilization;
@@ -170,7 +199,7 @@ function drawMap(report) {
       makeElement('div', '', makeElement('h3', ''), makeElement('div', ''), makeElement('div', 'ranges')));
     const [heading, notes, tiles] = column.children;
     const shards = report.shards.filter((shard) => shard.server === server.id);
-    column.classList.toggle('down', !server.is_up);
+    column.classList.toggle('down', !server.is_up && !isRetired(server, shards));
     updateChildren(heading, `Server ${server.id} `, makeElement('small', '', describeServer(server, shards)));
     updateChildren(notes, ...shards.map(makeShardNote));
     updateUnlessSelected(tiles, ...makeRangeTiles(shards, maxRate));
@@ -182,10 +211,16 @@ function drawSummary(report) {
     `${report.servers.filter((server) => server.is_up).length} of ${report.servers.length} servers up`,
     formatTotalRate(report.request_rate, report.shards),
     ...(report.shards.some((shard) => shard.is_balancer_paused) ? ['balancer paused'] : []),
+    ...(listSilentShards(report).length ? ['paths of ranges, subtrees and moves may be outdated'] : []),
   ].join(' · '));
   updateChildren(findElement('source'), `from controller ${report.controller.id}`);
   updateChildren(findElement('findings'), ...report.findings.map((finding) =>
     makeElement('li', '', `${finding.cause}. Next step: ${finding.next_step}`)));
+}
+
+function formatChangeTime({earliest_time_ms: earliestMs, time_ms: timeMs}) {
+  const isDelayed = timeMs - earliestMs > MAX_CHANGE_DELAY_MS;
+  return (isDelayed ? `${formatTime(earliestMs)} to ` : '') + formatTime(timeMs);
 }
 
 function drawTables(report) {
@@ -211,10 +246,10 @@ function drawTables(report) {
     Subtree: (move) => makeWrappedText(formatRange(move)),
   }, {gap});
   drawTable('changes', report.primary_changes, {
-    'Time (UTC)': (change) => formatTime(change.time_ms),
+    'Time (UTC)': formatChangeTime,
     Kind: (change) => change.is_failover ? 'failover' : 'handover',
     Shard: (change) => change.shard,
-    Servers: (change) => `${change.previous_primary} → ${change.primary}`,
+    Servers: (change) => `${change.previous_primary} → ${change.is_combined ? '… → ' : ''}${change.primary}`,
   }, {emptyText: `None seen since this controller started at ${formatTime(report.controller.started_ms)} UTC`});
   drawTable('blocked', report.blocked, {
     'Wait, ms': (request) => formatCount(request.wait_ms),
@@ -282,7 +317,7 @@ async function pollReports() {
   const startMs = performance.now();
   pollFailure = await refreshReport().then(() => '', (error) => error.message);
   drawFreshness();
-  setTimeout(pollReports, POLL_INTERVAL_MS - (performance.now() - startMs));
+  setTimeout(pollReports, Math.max(MIN_POLL_DELAY_MS, POLL_INTERVAL_MS - (performance.now() - startMs)));
 }
 
 findElement('login').addEventListener('submit', (event) => {

@@ -1,4 +1,4 @@
-# A pin misses later directories (open)
+# A pin misses later directories
 
 Found by a model that tested the namespace.
 
@@ -10,7 +10,9 @@ At the size limit of placements, a child's placement lies outside its parent's r
 
 **Fix.** `mkdir` takes a unique placement, which is inside the parent's range, if a pin omits the predictable one.
 
-The second trigger is open. No placement fits inside the range of so deep a directory. Pinning the range of the ancestor that receives its children would pin
-unrelated trees, and `--to` would still not apply to the children. A pin that is inherited through inodes needs a field that 0.2 refuses.
+No placement fits inside the range of so deep a directory. A pin therefore also covers an **overflow prefix** for each such directory, which derives from its placement.
+`mkdir` places a child there if that prefix is pinned, and `--to` moves it too.
 
-**Tests.** `SubtreeCommandTest.PinCoversALaterDirectoryWithAReusedName`; `PinAtDepth33CoversALaterDirectory`, which is expected to fail.
+**Cost.** One more range per such directory. A pin of 0.2 must be repeated to get it. The `fsck` of 0.2 reports these placements as wrong.
+
+**Tests.** `SubtreeCommandTest.PinCoversALaterDirectoryWithAReusedName`; `PinAtDepth33CoversALaterDirectory`.

@@ -1,4 +1,4 @@
-# Two pins of one path that were made during an upgrade remove each other (open)
+# Two pins of one path that were made during an upgrade remove each other
 
 Found by a model that tested the fix of [pins that remove each other](bug-pin-removes-other-pin.md).
 
@@ -7,11 +7,7 @@ pin of `/previous`. Before that, `unpin /previous` reported no pin. Pinning `/pr
 
 **Cause.** 0.2 refuses `Pin::placement`, so the rows of both pins have only the same path, like those of one pin whose directory contains a renamed one.
 
-These designs were rejected on paper:
+**Fix.** If a server refuses the placement and another directory's pin has the same path, the command appends the placement to the stored path. Every reader of pins removes it again.
+The command of 0.2 shows that suffix, and cannot remove such a pin.
 
-| Design | Why not |
-| --- | --- |
-| Refuse the second pin during an upgrade | A script that works with 0.2 would fail. |
-| Store it under another spelling of the path | `subtree list` would show that spelling for good, and a move that copies pins to a server of 0.2 drops their placements too. |
-
-**Test.** `SubtreeCommandTest.RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade`, which is expected to fail.
+**Test.** `SubtreeCommandTest.RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade`.

@@ -22,6 +22,7 @@ ShardClocks::ShardClocks(ShardContext& context)
   CHECK_INVARIANT(context.shard < (1U << kInodeShardBits), "shard={}", context.shard);
   if (const auto value = context.get_state().find_value(Table::kCounters, kValuesKey)) {
     values_ = decode<Values>(*value);
+    awaits_peer_time_ = true;
   }
 }
 
@@ -55,6 +56,7 @@ uint64_t ShardClocks::allocate_inode_number() {
 }
 
 void ShardClocks::observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms) {
+  awaits_peer_time_ = false;
   observe_hybrid_time(hybrid_time_ns);
   // Without this, the time since the last turn would be added on top of the peer's value.
   advance_logical_time(context_.clock.get_monotonic_ns());

@@ -23,6 +23,8 @@ class ShardClocks {
   static ShardId get_issuer_shard(uint32_t issuer_id);
   // Cluster uptime: advances with the monotonic clock and follows the fastest peer.
   uint64_t get_logical_time_ms() const { return values_.logical_time_ms; }
+  // A new primary starts from the last logged value, which jumps when it first hears a peer.
+  bool is_logical_time_current() const { return !awaits_peer_time_ || context_.shard_count <= 1; }
   // Retry records of requests with an earlier logical time may have been dropped.
   uint64_t get_retry_watermark_ms() const { return values_.retry_watermark_ms; }
   uint64_t allocate_inode_number();
@@ -53,6 +55,7 @@ class ShardClocks {
   ShardContext& context_;
   Values values_;
   uint32_t step_back_count_ = 0;
+  bool awaits_peer_time_ = false;
   Nanoseconds advanced_at_ns_;
   Nanoseconds logged_at_ns_;
 };

@@ -99,12 +99,27 @@ std::string make_unique_placement(std::string_view entry_key, uint64_t inode_num
   std::string number;
   append_big_endian64(number, inode_number);
   auto prefixes = list_enclosing_placements(parts.placement);
-  while (prefixes.back().size() + kUniqueStepSize > kMaxPlacementSize) prefixes.pop_back();
+  while (is_full_placement(prefixes.back())) prefixes.pop_back();
   const bool is_beside_entry = prefixes.back().size() == parts.placement.size();
   std::string placement(prefixes.back());
   append_tagged_hash(placement, get_hash32(is_beside_entry ? parts.hash : hash_name(number)),
                      kUniqueTag);
   return placement + number;
+}
+
+std::string make_overflow_prefix(std::string_view placement) {
+  std::string prefix(placement.substr(0, placement.size() - kUniqueStepSize));
+  append_tagged_hash(prefix, get_hash32(hash_name(placement)), kUniqueTag);
+  return prefix;
+}
+
+absl::InlinedVector<std::string, 2> list_overflow_placements(std::string_view parent,
+                                                             uint64_t inode_number) {
+  if (!is_full_placement(parent)) return {};
+  absl::InlinedVector<std::string, 2> placements = {make_overflow_prefix(parent),
+                                                    std::string(remove_inode_number(parent))};
+  for (std::string& placement : placements) append_big_endian64(placement, inode_number);
+  return placements;
 }
 
 absl::InlinedVector<std::string_view, 16> list_enclosing_placements(std::string_view key) {

@@ -101,6 +101,20 @@ inline void convert_to_entry_slot(std::string& placement) { placement.back() = 0
 bool has_predictable_children(std::string_view placement);
 // A placement that no other directory has, for the directory whose entry is `entry_key`.
 std::string make_unique_placement(std::string_view entry_key, uint64_t inode_number);
+// Whether no child's placement can extend `placement`. Its last step is then a unique one.
+inline bool is_full_placement(std::string_view placement) {
+  return placement.size() + kUniqueStepSize > kMaxPlacementSize;
+}
+// Followed by an inode number, this is the placement of a directory that is made below the full
+// `placement` while that is pinned.
+std::string make_overflow_prefix(std::string_view placement);
+// The placements that a pin can cover for a new child of `parent`: with the overflow prefix of
+// `parent`, and with the prefix that `parent` itself has. Empty unless `parent` is full.
+absl::InlinedVector<std::string, 2> list_overflow_placements(std::string_view parent,
+                                                             uint64_t inode_number);
+inline std::string_view remove_inode_number(std::string_view unique_placement) {
+  return unique_placement.substr(0, unique_placement.size() - sizeof(uint64_t));
+}
 
 // Size of the step at `offset` in `key`, or 0 if no complete step starts there.
 inline size_t get_step_size(std::string_view key, size_t offset) {

@@ -100,6 +100,11 @@ class Execution {
   // Whether a pin omits the range of `placement`, whose directory had been renamed out of the
   // pinned subtree. Can also be true if the pin only begins next to that range.
   bool is_excluded_from_pin(std::string_view placement) const;
+  // Whether a pin has a range that begins at `key`.
+  bool has_pin_at(std::string_view key) const {
+    return transport_.context.get_state().find_value(Table::kPin, key).has_value();
+  }
+  bool is_logical_time_current() const { return transport_.clocks.is_logical_time_current(); }
   bool is_local_key(std::string_view key) const { return transport_.ownership.owns_key(key); }
   // Whether this run has called read_record(key), and found a record.
   bool was_present(std::string_view key) const {

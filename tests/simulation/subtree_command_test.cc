@@ -1,8 +1,9 @@
 // The commands on subtrees cover all that they report.
+#include "client/admin/pin_encoding.h"
 #include "client/admin/range_move.h"
 #include "client/admin/subtree.h"
+#include "client/admin/subtree_listing.h"
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -186,28 +187,43 @@ TEST_F(SubtreeCommandTest, UnpinRemovesThePinOfAPathThatNoLongerResolves) {
   }
 }
 
-// While a server of release 0.2 runs, `subtree pin` stores no Pin::placement.
+// The two pins are those that `subtree pin` stores while a server of release 0.2 runs.
 TEST_F(SubtreeCommandTest, RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade) {
-  const auto make_directory_and_pin_by_path = [&] {
-    require_success(make_mkdir("/a/current"));
-    client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), "/a/current"}, true});
-  };
-  make_directory_and_pin_by_path();
+  require_success(make_mkdir("/a/current"));
+  client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), "/a/current"}, true});
   require_success(make_rename("/a/current", "/a/previous"));
-  make_directory_and_pin_by_path();
-  ASSERT_TRUE(is_pinned("/a/previous"));
+  require_success(make_mkdir("/a/current"));
+  const Pin second{fetch_subtree_range("/a/current"), "/a/current", fetch_placement("/a/current")};
+  client.call_all_shards(SetPin{embed_pin_placement(second), true});
+  EXPECT_THAT(list_subtrees(client).pins,
+              testing::Each(testing::Field(&SubtreeListing::PinnedSubtree::path, "/a/current")));
   pin_subtree(client, "/a/current", std::nullopt);
   EXPECT_TRUE(is_pinned("/a/current"));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned("/a/previous")));
+  EXPECT_TRUE(is_pinned("/a/previous"));
+  EXPECT_TRUE(unpin_subtree(client, "/a/previous"));
+  EXPECT_TRUE(is_pinned("/a/current"));
 }
 
 TEST_F(SubtreeCommandTest, PinAtDepth33CoversALaterDirectory) {
   std::string path = "/a";
   for (int depth = 2; depth <= 33; ++depth) require_success(make_mkdir(path += "/d"));
-  pin_subtree(client, path, std::nullopt);
+  require_success(make_mkdir(path + "/old"));
+  pin_subtree(client, path, kShardC);
   ASSERT_TRUE(is_pinned(path));
-  require_success(make_mkdir(path + "/job"));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_pinned(path + "/job")));
+  for (const char* child : {"/job", "/job/output", "/old/job"}) {
+    require_success(make_mkdir(path + child));
+    EXPECT_TRUE(is_pinned(path + child)) << child;
+    EXPECT_THAT(fetch_owners(fetch_subtree_range(path + child)), ElementsAre(kShardC)) << child;
+  }
+  require_success(make_mkdir(path + "2"));
+  EXPECT_FALSE(is_pinned(path + "2"));
+
+  require_success(make_rename(path + "/job", "/a/job"));
+  pin_subtree(client, path, std::nullopt);
+  EXPECT_FALSE(is_pinned("/a/job"));
+  EXPECT_TRUE(unpin_subtree(client, path));
+  EXPECT_THAT(fetch_shard_status(kShardA).pins, IsEmpty());
+  repair_and_verify();
 }
 
 TEST(RunningExportTest, PinStopsTheBalancersExport) {

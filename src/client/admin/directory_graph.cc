@@ -100,7 +100,9 @@ void DirectoryGraph::check_placement(uint32_t index) {
   const Node& node = nodes_[index];
   // The predicted placement is the first key after the slot of the inode.
   if (node.placement == get_prefix_range(round_down_to_boundary(node.inode_key)).end ||
-      node.placement == make_unique_placement(node.inode_key, node.inode_number)) {
+      node.placement == make_unique_placement(node.inode_key, node.inode_number) ||
+      std::ranges::count(list_overflow_placements(get_placement(node.inode_key), node.inode_number),
+                         node.placement) > 0) {
     return;
   }
   add_problem(ProblemKind::kWrongPlacement, index,

@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "client/admin/pin_encoding.h"
 #include "client/admin/range_move.h"
 #include "client/admin/subtree_ranges.h"
 #include "client/path.h"
@@ -22,7 +23,7 @@ using PinMap = std::map<std::string, Pin>;  // Keyed like Table::kPin.
 PinMap collect_pins(const std::vector<ShardStatus>& statuses) {
   PinMap pins;
   for (const ShardStatus& status : statuses) {
-    for (const Pin& pin : status.pins) pins.emplace(pin.range.begin, pin);
+    for (const Pin& pin : status.pins) pins.emplace(pin.range.begin, extract_pin_placement(pin));
   }
   return pins;
 }
@@ -31,36 +32,46 @@ PinMap fetch_pins(BlockingClient& client) {
   return collect_pins(client.call_all_shards(GetShardStatus{}));
 }
 
-// Requires that each of `calls` is a SetPin.
-void send_pins(BlockingClient& client, std::vector<ShardCall> calls) {
+// Requires that each of `calls` is a SetPin. `pins` includes those of all other directories.
+void send_pins(BlockingClient& client, std::vector<ShardCall> calls, const PinMap& pins) {
   try {
     client.call_shards(calls);
   } catch (const UnavailableError& error) {
-    // A server of release 0.2 refuses a Pin::placement.
+    // A server of release 0.2 refuses a Pin::placement. Its commands cannot find a pin with an
+    // embedded one, so that is used only if the path alone is ambiguous.
     if (!absl::StrContains(error.what(), "upgrade the servers")) throw;
-    for (ShardCall& call : calls) std::get<SetPin>(call.request).pin.placement.clear();
+    std::map<std::string, std::set<std::string>> placements_by_path;
+    for (const auto& [begin, pin] : pins) placements_by_path[pin.path].insert(pin.placement);
+    for (ShardCall& call : calls) {
+      Pin& pin = std::get<SetPin>(call.request).pin;
+      const std::set<std::string>& placements = placements_by_path[pin.path];
+      if (!pin.placement.empty() && placements.size() > placements.count(pin.placement))
+        pin = embed_pin_placement(std::move(pin));
+      pin.placement.clear();
+    }
     client.call_shards(calls);
   }
 }
 
 // Every shard holds every pin, so that a pin applies wherever an operator moves its range.
-void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
+void update_pins(BlockingClient& client, const std::vector<SetPin>& updates,
+                 const PinMap& other_pins) {
   std::vector<ShardCall> calls;
   const size_t shard_count = client.wait_for_cluster_map().shards.size();
   for (const SetPin& update : updates) {
     for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, update});
   }
-  send_pins(client, std::move(calls));
+  send_pins(client, std::move(calls), other_pins);
 }
 
 // A shard lacks the pins that were set before it was added to the cluster.
-void copy_missing_pins(BlockingClient& client, const std::vector<ShardStatus>& statuses,
-                       ShardId importer) {
-  PinMap missing_pins = collect_pins(statuses);
-  for (const Pin& pin : statuses.at(importer).pins) missing_pins.erase(pin.range.begin);
+void copy_missing_pins(BlockingClient& client, const PinMap& pins, ShardId importer,
+                       const ShardStatus& importer_status) {
+  PinMap missing_pins = pins;
+  for (const Pin& pin : importer_status.pins) missing_pins.erase(pin.range.begin);
   std::vector<ShardCall> calls;
   for (const auto& [begin, pin] : missing_pins) calls.push_back({importer, SetPin{pin, true}});
-  send_pins(client, std::move(calls));
+  send_pins(client, std::move(calls), pins);
 }
 
 // Exceeds the id of every earlier move. The low bits distinguish concurrent ones.
@@ -180,12 +191,13 @@ SubtreeMove move_subtree(BlockingClient& client, const std::string& path, ShardI
   check_shard_exists(client, importer);
   const std::string placement = find_directory_placement(client, path);
   const std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
-  copy_missing_pins(client, statuses, importer);
+  const PinMap pins = collect_pins(statuses);
+  copy_missing_pins(client, pins, importer, statuses.at(importer));
   QueueMove move{{}, importer, make_move_id(client, statuses), get_prefix_range(placement)};
   queue_move(client, move);  // A cancellation during the search must fail this command too.
-  KeyRangeSet subtree = find_subtree_ranges(client, placement);
-  std::vector<std::string> skipped_pins =
-      exclude_nested_pins(collect_pins(statuses), placement, subtree);
+  KeyRangeSet subtree = find_subtree_ranges(
+      client, placement, [&](const std::string& prefix) { return pins.contains(prefix); });
+  std::vector<std::string> skipped_pins = exclude_nested_pins(pins, placement, subtree);
   move.ranges = subtree.list_ranges();
   if (move.ranges.size() > 1) queue_move(client, move);
   move_ranges(client, move.ranges, importer, move.move_id);
@@ -228,7 +240,8 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
                         std::optional<ShardId> importer) {
   if (importer) check_shard_exists(client, *importer);
   const std::string placement = find_directory_placement(client, path);
-  const KeyRangeSet subtree = find_subtree_ranges(client, placement);
+  const KeyRangeSet subtree =
+      find_subtree_ranges(client, placement, [](const std::string&) { return true; });
   PinMap other_pins = fetch_pins(client);
   PinMap obsolete_pins = extract_directory_pins(client, other_pins, placement);
   std::vector<SetPin> updates;
@@ -241,7 +254,7 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
   }
   const size_t range_count = updates.size();
   for (const auto& [begin, pin] : obsolete_pins) updates.push_back({pin, false});
-  update_pins(client, updates);
+  update_pins(client, updates, other_pins);
   if (!importer) return {range_count};
   return move_subtree(client, path, *importer);
 }
@@ -259,7 +272,7 @@ bool unpin_subtree(BlockingClient& client, const std::string& path) {
   if (removed_pins.empty()) removed_pins = extract_pins(pins, has_path);
   std::vector<SetPin> updates;
   for (const auto& [begin, pin] : removed_pins) updates.push_back({pin, false});
-  update_pins(client, updates);
+  update_pins(client, updates, pins);
   return !updates.empty();
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/admin/key_range_set.h"
+#include "client/admin/pin_encoding.h"
 #include "client/admin/record_scanner.h"
 #include "model/record.h"
 
@@ -122,7 +123,8 @@ SubtreeListing list_subtrees(BlockingClient& client) {
   std::map<std::pair<std::string, std::string>, std::set<ShardId>> pin_owners;
   for (ShardId shard = 0; shard < statuses.size(); ++shard) {
     for (const Export& running : statuses[shard].exports) listing.moves.push_back({shard, running});
-    for (const Pin& pin : statuses[shard].pins) {
+    for (const Pin& stored : statuses[shard].pins) {
+      const Pin pin = extract_pin_placement(stored);
       std::set<ShardId>& shards = pin_owners[{pin.path, pin.placement}];
       for (const RangeRow& row : list_clipped_rows(owners, pin.range)) {
         if (row.ownership.generation != 0) shards.insert(row.ownership.shard);

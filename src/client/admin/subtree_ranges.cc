@@ -15,12 +15,21 @@ namespace {
 // placement need not extend their parent's. Every key belongs to the nearest enclosing range root.
 class SubtreeSearch {
  public:
-  KeyRangeSet find_ranges(BlockingClient& client, const std::string& placement) {
+  KeyRangeSet find_ranges(BlockingClient& client, const std::string& placement,
+                          absl::FunctionRef<bool(const std::string&)> includes_overflow) {
     add_member(placement);
     while (!queries_.empty()) {
       scan_records(client, std::exchange(queries_, {}),
                    [&](Table table, const KeyValue& record) { add_record(table, record); });
       follow_links();
+    }
+    std::vector<std::string> prefixes;
+    for (const auto& [root_placement, root] : range_roots_) {
+      if (root.is_member && is_full_placement(root_placement))
+        prefixes.push_back(make_overflow_prefix(root_placement));
+    }
+    for (const std::string& prefix : prefixes) {
+      if (includes_overflow(prefix)) range_roots_[prefix].is_member = true;
     }
     KeyRangeSet ranges;
     for (const auto& [root_placement, root] : range_roots_) {  // A prefix precedes its extensions.
@@ -51,7 +60,7 @@ class SubtreeSearch {
     }
     scanned_ranges_.add_range(range);
     // At the size limit, the placements of inline children do not extend this one either.
-    if (placement.size() + kUniqueStepSize > kMaxPlacementSize) {
+    if (is_full_placement(placement)) {
       queries_.push_back({Table::kEntry, range, false});
     }
   }
@@ -115,8 +124,10 @@ std::string find_directory_placement(BlockingClient& client, const std::string& 
   return std::string(get_handle_placement(response.handle));
 }
 
-KeyRangeSet find_subtree_ranges(BlockingClient& client, const std::string& placement) {
-  return SubtreeSearch().find_ranges(client, placement);
+KeyRangeSet find_subtree_ranges(
+    BlockingClient& client, const std::string& placement,
+    absl::FunctionRef<bool(const std::string& prefix)> includes_overflow) {
+  return SubtreeSearch().find_ranges(client, placement, includes_overflow);
 }
 
 }  // namespace canopy

@@ -1,6 +1,8 @@
 // Translates a directory to the key ranges of its subtree.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "client/admin/key_range_set.h"
@@ -13,6 +15,12 @@ std::string find_directory_placement(BlockingClient& client, const std::string& 
 
 // The range of `placement`, plus the subtrees renamed into it and minus those renamed out of it,
 // recursively. A rename during the call may or may not be reflected. Throws UnavailableError.
-KeyRangeSet find_subtree_ranges(BlockingClient& client, const std::string& placement);
+// Also includes the range of each member's overflow prefix for which `includes_overflow` is true.
+KeyRangeSet find_subtree_ranges(
+    BlockingClient& client, const std::string& placement,
+    absl::FunctionRef<bool(const std::string& prefix)> includes_overflow);
+inline KeyRangeSet find_subtree_ranges(BlockingClient& client, const std::string& placement) {
+  return find_subtree_ranges(client, placement, [](const std::string&) { return false; });
+}
 
 }  // namespace canopy

@@ -17,6 +17,10 @@ std::string choose_placement(const Execution& execution, const Node& node) {
     if (!execution.is_excluded_from_pin(placement)) return placement;
   }
   mark_trace_point("namespace.unique_placement");
+  for (const std::string& placement :
+       list_overflow_placements(parts.placement, node.get_inode_number())) {
+    if (execution.has_pin_at(remove_inode_number(placement))) return placement;
+  }
   return make_unique_placement(node.key, node.get_inode_number());
 }
 

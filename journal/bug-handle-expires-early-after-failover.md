@@ -1,4 +1,4 @@
-# A handle expires early after a failover (open)
+# A handle expires early after a failover
 
 Found by a model that tested the core.
 
@@ -7,7 +7,9 @@ Found by a model that tested the core.
 **Cause.** The new primary started from the logical time that it had last logged, and dated the forwarding record with it. The first message of a peer then advanced the clock.
 
 **Fix.** A forwarding record expires once it is older than the logical time that this primary had two minutes ago by its monotonic clock. A new primary therefore expires
-none for two minutes. A record that was dated so and then moves to another shard still expires early there: the record has no room for a second time, and
-delaying all expiry after each import would stop it on a shard that imports steadily.
+none for two minutes. That does not protect a record that moves to another shard, so until a new primary has heard a peer, a rename makes the inode
+separate and needs no forwarding record.
 
-**Tests.** `HandleLifetimeTest.FollowsARenameByANewPrimaryForTheWholeRetention`; `FollowsARenameByANewPrimaryAfterAMove`, which is expected to fail.
+**Cost.** The files of those renames stay in their former slots.
+
+**Tests.** `HandleLifetimeTest.FollowsARenameByANewPrimaryForTheWholeRetention`; `FollowsARenameByANewPrimaryAfterAMove`, `NewPrimaryCarriesInodesOnceItHasHeardAPeer`.

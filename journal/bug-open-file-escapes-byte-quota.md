@@ -1,4 +1,4 @@
-# An open file escaped the byte limit
+# An open file escapes the byte limit (open)
 
 The first case was a limit in the manual of 0.2. A model that tested the clients found the second.
 
@@ -7,10 +7,13 @@ The first case was a limit in the manual of 0.2. A model that tested the clients
 **Cause.** The mount asked only if the cached attributes of the directory of the last lookup showed a quota. Nothing refreshes those while a program only writes, and a rename did not update the directory.
 
 **Fix.** A rename on the mount updates the file's directory. A file that has been open for a second asks once a second also if no quota is known.
-That query waits for 50 ms at most, and a later write uses a late answer, so writes outside quotas still proceed during an outage.
+That query waits for 2 s at most, and only once per outage, so writes outside quotas still proceed. With 50 ms, a loaded cluster missed the promised second.
 
-**Cost.** One read per second for each file that is being written.
+For another mount's rename, the server stores the new name in the inode's entry hint, if either directory has a quota or the file has a writer. The mount asks about both the file and its last known directory.
+The answer for the file counts if the hint is still its only name.
 
-**Open.** An inode does not record its directories, so the mount cannot follow another mount's rename until it looks the new name up.
+**Cost.** Two reads per second for each file that is being written, and the hint in such a renamed file.
 
-**Tests.** `MountOpenFileQuotaTest`; `AppliesAfterAnotherMountRemovesTheFormerDirectory` is expected to fail.
+**Open.** A `link` and `unlink` store no hint, and neither does the rename of an unwritten file outside quotas: a hint in every such inode would cost all pipelines memory.
+
+**Tests.** `MountOpenFileQuotaTest`; `AppliesAfterAnotherMountRelinksTheFile` is expected to fail.

@@ -6,6 +6,7 @@ Found by a model that followed other testers' leads.
 
 **Cause.** The first run had erased the entry with that id.
 
-**Fix.** The high half of an id is a hash of the inode number. If the path is the directory that the id named, the command restores what is missing in that version. Ids that release 0.2 assigned still need a repetition without `--id`.
+**Fix.** The high half of an id is a hash of the inode number. If the path is the directory that the id named, the command restores what is missing in that version. An id that release 0.2 assigned has no such half, so a
+restore also stores the id in the directory's entry hint, in a field that directories did not use. That takes up to 10 bytes, and 0.2 keeps it.
 
-**Test.** `TrashTest.RepeatedRestoreByIdCompletesThatVersion`. `TrashUpgradeTest.RepeatedRestoreByIdOfOldReleaseCompletesTheTree` is expected to fail: nothing relates such an id to the restored directory, and accepting any id would restore a tree after a typing error.
+**Tests.** `TrashTest.RepeatedRestoreByIdCompletesThatVersion`, `TrashUpgradeTest.RepeatedRestoreByIdOfOldReleaseCompletesTheTree`.

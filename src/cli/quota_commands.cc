@@ -64,7 +64,8 @@ void run_quota_get(ClientSession& session, const QuotaArguments& arguments) {
   if (response.error == ENODATA)
     throw CommandError(ExitCode::kFailure, format_name(arguments.path) + ": no quota applies");
   if (response.error != 0) return session.report_error(arguments.path, response.error);
-  const auto status = decode<QuotaStatus>(response.value);
+  const QuotaStatus status =
+      decode_quota_status(session.get_client(), session.get_credentials(), response);
   session.print_line(arguments.is_json ? format_json(make_quota_json(status))
                                        : format_quota(status));
 }

@@ -12,6 +12,10 @@ namespace canopy {
 void set_quota(BlockingClient& client, const std::string& path, const SetQuota& limits);
 // If the call is interrupted, directories may keep kIsBelowQuotaRoot, which only costs time.
 void remove_quota(BlockingClient& client, const std::string& path);
+// The result of a successful GetQuota. The server reports "?" for a directory that release 0.1 has
+// renamed; this looks its name up, if `credentials` may list its parent.
+QuotaStatus decode_quota_status(BlockingClient& client, const Credentials& credentials,
+                                const Response& response);
 // Sorted by path.
 std::vector<QuotaStatus> list_quotas(BlockingClient& client);
 

@@ -101,7 +101,9 @@ void QuotaMonitor::start_scan(Root& root, const Response& status) {
   if (status.error != 0 || (status.attributes.quota_flags & kIsQuotaRoot) == 0)
     return pause_root(root);
   root.phase = Phase::kScanning;
-  root.stored = decode<QuotaStatus>(status.value).measurement;
+  const auto stored = decode<QuotaStatus>(status.value);
+  root.stored = stored.measurement;
+  root.quota = stored.quota;
   root.has_failed = false;
   root.scan = std::make_unique<UsageScan>(client_, Credentials{}, "/", status,
                                           [&root](const std::string& /*path*/, int error) {
@@ -120,6 +122,9 @@ void QuotaMonitor::report_usage(Root& root) {
     return pause_root(root);
   root.phase = Phase::kReporting;
   root.report_ns = now_ns;
+  const bool was_at_limit = root.quota.is_at_limit();
+  root.quota.apply_usage(usage);
+  root.has_reached_limit = !was_at_limit && root.quota.is_at_limit();
   root.pending =
       start_request(make_mount_request(root.handle, ReportUsage{root.stored.version, usage}));
 }
@@ -127,8 +132,11 @@ void QuotaMonitor::report_usage(Root& root) {
 void QuotaMonitor::pause_root(Root& root) {
   const Nanoseconds now_ns = client_.get_monotonic_ns();
   root.phase = Phase::kPaused;
-  root.start_ns =
-      now_ns + std::clamp(kPauseFactor * (now_ns - root.start_ns), kMinPauseNs, kMaxPauseNs);
+  const Nanoseconds pause_ns =
+      std::clamp(kPauseFactor * (now_ns - root.start_ns), kMinPauseNs, kMaxPauseNs);
+  // The scan may have missed a tree that was renamed in, whose subdirectories lack their flags.
+  // From now on no tree can enter, so one more scan finds them all.
+  root.start_ns = std::exchange(root.has_reached_limit, false) ? now_ns : now_ns + pause_ns;
 }
 
 }  // namespace canopy

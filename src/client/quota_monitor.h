@@ -35,9 +35,11 @@ class QuotaMonitor {
     Nanoseconds report_ns = 0;
     Nanoseconds progress_ns = 0;  // Of the start of the scan, or of its last response.
     UsageMeasurement stored;      // Before the scan.
+    Quota quota;                  // The same.
     PendingResponse pending;
     std::unique_ptr<UsageScan> scan;
     bool has_failed = false;
+    bool has_reached_limit = false;  // With the report in `pending`.
 
     bool has_responses() const { return (pending && *pending) || (scan && scan->has_responses()); }
   };

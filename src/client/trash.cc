@@ -18,10 +18,6 @@ using trash_requests::is_absent;
 using trash_requests::make_call;
 using trash_requests::RequestQueue;
 
-uint64_t get_trash_id(std::string_view key) {
-  return load_big_endian64(split_record_key(key).suffix.data());
-}
-
 InodeAddress get_handle_address(const Handle& handle) {
   return decode_handle(handle).value_or(InodeAddress{});
 }
@@ -307,6 +303,16 @@ class TrashRestorer {
   RestoreCounts counts_;
 };
 
+// Whether the removal `id` was one of the existing `directory`.
+bool is_restored_from(const TrashContext& context, const Response& directory, uint64_t id) {
+  if (is_trash_id_of(id, directory.attributes.inode_number)) return true;
+  // An id of release 0.2 says nothing about the inode. No entry has the name in `call`.
+  const ListTrash call{get_handle_address(directory.handle), "."};
+  const Handle cursor = make_trash_cursor(get_handle_placement(directory.handle), call.name);
+  const Response page = execute_request(context, make_mount_request(cursor, call));
+  return page.error == 0 && id != 0 && decode<TrashPage>(page.value).restored_id == id;
+}
+
 }  // namespace
 
 uint64_t TrashItem::get_id() const { return get_trash_id(key); }
@@ -332,10 +338,9 @@ RestoreCounts restore_from_trash(const TrashContext& context, const std::string&
   if (!destination.empty())
     return make_restorer(filter).restore_top(path, normalize_path(destination));
   const Request stat{.location = {{}, normalize_path(path)}, .flags = kSkipDirectoryTimes};
-  if (const Attributes existing = execute_request(context, stat).attributes;
-      S_ISDIR(existing.mode)) {
+  if (const Response existing = execute_request(context, stat); S_ISDIR(existing.attributes.mode)) {
     if (!filter.id) return make_restorer(filter).restore_missing_names(path);
-    if (is_trash_id_of(*filter.id, existing.inode_number))
+    if (is_restored_from(context, existing, *filter.id))
       return make_restorer({.min_time_ns = filter.min_time_ns}).resume_restore();
   }
   return make_restorer(filter).restore_top(path, {});

@@ -7,8 +7,16 @@ namespace {
 
 constexpr Nanoseconds kQuotaCheckIntervalNs = kSecond;
 
-class SinglePollCaller : public Caller {
-  bool is_interrupted(bool /*is_repeatable*/) override { return true; }
+// For a query that must not wait out an outage. Longer than a failover.
+constexpr Nanoseconds kOptionalQueryTimeoutNs = 2 * kSecond;
+
+class TimeoutCaller : public Caller {
+  bool is_interrupted(bool /*is_repeatable*/) override {
+    return read_system_clock(CLOCK_MONOTONIC_COARSE) >= deadline_ns_;
+  }
+
+  const Nanoseconds deadline_ns_ =
+      read_system_clock(CLOCK_MONOTONIC_COARSE) + kOptionalQueryTimeoutNs;
 };
 
 // The inode or, for a non-directory, its parent.
@@ -25,13 +33,15 @@ Result<Response> fetch_quota(Caller& caller, const MountServices& services, uint
   std::optional<KnownInode> directory = find_directory(services, inode_number);
   if (!directory) return Status{ENODATA};
   if (directory->attributes.quota_flags == 0) {
-    // No getattr precedes a statfs, so `quota_flags` may be outdated. That of the mount point
-    // relies on them nevertheless, because umount(8) calls it, also during an outage.
-    if (inode_number == kRootInodeNumber) return Status{ENODATA};
-    // Unlike GetQuota, this reads no ancestor.
-    ASSIGN_OR_RETURN(
-        current, services.metadata.execute_request(
-                     caller, {Operation::kStat, {directory->handle, {}}, {}, kSkipDirectoryTimes}));
+    // No getattr precedes a statfs, so `quota_flags` may be outdated. Unlike GetQuota, this reads
+    // no ancestor. umount(8) calls statfs on the mount point, also during an outage.
+    TimeoutCaller timeout_caller;
+    const bool is_optional = inode_number == kRootInodeNumber;
+    Result<Response> result = services.metadata.execute_request(
+        is_optional ? timeout_caller : caller,
+        {Operation::kStat, {directory->handle, {}}, {}, kSkipDirectoryTimes});
+    if (is_optional && !result.get_status().is_ok()) return Status{ENODATA};
+    ASSIGN_OR_RETURN(current, std::move(result));
     if (current.attributes.quota_flags == 0) return Status{ENODATA};
   }
   return services.metadata.execute_request(
@@ -50,34 +60,44 @@ Status QuotaGuard::check_write(Caller& caller, const MountServices& services, ui
   const bool is_open_recent = now_ns < open_ns_ + kQuotaCheckIntervalNs;
   if (is_open_recent && is_file_new) return {};
   const std::optional<KnownInode> directory = find_directory(services, inode_number);
-  if (directory && directory->attributes.quota_flags != 0) {
-    const Request query = make_quota_query({directory->handle, {}}, CheckByteQuota{});
-    const Status status = services.metadata.execute_request(caller, query).get_status();
-    if (!status.is_ok() && status.error != ESTALE) return status;
-  } else if (is_open_recent) {
-    return {};
-  } else if (directory && is_at_limit_of_new_quota(services, directory->handle)) {
-    return {EDQUOT};
+  const bool has_quota = directory && directory->attributes.quota_flags != 0;
+  if (is_open_recent && !has_quota) return {};
+  Result<KnownInode> file = services.inodes.find_inode(inode_number);
+  if (!file.get_status().is_ok()) return {};
+  const auto start_queries = [&] {
+    const auto start_query = [&](const Handle& handle) {
+      return services.metadata.start_request(make_quota_query({handle, {}}, CheckByteQuota{}));
+    };
+    return Queries{start_query(file.get_value().handle),
+                   directory ? start_query(directory->handle) : PendingResponse()};
+  };
+  if (has_quota) {
+    Queries queries = start_queries();
+    RETURN_IF_ERROR(wait_for_verdict(caller, services, queries));
+  } else {
+    const std::lock_guard lock(mutex_);
+    if (late_queries_.is_pending()) return {};
+    TimeoutCaller timeout_caller;
+    late_queries_ = start_queries();
+    const Status status = wait_for_verdict(timeout_caller, services, late_queries_);
+    if (status.error == EINTR) return {};
+    late_queries_ = {};
+    if (status.error == EDQUOT) return status;
   }
   next_check_ns_ = now_ns + kQuotaCheckIntervalNs;
   return {};
 }
 
-bool QuotaGuard::is_at_limit_of_new_quota(const MountServices& services, Handle directory) {
-  const std::lock_guard lock(mutex_);
-  bool was_at_limit = false;  // According to a response that arrived after its poll interval.
-  if (pending_query_.valid()) {
-    if (!is_ready(pending_query_)) return false;
-    was_at_limit = pending_query_.get().error == EDQUOT;
+// The file's record knows its directory only after some renames, but then better than this mount.
+Status QuotaGuard::wait_for_verdict(Caller& caller, const MountServices& services,
+                                    Queries& queries) {
+  for (PendingResponse* pending : {&queries.file, &queries.directory}) {
+    if (!pending->valid()) continue;
+    const Status status =
+        services.metadata.wait_for_response(caller, *pending, /*is_repeatable=*/true).get_status();
+    if (status.error != ENOTDIR && status.error != ESTALE) return status;
   }
-  pending_query_ = services.metadata.start_request(
-      make_quota_query({std::move(directory), {}}, CheckByteQuota{}));
-  SinglePollCaller caller;
-  const int error =
-      services.metadata.wait_for_response(caller, pending_query_, /*is_repeatable=*/true)
-          .get_status()
-          .error;
-  return error == EINTR ? was_at_limit : error == EDQUOT;
+  return {};
 }
 
 Status apply_quota(Caller& caller, const MountServices& services, uint64_t inode_number,

@@ -13,19 +13,28 @@ class QuotaGuard {
  public:
   QuotaGuard();
 
-  // Fails with EDQUOT. Sends one request per second, and one per refusal, to the directory in which
-  // this mount last saw the file. Waits out an outage only if that is known to have a quota.
+  // Fails with EDQUOT. Asks once per second, and once per refusal. Waits out an outage only if the
+  // directory in which this mount last saw the file is known to have a quota.
   Status check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
                      bool is_file_new);
 
  private:
-  // For a directory whose cached attributes show no quota. Waits for one poll interval at most.
-  bool is_at_limit_of_new_quota(const MountServices& services, Handle directory);
+  // A CheckByteQuota on each.
+  struct Queries {
+    PendingResponse file;
+    PendingResponse directory;
+
+    bool is_pending() const {
+      return (file.valid() && !is_ready(file)) || (directory.valid() && !is_ready(directory));
+    }
+  };
+
+  static Status wait_for_verdict(Caller& caller, const MountServices& services, Queries& queries);
 
   const Nanoseconds open_ns_;
   std::atomic<Nanoseconds> next_check_ns_ = 0;
   std::mutex mutex_;
-  PendingResponse pending_query_;  // Guarded by `mutex_`.
+  Queries late_queries_;  // Those that have timed out. Guarded by `mutex_`.
 };
 
 // Limits `usage` to the nearest quota at or above the inode, if there is one.

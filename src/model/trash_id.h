@@ -26,6 +26,10 @@ inline uint64_t make_user_set(uint32_t uid) {
   return set;
 }
 
+inline uint64_t get_trash_id(std::string_view key) {
+  return load_big_endian64(split_record_key(key).suffix.data());
+}
+
 // The high half identifies the inode, also after a restore has erased the entry.
 inline uint64_t make_trash_id(uint64_t inode_number, uint32_t low_half) {
   return hash_name(encode(inode_number)) << 32 | low_half;

@@ -42,9 +42,10 @@ CANOPY_EXTENSIBLE_FIELDS(ListedTrashEntry, key, entry)
 
 struct TrashPage {
   std::vector<ListedTrashEntry> entries;
-  Handle next_cursor;  // Empty after the last page.
+  Handle next_cursor;        // Empty after the last page.
+  uint64_t restored_id = 0;  // Of the removal from which the listed directory was last restored.
 };
-CANOPY_EXTENSIBLE_FIELDS(TrashPage, entries, next_cursor)
+CANOPY_EXTENSIBLE_FIELDS(TrashPage, entries, next_cursor, restored_id)
 
 // On a new name. Gives it to the inode of the entry `key` of `directory`, and erases that entry.
 // Needs the permissions of a rename. Returns the attributes and the handle. Fails with ESTALE if

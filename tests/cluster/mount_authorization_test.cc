@@ -547,9 +547,6 @@ TEST_P(DefaultMountAuthorizationTest, StatfsOfIdleMountPointShowsItsFirstQuota) 
   check_canopy({"quota", "set", "/", "--files", "1000"});
   struct statvfs usage {};
   ASSERT_EQ(statvfs(first.c_str(), &usage), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(usage.f_files, 1000));
-  read_attributes(first);
-  ASSERT_EQ(statvfs(first.c_str(), &usage), 0);
   EXPECT_EQ(usage.f_files, 1000);
 }
 

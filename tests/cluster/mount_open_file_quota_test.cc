@@ -1,4 +1,6 @@
 // The byte limit of a quota applies to files that are already open.
+#include <thread>
+
 #include "cluster/mount_fixture.h"
 #include "support/known_bug.h"
 
@@ -6,6 +8,9 @@ namespace canopy {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The manual's second, and one tick of the mount's coarse clock.
+constexpr std::chrono::milliseconds kCheckInterval{1010};
 
 // `second` creates the files, because a mount does not check its first write to a new file.
 class MountOpenFileQuotaTest : public MountTest {
@@ -33,7 +38,8 @@ TEST_F(MountOpenFileQuotaTest, AppliesToDescriptorThatIsOlderThanTheQuota) {
   const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
   set_byte_limit();
   exceed_byte_limit();
-  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+  std::this_thread::sleep_for(kCheckInterval);
+  EXPECT_TRUE(is_write_refused(file));
 }
 
 TEST_F(MountOpenFileQuotaTest, AppliesAfterRemovalOfTheFormerDirectory) {
@@ -53,9 +59,42 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheFormerDirectory
   fs::rename(second / "project/staging/log", second / "project/log");
   ASSERT_TRUE(fs::remove(second / "project/staging"));
   exceed_byte_limit();
+  EXPECT_TRUE(is_write_refused(file));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherLinkLeavesTheQuota) {
+  set_byte_limit();
+  write_text(second / "project/log", "");
+  const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
+  fs::create_hard_link(second / "project/log", second / "project/link");
+  fs::rename(second / "project/link", second / "link");
+  exceed_byte_limit();
+  EXPECT_TRUE(is_write_refused(file));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRelinksTheFile) {
+  set_byte_limit();
+  write_text(second / "project/staging/log", "");
+  const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
+  fs::create_hard_link(second / "project/staging/log", second / "project/log");
+  ASSERT_EQ(fs::remove_all(second / "project/staging"), 2);
+  exceed_byte_limit();
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
   read_attributes(first / "project/log");
   EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+}
+
+TEST_F(MountOpenFileQuotaTest, FollowsAnotherMountsRenameIntoAndOutOfTheQuota) {
+  write_text(second / "log", "");
+  const FileDescriptor file = open_file(first / "log", O_WRONLY);
+  set_byte_limit();
+  fs::rename(second / "log", second / "project/log");
+  exceed_byte_limit();
+  std::this_thread::sleep_for(kCheckInterval);
+  EXPECT_TRUE(is_write_refused(file));
+  read_attributes(first / "project/log");
+  fs::rename(second / "project/log", second / "log");
+  EXPECT_FALSE(is_write_refused(file));
 }
 
 }  // namespace

@@ -27,6 +27,15 @@ TEST_F(ClientKeyTest, ConstructedHandleDoesNotBypassSearchPermission) {
   EXPECT_KNOWN_BUG(EXPECT_NE(response.error, 0));
 }
 
+// The server gets the same request, in the same state, as in the previous test.
+TEST_F(ClientKeyTest, IssuedHandleOutlivesSearchPermission) {
+  require_success(make_mkdir("/a/private", 0755));
+  require_success(make_create("/a/private/f"));
+  const Handle handle = client.execute_request(make_stat("/a/private/f")).handle;
+  require_success(make_chmod("/a/private", 0700));
+  EXPECT_EQ(client.execute_request({Operation::kStat, {handle, {}}}).error, 0);
+}
+
 TEST_F(ClientKeyTest, CannotEndTheSessionOfAnotherKey) {
   const SessionStatus status = first.session.get_status();
   const Handle table = get_session_table_handle(status.session);

@@ -27,6 +27,15 @@ TEST_F(CorrectedClockTest, CreateChangesMtimeOfDividedDirectory) {
   EXPECT_KNOWN_BUG(EXPECT_NE(new_mtime_ns, old_mtime_ns));
 }
 
+TEST_F(CorrectedClockTest, MergeOfDividedDirectoryKeepsItsMtime) {
+  const KeyRange range = fetch_entry_range("/a/new");
+  move_range(range, kShardB);
+  shift_clocks_and_create(kDay, "/a/old");
+  const Nanoseconds expected_ns = shift_clocks_and_create(-kDay, "/a/new");
+  move_range(range, kShardA);
+  EXPECT_EQ(fetch_attributes("/a").mtime_ns, expected_ns);
+}
+
 TEST_F(CorrectedClockTest, StatDoesNotNeedAShardThatHasOnlyCachedTheDirectory) {
   require_success(make_mkdir("/a/child"));
   move_subtree("/a/child", kShardC);

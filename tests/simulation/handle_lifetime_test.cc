@@ -1,7 +1,6 @@
 // The handle of a file follows its renames for the retention of forwarding records.
 #include "namespace/rename_counter.h"
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -73,11 +72,19 @@ TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryForTheWholeRetention) {
   EXPECT_EQ(get_error(stat), 0);
 }
 
+TEST_F(HandleLifetimeTest, NewPrimaryCarriesInodesOnceItHasHeardAPeer) {
+  crash_server(kShardA);
+  run_for(3 * kSecond);
+  require_success(make_rename("/a/0", "/a/1"));
+  require_success(stat);
+  EXPECT_GT(get_trace_point_count("namespace.followed_forwarding"), 0);
+}
+
 TEST_F(HandleLifetimeTest, FollowsARenameByANewPrimaryAfterAMove) {
   rename_after_failover();
   move_subtree("/a", kShardC);
   run_for(kRetentionNs * 3 / 4);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(stat), 0));
+  EXPECT_EQ(get_error(stat), 0);
 }
 
 }  // namespace

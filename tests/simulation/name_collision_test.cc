@@ -23,6 +23,17 @@ TEST(NameCollisionTest, OtherUsersNamesDoNotBlockCreate) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
+TEST(NameCollisionTest, LimitCountsTheNamesOfSeparateInodes) {
+  SimulatedCluster cluster;
+  cluster.require_success(make_mkdir("/scratch", 01777));
+  for (size_t index = 0; index <= kMaxCollidingNameCount; ++index) {
+    const std::string path = "/scratch/" + make_colliding_name(index);
+    const int error = cluster.execute_request(drop_privileges(make_create(path))).error;
+    ASSERT_EQ(error, index < kMaxCollidingNameCount ? 0 : ENOSPC);
+    if (error == 0) cluster.require_success({Operation::kRetainHandle, {{}, path}});
+  }
+}
+
 TEST(NameCollisionTest, GrantsOfAbsentNamesDoNotAccumulateInOneHandoff) {
   ScriptedCluster cluster;
   cluster.require_success(make_mkdir("/a/results.vcf"));

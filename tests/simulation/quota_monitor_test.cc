@@ -3,6 +3,7 @@
 
 #include "client/quota_administration.h"
 #include "simulation/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -37,6 +38,49 @@ TEST_F(QuotaMonitorTest, UnavailableRootsDoNotStopOtherScans) {
   require_success(make_create("/available/first"));
   run_monitor(3 * kSecond);
   EXPECT_EQ(get_error(make_create("/available/second")), EDQUOT);
+}
+
+TEST_F(QuotaMonitorTest, LimitAppliesInTreeThatIsRenamedInDuringTheScan) {
+  set_quota(client, "/a", {.inode_limit = 1});
+  int tree_count = 0;
+  for (;; ++tree_count) {
+    ASSERT_LT(tree_count, 100);
+    const std::string source = fmt::format("/b/{}", tree_count);
+    for (const char* suffix : {"", "/inner"}) require_success(make_mkdir(source + suffix));
+    if (get_error(make_rename(source, fmt::format("/a/{}", tree_count))) == EDQUOT) break;
+    monitor.run_step();
+  }
+  const std::string path = fmt::format("/a/{}/inner", tree_count - 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_error(make_create(path + "/before_next_scan")), EDQUOT));
+  run_monitor(QuotaMonitor::kMinPauseNs / 2);
+  EXPECT_EQ(get_error(make_create(path + "/after_next_scan")), EDQUOT);
+}
+
+TEST_F(QuotaMonitorTest, SetCoversTreeThatIsRenamedInDuringItsScan) {
+  for (const char* path : {"/a/old", "/b/tree", "/b/tree/inner"}) require_success(make_mkdir(path));
+  int step_count = 0;
+  client.set_progress_observer([&](std::string_view) {
+    if (++step_count == 2) require_success(make_rename("/b/tree", "/a/tree"));
+  });
+  set_quota(client, "/a", {.inode_limit = 1});
+  EXPECT_EQ(get_error(make_create("/a/tree/inner/file")), EDQUOT);
+}
+
+TEST_F(QuotaMonitorTest, ListNamesDirectoryThatRelease01Renamed) {
+  for (const char* path : {"/a/old", "/a/old/project"}) require_success(make_mkdir(path));
+  const std::string key = make_inode_key(make_entry_key(fetch_placement("/a"), "old"),
+                                         fetch_attributes("/a/old").inode_number);
+  require_success(make_rename("/a/old", "/a/new"));
+  wait_until_quiescent(*this);
+  for (ServerId server = 0; server < get_server_count(); ++server) {
+    auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
+    if (state == nullptr) continue;
+    auto inode = std::get<Inode>(decode_record(state->find_value(Table::kInode, key).value()));
+    inode.entry_hint.clear();
+    state->put_record(Table::kInode, key, encode_record(inode));
+  }
+  set_quota(client, "/a/new/project", {.inode_limit = 1});
+  EXPECT_EQ(list_quotas(client).at(0).path, "/a/new/project");
 }
 
 TEST_F(QuotaMonitorTest, ThrowsAfterEviction) {

@@ -56,6 +56,46 @@ TEST_F(TrashPolicyTest, RenameWithinDirectorySucceedsDuringEnable) {
   set_trash_policy(owner, "/b/tree", kRetentionSeconds);
   client.set_progress_observer({});
   ASSERT_TRUE(error);
+  EXPECT_EQ(error, 0);
+  EXPECT_TRUE(has_trash("/b/tree/new"));
+}
+
+TEST_F(TrashPolicyTest, EnableReachesDirectoryThatIsRenamedToAnEarlierPage) {
+  execute_as_owner({make_mkdir("/b/tree")});
+  std::map<uint64_t, std::string> paths;  // In the order of a listing.
+  for (uint32_t index = 0; index < kMaxPageEntryCount + 8; ++index)
+    paths[hash_name(std::to_string(index))] = fmt::format("/b/tree/{}", index);
+  const std::string first_path = paths.extract(paths.begin()).mapped();
+  const std::string last_path = paths.extract(std::prev(paths.end())).mapped();
+  for (const auto& [hash, path] : paths) require_success(make_create(path));
+  execute_as_owner({make_mkdir(last_path), make_mkdir(last_path + "/output")});
+  bool is_renamed = false;
+  client.set_progress_observer([&](std::string_view step) {
+    if (step.starts_with("updating") && !std::exchange(is_renamed, true))
+      require_success(make_rename(last_path, first_path));
+  });
+  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
+  client.set_progress_observer({});
+  EXPECT_TRUE(has_trash(first_path + "/output"));
+}
+
+TEST_F(TrashPolicyTest, EnableReachesEmptyDirectoryWithoutSearchPermission) {
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/empty", 0400)});
+  EXPECT_TRUE(set_trash_policy(owner, "/b/tree", kRetentionSeconds));
+  EXPECT_TRUE(has_trash("/b/tree/empty"));
+}
+
+TEST_F(TrashPolicyTest, RenameToAnotherDirectorySucceedsDuringEnable) {
+  execute_as_owner(
+      {make_mkdir("/b/tree"), make_mkdir("/b/tree/old"), make_mkdir("/b/tree/old/job")});
+  std::optional<int> error;
+  client.set_progress_observer([&](std::string_view) {
+    if (!error && has_trash("/b/tree"))
+      error = get_error(make_rename("/b/tree/old/job", "/b/tree/job"));
+  });
+  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
+  client.set_progress_observer({});
+  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 

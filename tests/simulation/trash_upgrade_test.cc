@@ -59,11 +59,29 @@ TEST_F(TrashUpgradeTest, RepeatedRestoreByIdOfOldReleaseCompletesTheTree) {
   });
   EXPECT_THROW(restore_from_trash(owner, "/a/top/run", {.id = kOldId}), CommandCrash);
   client.set_progress_observer({});
-  const RestoreCounts counts = restore_from_trash(owner, "/a/top/run", {.id = kOldId});
-  take_errors();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(counts.restored_count, 1));
-  restore_from_trash(owner, "/a/top/run");
+  EXPECT_EQ(restore_from_trash(owner, "/a/top/run", {.id = kOldId + 1}).restored_count, 0);
+  EXPECT_THAT(take_errors(), ElementsAre(testing::Pair("/a/top/run", ENOENT)));
+  EXPECT_EQ(restore_from_trash(owner, "/a/top/run", {.id = kOldId}).restored_count, 1);
   EXPECT_THAT(list_directory("/a/top/run"), ElementsAre("file"));
+}
+
+TEST_F(TrashUpgradeTest, RmdirKeepsRemovalsOfATrashThatTheOldReleaseDisabled) {
+  execute_as_owner({make_mkdir("/a/project")});
+  set_trash_policy(owner, "/a/project", kRetentionSeconds);
+  execute_as_owner({make_create("/a/project/file"), make_unlink("/a/project/file")});
+  set_trash_policy(owner, "/a/project", 0);
+  const std::string key = make_entry_key(fetch_placement("/a"), "project");
+  wait_until_quiescent(*this);
+  for (ServerId server = 0; server < get_server_count(); ++server) {
+    auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
+    if (state == nullptr) continue;
+    auto inode = std::get<Inode>(decode_record(state->find_value(Table::kEntry, key).value()));
+    inode.retention.reset();  // Release 0.2 records none.
+    state->put_record(Table::kEntry, key, encode_record(inode));
+  }
+  ASSERT_THAT(list_paths("/a/project"), ElementsAre("/a/project/file"));
+  execute_as_owner({make_rmdir("/a/project")});
+  EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/a/project"), testing::Contains("/a/project/file")));
 }
 
 TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {

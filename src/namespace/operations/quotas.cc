@@ -53,6 +53,26 @@ Result<Node> resolve_directory(OperationContext& context) {
   return std::move(node);
 }
 
+// See CheckByteQuota.
+Result<Node> find_quota_directory(OperationContext& context, Node node) {
+  if (node.inode.is_directory()) return node;
+  if (node.inode.entry_hint.empty() || node.inode.attributes.link_count != 1 ||
+      context.resolver.is_confined())
+    return Status{ENOTDIR};
+  const EntryAddress& hint = node.inode.entry_hint.front();
+  Result<Node> result = read_addressed_node(context.execution, hint.directory, ReadMode::kShared);
+  if (result.get_status().error == ESTALE) return Status{ENOTDIR};
+  ASSIGN_OR_RETURN(directory, std::move(result));
+  if (make_entry_key(directory.inode.placement, hint.name) == node.key) return std::move(directory);
+  ASSIGN_OR_RETURN(entry, read_entry(context.execution, directory, hint.name, ReadMode::kShared));
+  if (!entry.exists() || !is_reference(entry.value) ||
+      std::get<Reference>(decode_record(entry.value)).address.inode_number !=
+          node.get_inode_number()) {
+    return Status{ENOTDIR};
+  }
+  return std::move(directory);
+}
+
 Status require_root(const OperationContext& context) {
   return {is_root(context.user) && !context.resolver.is_confined() ? 0 : EPERM};
 }
@@ -136,6 +156,12 @@ Status register_quota_root(Execution& execution, Node& root) {
 
 Status execute_quota_query(OperationContext& context) {
   ASSIGN_OR_RETURN(query, decode_argument<QuotaQuery>(context));
+  if (std::holds_alternative<CheckByteQuota>(query)) {
+    ASSIGN_OR_RETURN(node, context.resolver.resolve_node(context.request.location, true));
+    describe_node(node, context.response);
+    ASSIGN_OR_RETURN(directory, find_quota_directory(context, std::move(node)));
+    return execute_query(context, directory, CheckByteQuota{});
+  }
   ASSIGN_OR_RETURN(directory, resolve_directory(context));
   describe_node(directory, context.response);
   return std::visit(

@@ -64,12 +64,47 @@ Status check_permissions(const OperationContext& context, const Side& source,
   return {};
 }
 
+// Fails with EXDEV if the rename would have to change the trash policy of a whole subtree. Within
+// one directory, policies differ only during a set_trash_policy, whose listing can miss the renamed
+// entry. A new ctime in the directory's inode makes it repeat that listing.
+Status check_trash_policies(OperationContext& context, Side& source, Side& destination) {
+  if (fits_trash_policy(source.node->inode, destination.get_directory().inode) &&
+      (!context.has_flag(kExchange) ||
+       fits_trash_policy(destination.node->inode, source.get_directory().inode))) {
+    return {};
+  }
+  Node directory = destination.get_directory();
+  if (directory.get_inode_number() != source.get_directory().get_inode_number()) return {EXDEV};
+  RETURN_IF_ERROR(context.execution.read_record(directory.key).get_status());
+  update_node(context.execution, directory);
+  source.parent.directory = std::make_shared<const Node>(std::move(directory));
+  destination.parent.directory = source.parent.directory;
+  return {};
+}
+
+// A mount that is writing the file finds its quota through the hint.
+void update_moved_entry_hint(const OperationContext& context, Side& source,
+                             const Side& destination) {
+  Inode& inode = source.node->inode;
+  const Node& from = source.get_directory();
+  const Node& to = destination.get_directory();
+  context.update_entry_hint(inode, to, destination.entry.key);
+  const bool may_change_quota =
+      from.get_inode_number() != to.get_inode_number() &&
+      (from.inode.attributes.quota_flags != 0 || to.inode.attributes.quota_flags != 0 ||
+       inode.attributes.writer_count > 0);
+  if (S_ISREG(inode.attributes.mode) && (may_change_quota || !inode.entry_hint.empty()))
+    inode.entry_hint = {{to.get_address(), std::string(destination.parent.name)}};
+}
+
 // Whether a rename to `entry_key` moves the inline inode of `node`. Otherwise it becomes separate,
 // which keeps its handles valid for good, but ties it to its former slot.
 bool is_inode_carried(OperationContext& context, const Node& node, std::string_view entry_key) {
   const Attributes& attributes = node.inode.attributes;
   // A mount never learns that a FIFO is open, so it cannot register it.
   if (!node.is_inline() || node.inode.is_directory() || S_ISFIFO(attributes.mode)) return false;
+  // A forwarding record with an outdated time would expire early on any shard that imports it.
+  if (!context.execution.is_logical_time_current()) return false;
   // A return to an earlier name replaces a forwarding record, so the chain does not grow.
   return context.execution.was_present(make_inode_key(entry_key, attributes.inode_number)) ||
          !context.rename_counter.record_rename(attributes);
@@ -181,11 +216,9 @@ Status execute_rename(OperationContext& context) {
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
   RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
-  RETURN_IF_ERROR(check_trash_boundary(source.node->inode, destination.get_directory().inode));
-  if (is_exchange) {
+  if (is_exchange)
     RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
-    RETURN_IF_ERROR(check_trash_boundary(destination.node->inode, source.get_directory().inode));
-  }
+  RETURN_IF_ERROR(check_trash_policies(context, source, destination));
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||
        (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {
@@ -193,9 +226,9 @@ Status execute_rename(OperationContext& context) {
   }
 
   RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
-  context.update_entry_hint(source.node->inode, destination.get_directory(), destination.entry.key);
+  update_moved_entry_hint(context, source, destination);
   if (!is_exchange) return replace_destination(context, source, destination);
-  context.update_entry_hint(destination.node->inode, source.get_directory(), source.entry.key);
+  update_moved_entry_hint(context, destination, source);
   return exchange_nodes(context, source, destination);
 }
 

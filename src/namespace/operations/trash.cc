@@ -224,6 +224,8 @@ Status execute_call(OperationContext& context, const ListTrash& call) {
   if (range.begin >= range.end) return {EBADF};
 
   TrashPage page;
+  if (const std::vector<EntryAddress>& hint = directory.inode.entry_hint; !hint.empty())
+    page.restored_id = hint.front().directory.inode_number;
   const auto add_entry = [&](std::string_view key, std::string_view value) {
     Record record = decode_record(value);
     auto* entry = std::get_if<TrashEntry>(&record);
@@ -265,8 +267,7 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
     if (source.get_inode_number() != name.directory->get_inode_number())
       RETURN_IF_ERROR(check_access(context.user, inode, W_OK));
     inode.parent = name.directory->get_address();
-    inode.entry_hint.resize(1);
-    inode.entry_hint.front().name = split_record_key(name.key).suffix;
+    inode.entry_hint = {{{get_trash_id(call.key)}, std::string(split_record_key(name.key).suffix)}};
     if (!inode.is_trash_top()) inode.trash_policy = name.directory->inode.trash_policy;
     inherit_quota_flag(inode, name.directory->inode);
     if (inode.is_quota_root()) RETURN_IF_ERROR(register_quota_root(execution, node));

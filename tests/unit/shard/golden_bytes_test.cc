@@ -890,6 +890,7 @@ TEST(GoldenBytesTest, Trash) {
   expect_bytes(
       "2901250161220801610503040201020712000000000000000000010000000000000001090a0b01620162",
       TrashPage{.entries = {listed}, .next_cursor = "b"});
+  expect_bytes("03000007", TrashPage{.restored_id = 7});
   expect_bytes("1607120000000000000000000100000000000000010161",
                RestoreTrashEntry{.directory = address, .key = "a"});
   expect_bytes("1607120000000000000000000100000000000000010161",

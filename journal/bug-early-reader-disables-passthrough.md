@@ -1,4 +1,4 @@
-# A reader of a file without an object turned off passthrough (open)
+# A reader of a file without an object turned off passthrough
 
 Found by a model that tested the mount.
 
@@ -10,8 +10,8 @@ Found by a model that tested the mount.
 
 **Cost.** `O_RDONLY | O_CREAT` of a new file takes three commits instead of one, and the library cannot set that file's size.
 
-**What remains.** A never-written file from the library or `mknod`, and a create at the descriptor limit. An object would take `set_size` from the library for every file that was ever read.
+**Still proxied** are a never-written file from the library or `mknod`, and a create at the descriptor limit. Their mappings [no longer undo writes](mount-page-writeback.md). An object would take `set_size` from the library for every file that was ever read.
 The kernel does allow a later passthrough open beside a `direct_io` reader, but then fails that reader's `mmap` with ENODEV (`fuse_file_mmap`), or the open
 if the reader has a shared mapping (`fuse_inode_uncached_io_start`). Both would break programs on a single mount.
 
-**Tests.** `MountEarlyReaderTest`; `ReaderOfLibraryFileKeepsPassthrough` is expected to fail.
+**Tests.** `MountEarlyReaderTest`.

@@ -7,5 +7,6 @@ Found by a model that tested the fixes of the page baselines.
 **Cause.** The mount discarded its copy of the page after an error, so the page was written back whole.
 
 **Fix.** It keeps the copy, because the kernel changes no page after an error.
+[A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
 **Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch`.

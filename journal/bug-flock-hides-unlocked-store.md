@@ -7,5 +7,6 @@ Found by a model that tested [another fix](bug-lock-drops-mapped-store.md). Rele
 **Cause.** The `flock` counted as a lock on all bytes, so no change was unlocked, and the write-back omitted each byte that equalled the mount's copy.
 
 **Fix.** Only `fcntl` locks count. There is no cost.
+[A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
 **Test.** `MountCachedSizeTest.ProxiedStoreBesideExclusiveLockIsWrittenBackUnderFlock`.

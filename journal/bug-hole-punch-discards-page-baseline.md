@@ -9,5 +9,6 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 **Fix.** The mount zeroes the range in its copy. After an error it [keeps the copy](bug-failed-punch-discards-page-baseline.md).
 
 **Cost.** Page faults and proxied writes of that file wait for the call, as for a truncation.
+[A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
 **Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch`.

@@ -1,4 +1,4 @@
-# A lock on another byte made `msync` drop stores (open)
+# A lock on another byte made `msync` drop stores
 
 Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md), of which this was a regression.
 
@@ -6,9 +6,6 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 
 **Cause.** In a page with the boundary of any lock, a write-back omitted each byte that equalled the mount's copy. That copy is current only for the locked bytes.
 
-**Fix.** Only exclusive locks count, and a page is written whole if a byte outside them has changed.
+**Fix.** Another mount's write now [recalls the page](mount-page-writeback.md), so the copy is current for all bytes, and locks play no part.
 
-**What remains.** A program holds an exclusive lock on a part of a page, and stores to the rest only the bytes that its mapping already shows, although another mount has changed them. The write-back then
-equals that of a program that has stored only under its lock, and whose neighbour's locked bytes must be kept. The mount serves the program that locks what it writes, so the other loses that store.
-
-**Tests.** `MountCachedSizeTest.ProxiedStoreBesideSharedLockIsWrittenBack` and `ProxiedStoreBesideExclusiveLockIsWrittenBack`. `ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack` is expected to fail.
+**Tests.** `MountCachedSizeTest.ProxiedStoreBesideSharedLockIsWrittenBack`, `ProxiedStoreBesideExclusiveLockIsWrittenBack` and `ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack`.

@@ -7,5 +7,6 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 **Cause.** The mount discarded its copy of the page that contains the new size, but the kernel kept that page, so it was written back whole.
 
 **Fix.** The mount keeps the copy, and zeroes it from the new size on. There is no cost.
+[A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
 **Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation`.

@@ -1,6 +1,7 @@
 # The page cache of a growing or mapped file
 
 This now applies only without passthrough; see [the later redesign](mount-contents.md). The rules are in `cached_pages.cc`.
+[Baselines and recalls](mount-page-writeback.md) have replaced the patching of write-backs in rule 2.
 
 ## Problem
 

@@ -3,6 +3,47 @@
 #include <algorithm>
 
 namespace canopy::fuse {
+namespace {
+
+// An invalidation that takes longer is probably waiting for a page that the write has locked.
+constexpr std::chrono::milliseconds kInvalidationTimeout{200};
+// After this time, the holder of the inode's lock is probably waiting for the page that is read.
+constexpr std::chrono::milliseconds kInodeLockTimeout{20};
+
+// Without a thread, `notify` is deferred until the caller waits for it. Returns whether it has
+// ended.
+bool run_notification(std::function<void()> notify, std::chrono::milliseconds timeout,
+                      CachedPages::PendingNotifications& notifications) {
+  notifications.push_back(
+      std::async(std::launch::async | std::launch::deferred, std::move(notify)));
+  return notifications.back().wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace
+
+// The pages that were read before have no baselines. Those of an earlier OpenFile are left to
+// revalidate_pages.
+void CachedPages::add_mappable_description(PageCache& cache) {
+  const std::lock_guard invalidation_lock(invalidation_mutex_);
+  std::unique_lock cache_lock(cache_mutex_);
+  if (++mappable_count_ > 1) return;
+  tokens_.add_file(inode_number_);
+  cache_lock.unlock();
+  if (may_have_pages_) drop_pages(cache);
+}
+
+void CachedPages::remove_mappable_description() {
+  const std::lock_guard lock(cache_mutex_);
+  if (--mappable_count_ > 0) return;
+  tokens_.remove_file(inode_number_);
+  baselines_.discard_pages(UINT64_MAX);
+}
+
+void CachedPages::drop_pages(PageCache& cache, bool frees_memory) {
+  const uint64_t sequence = baselines_.get_sequence();
+  cache.invalidate_all_pages(inode_number_);
+  if (frees_memory) baselines_.discard_pages(sequence);
+}
 
 void CachedPages::expect_pages() {
   const std::lock_guard lock(cache_mutex_);
@@ -15,7 +56,7 @@ void CachedPages::revalidate_pages(PageCache& cache, uint64_t node,
   std::unique_lock lock(version_mutex_);
   if (content_version && validated_version_ == content_version && validated_node_ == node) return;
   lock.unlock();
-  cache.invalidate_all_pages(inode_number_);
+  drop_pages(cache);
   lock.lock();
   validated_node_ = node;
   validated_version_ = content_version;
@@ -33,6 +74,7 @@ Result<uint64_t> CachedPages::report_size(PageCache& cache, uint64_t observed_si
   const std::lock_guard invalidation_lock(invalidation_mutex_);
   while (true) {
     std::unique_lock cache_lock(cache_mutex_);
+    wait_for_truncations(cache_lock);
     ASSIGN_OR_RETURN(object, object_.read_state());
     const Growth growth{object ? object->size : observed_size, truncation_count_};
     if (growth.size <= cached_size_ || !may_have_pages_) {
@@ -41,7 +83,7 @@ Result<uint64_t> CachedPages::report_size(PageCache& cache, uint64_t observed_si
     }
     cache_lock.unlock();
     // The mount that extended the file may also have overwritten it.
-    cache.invalidate_all_pages(inode_number_);
+    drop_pages(cache);
     // The kernel now discards the size in a reply, and only a store can raise it instead.
     const Status result = raise_cached_size(cache, growth);
     if (result.is_ok()) return growth.size;
@@ -55,6 +97,7 @@ Status CachedPages::raise_size(PageCache& cache, uint64_t expected_size) {
     return {};
   const std::lock_guard invalidation_lock(invalidation_mutex_);
   std::unique_lock cache_lock(cache_mutex_);
+  wait_for_truncations(cache_lock);
   Growth growth{cached_size_, truncation_count_};
   if (expected_size > cached_size_) {
     ASSIGN_OR_RETURN(object, object_.read_state());
@@ -62,7 +105,7 @@ Status CachedPages::raise_size(PageCache& cache, uint64_t expected_size) {
   }
   if (growth.size == cached_size_ && !is_growth_unconfirmed_) return {};
   cache_lock.unlock();
-  cache.invalidate_all_pages(inode_number_);
+  drop_pages(cache);
   return raise_cached_size(cache, growth);
 }
 
@@ -120,57 +163,85 @@ Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
   return {};
 }
 
+// Once the inode's lock has been free, each write that an earlier invalidation overlapped has
+// ended.
+void CachedPages::order_read(ByteRange range, std::function<void()> wait_for_inode_lock,
+                             PendingNotifications& notifications) {
+  if (ordered_invalidation_count_ == begun_invalidation_count_) return;
+  if (const std::shared_lock lock(cache_mutex_); mappable_count_ == 0) return;
+  const uint64_t ended_count = ended_invalidation_count_;
+  if (run_notification(std::move(wait_for_inode_lock), kInodeLockTimeout, notifications)) {
+    ordered_invalidation_count_ = ended_count;
+  } else {
+    const std::lock_guard lock(cache_mutex_);
+    unordered_reads_.push_back(range);
+  }
+}
+
 Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> buffer,
                                        absl::FunctionRef<Result<size_t>()> read) {
   const size_t size = buffer.size();
   const std::shared_lock cache_lock(cache_mutex_);
   may_have_pages_ = true;
-  if (const std::lock_guard lock(version_mutex_); pending_overwrite_)
-    pending_overwrite_->reloaded_ranges.emplace_back(offset, offset + size);
+  if (mappable_count_ > 0) tokens_.hold_token(inode_number_);
   ASSIGN_OR_RETURN(read_size, read());
-  // A concurrent read with an older list of locks must not discard the new baselines.
+  if (mappable_count_ > 0) baselines_.record_read({buffer.data(), read_size}, offset, size);
   const std::lock_guard lock(version_mutex_);
-  baselines_.record_read({buffer.data(), read_size}, offset, size,
-                         registration_.list_exclusive_locks());
+  // No recall reports a growth that has preceded the token.
+  if (offset + read_size > cached_size_ && !is_raising_size_)
+    tokens_.request_renewal(inode_number_);
   // The kernel lowers its size to the end of a short read.
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
   return read_size;
 }
 
-Status CachedPages::write_pages(std::string_view bytes, uint64_t offset) {
+Status CachedPages::write_pages(std::string_view bytes, uint64_t offset, WriteChanges write) {
   const std::lock_guard lock(cache_mutex_);
   ASSIGN_OR_RETURN(object, read_object_state(object_.get_descriptor()));
   const uint64_t end_offset = is_raising_size_ ? std::min(object.size, cached_size_) : object.size;
   const std::string_view pages = bytes.substr(0, std::max(end_offset, offset) - offset);
-  bytes = pages;
-  std::string patched_bytes;
-  if (pending_overwrite_) {
-    pending_overwrite_->patch_pages(patched_bytes = pages, offset);
-    bytes = patched_bytes;
-  }
-  for (PageBaselines::Range change :
-       baselines_.find_changes(pages, offset, registration_.list_exclusive_locks())) {
-    while (change.size > 0) {  // The kernel does not continue a short write-back.
-      ASSIGN_OR_RETURN(size, object_.write_bytes(bytes.substr(change.offset - offset, change.size),
-                                                 change.offset));
-      change = {change.offset + size, change.size - size};
-    }
-  }
-  baselines_.record_write(pages, offset);
+  RETURN_IF_ERROR(write(pages, baselines_.find_changes(pages, offset)));
+  baselines_.record_writeback(pages, offset);
   return {};
 }
 
-Result<size_t> CachedPages::write_cached_bytes(std::string_view bytes, uint64_t offset,
+Result<size_t> CachedPages::write_cached_bytes(PageCache* cache,
+                                               PendingNotifications* notifications,
+                                               std::string_view bytes, uint64_t offset,
                                                absl::FunctionRef<Result<size_t>()> write) {
-  const std::lock_guard lock(cache_mutex_);
+  std::unique_lock lock(cache_mutex_);
+  if (mappable_count_ > 0 && bytes.size() >= get_page_size()) tokens_.hold_token(inode_number_);
   ASSIGN_OR_RETURN(size, write());
   cached_size_ = std::max(cached_size_, offset + size);
-  baselines_.record_write(bytes.substr(0, size), offset);
+  if (mappable_count_ == 0) return size;
+  bytes = bytes.substr(0, size);
+  std::optional<PageBaselines::UncertainBytesId> uncertain_bytes;
+  const auto overlaps_write = [&](ByteRange range) {
+    return range.offset < offset + size && offset < range.get_end_offset();
+  };
+  if (std::ranges::any_of(unordered_reads_, overlaps_write)) {
+    uncertain_bytes = baselines_.add_uncertain_bytes({offset, std::string(bytes)});
+  } else {
+    baselines_.record_write(bytes, offset);
+  }
+  unordered_reads_.clear();
+  lock.unlock();
+  if (uncertain_bytes) drop_written_pages(*cache, *notifications, *uncertain_bytes);
+  ordered_invalidation_count_ = ended_invalidation_count_.load();
   return size;
 }
 
-Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_view bytes,
-                                                 uint64_t offset, bool is_append,
+// A page stays locked until the reply only if it is not up to date, and then shows nothing.
+void CachedPages::drop_written_pages(PageCache& cache, PendingNotifications& notifications,
+                                     PageBaselines::UncertainBytesId bytes) {
+  const auto drop = [this, &cache, bytes] {
+    cache.invalidate_pages(inode_number_, bytes->offset, bytes->bytes.size());
+    baselines_.remove_uncertain_bytes(bytes);
+  };
+  run_notification(drop, kInvalidationTimeout, notifications);
+}
+
+Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, uint64_t offset,
                                                  absl::FunctionRef<Result<size_t>()> write) {
   const std::lock_guard invalidation_lock(invalidation_mutex_);
   std::unique_lock cache_lock(cache_mutex_);
@@ -178,31 +249,30 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, std::string_v
   if (size == 0) return size;
   const Growth growth{offset + size, truncation_count_};
   if (may_have_pages_) {
-    if (!is_append) pending_overwrite_ = {bytes.substr(0, size), offset};
     const uint64_t begin_offset = std::min(offset, cached_size_);
     const bool has_grown = growth.size > cached_size_;
     cache_lock.unlock();
     cache.invalidate_pages(inode_number_, begin_offset, growth.size - begin_offset);
     if (has_grown) std::ignore = raise_cached_size(cache, growth);  // The write has succeeded.
     cache_lock.lock();
-    pending_overwrite_.reset();
   }
   cached_size_ = std::max(cached_size_, growth.size);
   return size;
 }
 
-Status CachedPages::zero_range(uint64_t offset, uint64_t length,
+// Afterwards the kernel's zeros change no page, because each has been read from the zeroed object.
+Status CachedPages::zero_range(PageCache& cache, ByteRange range,
                                absl::FunctionRef<Status()> change) {
-  const std::lock_guard lock(cache_mutex_);
-  RETURN_IF_ERROR(change());  // The kernel then leaves its pages unchanged.
-  baselines_.record_zeroing(offset, length);
+  std::unique_lock lock(cache_mutex_);
+  RETURN_IF_ERROR(change());
+  lock.unlock();
+  if (may_have_pages_) cache.invalidate_pages(inode_number_, range.offset, range.size);
   return {};
 }
 
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {
   const std::lock_guard lock(cache_mutex_);
   RETURN_IF_ERROR(change());
-  baselines_.record_truncation(size);
   ++truncation_count_;
   ++shrink_count_;  // The reply can still be an error.
   is_growth_unconfirmed_ = false;
@@ -210,15 +280,36 @@ Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) 
   return {};
 }
 
-void CachedPages::PendingOverwrite::patch_pages(std::span<char> pages,
-                                                uint64_t pages_offset) const {
-  const uint64_t end_offset = std::min(offset + bytes.size(), pages_offset + pages.size());
-  for (uint64_t position = std::max(offset, pages_offset); position < end_offset; ++position) {
-    const auto contains_position = [&](const auto& range) {
-      return range.first <= position && position < range.second;
-    };
-    if (std::ranges::none_of(reloaded_ranges, contains_position))
-      pages[position - pages_offset] = bytes[position - offset];
+std::optional<CachedPages::TruncationId> CachedPages::begin_truncation(uint64_t size) {
+  const std::lock_guard lock(cache_mutex_);
+  if (mappable_count_ == 0) return std::nullopt;
+  const uint64_t tail_size = size > cached_size_ ? -cached_size_ % get_page_size() : 0;
+  return truncations_.insert(
+      truncations_.end(),
+      {baselines_.add_uncertain_bytes({cached_size_, std::string(tail_size, '\0')}),
+       std::chrono::steady_clock::now() + PageTokens::kRecallTimeout});
+}
+
+// The caller learns of the end through the inode's lock, which a waiting lseek(2) can hold.
+void CachedPages::record_truncation_reply(TruncationId id) {
+  const std::lock_guard lock(cache_mutex_);
+  id->deadline = std::chrono::steady_clock::now() + kInvalidationTimeout;
+  truncation_changed_.notify_all();
+}
+
+void CachedPages::end_truncation(TruncationId id) {
+  const std::lock_guard lock(cache_mutex_);
+  baselines_.remove_uncertain_bytes(id->zeroed_tail);
+  truncations_.erase(id);
+  truncation_changed_.notify_all();
+}
+
+// The kernel runs one truncation at a time.
+void CachedPages::wait_for_truncations(std::unique_lock<std::shared_mutex>& cache_lock) {
+  while (!truncations_.empty()) {
+    const auto deadline = truncations_.back().deadline;
+    if (std::chrono::steady_clock::now() >= deadline) return;
+    truncation_changed_.wait_until(cache_lock, deadline);
   }
 }
 

@@ -8,6 +8,10 @@
 //
 // The kernel discards the attributes of a getattr or lookup reply if it has processed another reply
 // or a notification since the request. So a change of the size in such a reply is unconfirmed.
+//
+// While the pages can become dirty, each has a baseline and a token. Only read_pages and
+// write_cached_bytes add pages, and every other change drops those that it concerns. See
+// journal/mount-page-writeback.md.
 #pragma once
 
 #include <shared_mutex>
@@ -15,19 +19,40 @@
 #include "fuse/file_object.h"
 #include "fuse/page_baselines.h"
 #include "fuse/page_cache.h"
+#include "fuse/page_tokens.h"
 
 namespace canopy::fuse {
 
 // Thread-safe. Each `change` and `write` argument performs the call on the object.
 class CachedPages {
  public:
-  CachedPages(FileObject& object, FileRegistration& registration, uint64_t inode_number,
-              uint64_t size)
+  struct Truncation {
+    PageBaselines::UncertainBytesId zeroed_tail;
+    std::chrono::steady_clock::time_point deadline;  // For those who wait for its end.
+  };
+  using TruncationId = std::list<Truncation>::iterator;
+  // Notifications that may be waiting for the reply to a request. Call `wait` on each after it.
+  using PendingNotifications = std::vector<std::future<void>>;
+  // Stores the `changes` of `pages` in the object.
+  using WriteChanges =
+      absl::FunctionRef<Status(std::string_view pages, const std::vector<ByteRange>& changes)>;
+
+  CachedPages(FileObject& object, PageTokens& tokens, uint64_t inode_number, uint64_t size)
       : object_(object),
-        registration_(registration),
+        tokens_(tokens),
+        baselines_(tokens.baseline_bytes),
         inode_number_(inode_number),
         cached_size_(size),
         is_growth_unconfirmed_(size > 0) {}
+  ~CachedPages() {
+    if (mappable_count_ > 0) tokens_.remove_file(inode_number_);
+  }
+
+  // These two enclose each description through which a mapping can dirty pages.
+  void add_mappable_description(PageCache& cache);
+  void remove_mappable_description();
+  // Writes back and drops all pages. With `frees_memory`, also their baselines.
+  void drop_pages(PageCache& cache, bool frees_memory = false);
 
   // Precedes the reply to an open whose description can dirty pages. raise_size must follow: after
   // the reply, the byte that confirms a growth could undo a store to a mapping.
@@ -51,33 +76,40 @@ class CachedPages {
   // Returns false if it is too large.
   bool confirm_shrinks(uint64_t shrink_count, uint64_t kernel_size);
 
+  // These two enclose each invalidation that can overlap a write.
+  void begin_invalidation() { ++begun_invalidation_count_; }
+  void end_invalidation() { ++ended_invalidation_count_; }
+  // Precedes read_pages if writes can be cached. The kernel unlocks a page between its copy of such
+  // a write and the request. If the page is dropped meanwhile, its read must follow that request.
+  void order_read(ByteRange range, std::function<void()> wait_for_inode_lock,
+                  PendingNotifications& notifications);
   // A read into `buffer` of pages that the kernel will cache.
   Result<size_t> read_pages(uint64_t offset, std::span<const char> buffer,
                             absl::FunctionRef<Result<size_t>()> read);
   // The write-back of pages that are dirty in a shared mapping. Never extends the object.
-  Status write_pages(std::string_view bytes, uint64_t offset);
-  // A write(2) that the kernel has also stored in its pages, at `offset`.
-  Result<size_t> write_cached_bytes(std::string_view bytes, uint64_t offset,
+  Status write_pages(std::string_view bytes, uint64_t offset, WriteChanges write);
+  // A write(2) that the kernel has also stored in its pages, at `offset`. `cache` and
+  // `notifications` are required while there is a mappable description.
+  Result<size_t> write_cached_bytes(PageCache* cache, PendingNotifications* notifications,
+                                    std::string_view bytes, uint64_t offset,
                                     absl::FunctionRef<Result<size_t>()> write);
   // A write(2) that has bypassed them. `offset` of an append is the kernel's size.
-  Result<size_t> write_uncached_bytes(PageCache& cache, std::string_view bytes, uint64_t offset,
-                                      bool is_append, absl::FunctionRef<Result<size_t>()> write);
+  Result<size_t> write_uncached_bytes(PageCache& cache, uint64_t offset,
+                                      absl::FunctionRef<Result<size_t>()> write);
   // An fallocate(2), after which the kernel zeroes the range in its pages.
-  Status zero_range(uint64_t offset, uint64_t length, absl::FunctionRef<Status()> change);
+  Status zero_range(PageCache& cache, ByteRange range, absl::FunctionRef<Status()> change);
   // A truncation. Waits for no PageCache call, because the kernel suspends write-backs meanwhile.
   Status set_size(uint64_t size, absl::FunctionRef<Status()> change);
+  // Precedes a kernel request for a truncation to `size`. With a result, the next two must follow:
+  // one at the reply, and the other once the kernel has applied it.
+  //
+  // The kernel then zeroes its last page from the old size on, and writes it back. It also sets its
+  // size, which would undo a growth that the mount has reported meanwhile.
+  std::optional<TruncationId> begin_truncation(uint64_t size);
+  void record_truncation_reply(TruncationId id);
+  void end_truncation(TruncationId id);
 
  private:
-  // A write that is in the object, while older copies of its pages may still be written back.
-  struct PendingOverwrite {
-    std::string_view bytes;
-    uint64_t offset = 0;
-    std::vector<std::pair<uint64_t, uint64_t>> reloaded_ranges;  // Read since the write; half-open.
-
-    // Copies `bytes` into those of `pages` that are older.
-    void patch_pages(std::span<char> pages, uint64_t pages_offset) const;
-  };
-
   // A size that the object had after `truncation_count` local truncations.
   struct Growth {
     uint64_t size = 0;
@@ -85,33 +117,44 @@ class CachedPages {
     std::optional<char> last_byte;
   };
 
+  void wait_for_truncations(std::unique_lock<std::shared_mutex>& cache_lock);
   // Requires `cache_mutex_`; if that is shared, also `version_mutex_`.
   void record_reported_size(uint64_t size);
   // Requires `invalidation_mutex_`, and follows an invalidation of the last page. Fails with
   // EAGAIN if another mount has truncated the object meanwhile.
   Status raise_cached_size(PageCache& cache, const Growth& growth);
+  // Drops the pages of a cached write, which may or may not contain its `bytes`.
+  void drop_written_pages(PageCache& cache, PendingNotifications& notifications,
+                          PageBaselines::UncertainBytesId bytes);
 
   FileObject& object_;
-  FileRegistration& registration_;
+  PageTokens& tokens_;
   PageBaselines baselines_;
   const uint64_t inode_number_;
   std::atomic<bool> may_have_pages_ = false;
+  std::atomic<uint64_t> begun_invalidation_count_ = 0;
+  std::atomic<uint64_t> ended_invalidation_count_ = 0;
+  std::atomic<uint64_t> ordered_invalidation_count_ = 0;  // These overlap no unhandled write.
 
-  // The mutexes are in lock order. This one is held from an uncached write, or the detection of a
-  // growth, until its pages are dropped.
+  // The mutexes are in lock order. This one is held from an uncached write, the first mappable
+  // description, or the detection of a growth, until its pages are dropped.
   std::mutex invalidation_mutex_;
 
-  // Guards the next seven members. Never held during a PageCache call.
+  // Guards the members up to `version_mutex_`. Never held during a PageCache call.
   std::shared_mutex cache_mutex_;
+  std::condition_variable_any truncation_changed_;
   uint64_t cached_size_;  // The kernel's size, if it applies all replies in order.
   bool is_growth_unconfirmed_;
   uint64_t shrink_count_ = 1;  // The replies before the first open are unknown.
   uint64_t confirmed_shrink_count_ = 0;
   uint64_t truncation_count_ = 0;
   bool is_raising_size_ = false;
-  std::optional<PendingOverwrite> pending_overwrite_;
+  std::list<Truncation> truncations_;
+  size_t mappable_count_ = 0;
+  // The reads that may have come between the kernel's copy of a cached write and its request.
+  std::vector<ByteRange> unordered_reads_;
 
-  // Guards the next two members, and the previous seven under a shared `cache_mutex_`.
+  // Guards the next two members, and the previous ones under a shared `cache_mutex_`.
   std::mutex version_mutex_;
   uint64_t validated_node_ = 0;
   std::optional<uint64_t> validated_version_;

@@ -231,38 +231,6 @@ bool FileRegistration::may_have_exclusive_lock(const LockOwner& owner) {
   return entry != lock_owners_.end() && entry->second.has_requested_exclusive;
 }
 
-std::vector<FileLock> FileRegistration::list_exclusive_locks() {
-  std::vector<FileLock> locks;
-  const std::lock_guard lock(owner_mutex_);
-  const auto add_range = [&](const LockOwner& owner, const FileLock& range) {
-    locks.push_back(range);
-    for (FileLock part : pending_downgrades_) {
-      part.first_offset = std::max(part.first_offset, range.first_offset);
-      part.last_offset = std::min(part.last_offset, range.last_offset);
-      if (part.owner == owner && part.first_offset <= part.last_offset) locks.push_back(part);
-    }
-  };
-  for (const auto& [owner, state] : lock_owners_) {
-    if (owner.kind != LockKind::kFcntl) continue;
-    for (const auto& [description, ranges] : state.ranges) {
-      for (const FileLock& range : ranges) {
-        if (range.type == LockType::kExclusive) add_range(owner, range);
-      }
-    }
-  }
-  return locks;
-}
-
-FileRegistration::Downgrade FileRegistration::begin_downgrade(const FileLock& lock) {
-  const std::lock_guard owner_lock(owner_mutex_);
-  return pending_downgrades_.insert(pending_downgrades_.end(), lock);
-}
-
-void FileRegistration::end_downgrade(Downgrade downgrade) {
-  const std::lock_guard owner_lock(owner_mutex_);
-  pending_downgrades_.erase(downgrade);
-}
-
 Status FileRegistration::check_locks(Caller& caller) {
   if (calls_.is_lost()) return {EIO};
   const SessionId locking_session = locking_session_;

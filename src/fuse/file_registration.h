@@ -1,7 +1,6 @@
 // The registration that keeps an open file from being reclaimed, and the locks that belong to it.
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "fuse/file_calls.h"
@@ -37,13 +36,6 @@ class FileRegistration {
   bool may_have_locks(Description description) { return !list_lock_owners(description).empty(); }
   // Whether `owner` has requested an exclusive lock since it last had no lock.
   bool may_have_exclusive_lock(const LockOwner& owner);
-  // The byte ranges that may be locked exclusively with fcntl(2). They can overlap.
-  std::vector<FileLock> list_exclusive_locks();
-  // Until end_downgrade, list_exclusive_locks also lists the parts that `lock` will unlock or make
-  // shared, so that its result already has the boundaries of the remaining parts.
-  using Downgrade = std::list<FileLock>::const_iterator;
-  Downgrade begin_downgrade(const FileLock& lock);
-  void end_downgrade(Downgrade downgrade);
   // The session of the file's locks, or 0 if it has none.
   SessionId get_locking_session() const { return locking_session_; }
   // Waits while the file has locks that may have expired. Fails with EIO if it is lost.
@@ -90,7 +82,6 @@ class FileRegistration {
 
   std::mutex owner_mutex_;  // Never held during a request.
   std::map<LockOwner, OwnerState> lock_owners_;
-  std::list<FileLock> pending_downgrades_;
 
   // Guarded by the FileCalls::Lock.
   Registration registration_;

@@ -8,10 +8,13 @@
 #include "fuse/periodic_task.h"
 #include "fuse/reclaimer.h"
 #include "fuse/storage_check.h"
+#include "io/resource_limits.h"
 
 namespace canopy::fuse {
 namespace {
 
+// The copies of mapped pages may fill this fraction of the memory.
+constexpr uint64_t kBaselineMemoryDivisor = 4;
 constexpr Nanoseconds kStartTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kShutdownTimeoutNs = 5 * kSecond;
 // Delays an unseal. After it, the kernel asks the mount again, but not the cluster.
@@ -111,7 +114,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   InodeTable inodes(fetch_root(metadata, options.subtree), session);
   open_session(session, data, options);
 
-  const MountServices services{metadata, data, session, inodes};
+  PageTokens page_tokens(data, read_available_memory() / kBaselineMemoryDivisor);
+  const MountServices services{metadata, data, session, inodes, page_tokens};
   SealedCache sealed(metadata, session, clock,
                      {std::min(options.session_timeout_ns / 16, kMaxKernelTimeoutNs)});
   FileSystem file_system{services, OpenFileTable(services), sealed,

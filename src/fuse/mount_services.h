@@ -3,6 +3,7 @@
 
 #include "fuse/data_directory.h"
 #include "fuse/inode_table.h"
+#include "fuse/page_tokens.h"
 #include "fuse/session.h"
 
 namespace canopy::fuse {
@@ -12,6 +13,7 @@ struct MountServices {
   const DataDirectory& data;
   Session& session;
   InodeTable& inodes;
+  PageTokens& page_tokens;
 };
 
 }  // namespace canopy::fuse

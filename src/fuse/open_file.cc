@@ -8,7 +8,8 @@ OpenFile::OpenFile(const MountServices& services, const KnownInode& inode, uint6
     : calls(services, inode),
       registration(calls, inode.linked_sequence, open_id),
       object(services, registration, inode.attributes.inode_number),
-      pages(object, registration, inode.attributes.inode_number, inode.attributes.size),
+      pages(object, services.page_tokens, inode.attributes.inode_number, inode.attributes.size),
+      remote_pages(services.page_tokens, object, inode.attributes.inode_number),
       writer(calls, object, pages, open_id) {}
 
 // The sizes differ after a restore, or after a host has lost writes that were not synced.
@@ -156,31 +157,70 @@ Result<size_t> OpenFile::append_bytes(const KernelWrite& write) {
 
 Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& user,
                                            const KernelWrite& write, PageCache* cache) {
-  WriteOutcome outcome{write.bytes.size()};
   if (write.path == WritePath::kWriteback) {
-    const auto write_pages = [&] { return pages.write_pages(write.bytes, write.offset); };
+    const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
+      return remote_pages.write_changes(caller, bytes, write.offset, changes);
+    };
+    const auto write_pages = [&] {
+      return pages.write_pages(write.bytes, write.offset, write_changes);
+    };
     // The kernel reports a failure only once, and marks the pages as clean.
     RETURN_IF_ERROR(object.record_writeback(change_contents(caller, nullptr, write_pages)));
-    return outcome;
+    return WriteOutcome{write.bytes.size()};
   }
-  const auto write_through_pages = [&](absl::FunctionRef<Result<size_t>()> write_object) {
-    ASSIGN_OR_RETURN(size, write.path == WritePath::kCached
-                               ? pages.write_cached_bytes(write.bytes, write.offset, write_object)
-                               : pages.write_uncached_bytes(*cache, write.bytes, write.offset,
-                                                            write.is_append, write_object));
+  ASSIGN_OR_RETURN(outcome, write.is_append ? write_to_end(caller, user, write, cache)
+                                            : write_at_offset(caller, user, write, cache));
+  if (write.part.is_last) {
+    remote_pages.recall_pages(caller, /*blocks_own_pages=*/write.path == WritePath::kCached);
+  } else {
+    remote_pages.defer_recall();  // The next part may never come.
+  }
+  if (write.is_continued) last_append_time_ = std::chrono::steady_clock::now();
+  return outcome;
+}
+
+Result<size_t> OpenFile::write_through_pages(const KernelWrite& write, PageCache* cache,
+                                             absl::FunctionRef<Result<size_t>()> write_object) {
+  if (write.path == WritePath::kUncached)
+    return pages.write_uncached_bytes(*cache, write.offset, write_object);
+  return pages.write_cached_bytes(cache, write.notifications, write.bytes, write.offset,
+                                  write_object);
+}
+
+// The first recall orders other mounts' earlier stores before this write.
+Result<WriteOutcome> OpenFile::write_at_offset(Caller& caller, const Credentials& user,
+                                               const KernelWrite& write, PageCache* cache) {
+  const bool is_shared =
+      remote_pages.recall_pages(caller, /*blocks_own_pages=*/write.path == WritePath::kCached);
+  WriteOutcome outcome;
+  const auto write_range = [&] {
+    ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
     outcome.size = size;
     return Status{};
   };
+  const auto write_object = [&]() -> Result<size_t> {
+    RETURN_IF_ERROR(is_shared ? remote_pages.run_range_change(
+                                    caller, {write.offset, write.bytes.size()}, write_range)
+                              : write_range());
+    return outcome.size;
+  };
+  RETURN_IF_ERROR(change_contents(
+      caller, &user, [&] { return write_through_pages(write, cache, write_object).get_status(); },
+      /*replaces_contents=*/false, write.part));
+  return outcome;
+}
+
+Result<WriteOutcome> OpenFile::write_to_end(Caller& caller, const Credentials& user,
+                                            const KernelWrite& write, PageCache* cache) {
+  WriteOutcome outcome;
   const bool may_be_part =
       write.may_follow_full_part &&
       std::chrono::steady_clock::now() - last_append_time_.load() < kPartTimeout;
   const auto write_object = [&] {
-    if (!write.is_append)
-      return write_through_pages([&] { return object.write_bytes(write.bytes, write.offset); });
     ASSIGN_OR_RETURN(guard,
                      acquire_append_lock(caller, write.is_continued || !write.part.is_first));
     RETURN_IF_ERROR(check_append_continuity(write, guard, may_be_part));
-    return write_through_pages([&]() -> Result<size_t> {
+    const auto append = [&]() -> Result<size_t> {
       ASSIGN_OR_RETURN(size, append_bytes(write));
       // A last part then waits for the lease, during which a retained lock could not expire.
       const Session& session = calls.services.session;
@@ -188,12 +228,12 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
           (!write.part.is_last || session.has_lease(session.get_status().session)))
         outcome.retention_id = guard.retain_lock();
       guard.release_lock();
-      return size;
-    });
+      return outcome.size = size;
+    };
+    return write_through_pages(write, cache, append).get_status();
   };
   RETURN_IF_ERROR(
       change_contents(caller, &user, write_object, /*replaces_contents=*/false, write.part));
-  if (write.is_continued) last_append_time_ = std::chrono::steady_clock::now();
   return outcome;
 }
 
@@ -203,17 +243,31 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
-  return change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0);
+  RETURN_IF_ERROR(change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0));
+  remote_pages.recall_pages(caller, /*blocks_own_pages=*/true);
+  return {};
 }
 
-Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
-                                uint64_t length) {
-  return change_contents(caller, &user, [&] {
+Status OpenFile::allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
+                                uint64_t offset, uint64_t length) {
+  const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
+  if (is_zeroing) remote_pages.recall_pages(caller);
+  const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
+  const auto zero_object = [&] {
+    return remote_pages.run_range_change(caller, {offset, length}, allocate);
+  };
+  RETURN_IF_ERROR(change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
-    const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
-    return is_zeroing ? pages.zero_range(offset, length, allocate) : allocate();
-  });
+    return is_zeroing ? pages.zero_range(cache, {offset, length}, zero_object) : allocate();
+  }));
+  remote_pages.recall_pages(caller);
+  return {};
+}
+
+// With passthrough, any store may have reached the object.
+void OpenFile::publish_stores(Caller& caller) {
+  if (writer.is_mappable()) remote_pages.defer_recall();
+  remote_pages.run_deferred_recall(caller);
 }
 
 Status OpenFile::sync_object(Caller& caller) {
@@ -224,6 +278,7 @@ Status OpenFile::sync_object(Caller& caller) {
 
 Status OpenFile::sync_contents(Caller& caller) {
   RETURN_IF_ERROR(sync_object(caller));
+  publish_stores(caller);
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
   return registration.confirm_locks(caller);
 }

@@ -7,6 +7,7 @@
 #include "fuse/file_registration.h"
 #include "fuse/file_writer.h"
 #include "fuse/quota_guard.h"
+#include "fuse/remote_pages.h"
 #include "fuse/writeback_tracker.h"
 
 namespace canopy::fuse {
@@ -32,6 +33,7 @@ struct KernelWrite {
   CallPart part;
   // The size of the call is unknown, and the thread's previous request had kMinFullPartSize.
   bool may_follow_full_part = false;
+  CachedPages::PendingNotifications* notifications = nullptr;  // For WritePath::kCached.
 };
 
 struct WriteOutcome {
@@ -78,14 +80,16 @@ class OpenFile {
                             bool fills_pages = false);
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
-  // `cache` is required for WritePath::kUncached. Fails with EINTR for a part of an append that can
+  // `cache` is required as in CachedPages. Fails with EINTR for a part of an append that can
   // no longer follow the previous one, which makes the system call return a short count.
   Result<WriteOutcome> write_bytes(Caller& caller, const Credentials& user,
                                    const KernelWrite& write, PageCache* cache = nullptr);
   Status set_size(Caller& caller, const Credentials& user, uint64_t size);
   // fallocate(2).
-  Status allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
-                        uint64_t length);
+  Status allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
+                        uint64_t offset, uint64_t length);
+  // Makes the mappings on other mounts show the stores that have been written back.
+  void publish_stores(Caller& caller);
   // Makes completed writes durable.
   Status sync_object(Caller& caller);
   // fsync(2). Its success also proves that the file's locks were held until the call.
@@ -107,6 +111,7 @@ class OpenFile {
   FileObject object;
   AppendLock append_lock{object};
   CachedPages pages;
+  RemotePages remote_pages;
   FileWriter writer;
   QuotaGuard quota;
   WritebackTracker writebacks;
@@ -126,6 +131,13 @@ class OpenFile {
   Status change_contents(Caller& caller, const Credentials* user,
                          absl::FunctionRef<Status()> change, bool replaces_contents = false,
                          CallPart part = {});
+  // The two kinds of write_bytes that are no write-back.
+  Result<WriteOutcome> write_to_end(Caller& caller, const Credentials& user,
+                                    const KernelWrite& write, PageCache* cache);
+  Result<WriteOutcome> write_at_offset(Caller& caller, const Credentials& user,
+                                       const KernelWrite& write, PageCache* cache);
+  Result<size_t> write_through_pages(const KernelWrite& write, PageCache* cache,
+                                     absl::FunctionRef<Result<size_t>()> write_object);
   Result<AppendLock::Guard> acquire_append_lock(Caller& caller, bool is_exclusive);
   // These two require the AppendLock.
   Status check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard,

@@ -1,49 +1,76 @@
-// Reduces the write-back of a page that contains the boundary of an exclusive lock to the bytes
-// that have changed, if all of those are locked, because another mount may hold the rest. See
-// journal/bug-dirty-page-undoes-remote-write.md.
+// What the kernel's pages of one file would hold without the stores to its mappings. A write-back
+// is reduced to the bytes that differ from that. See journal/mount-page-writeback.md.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
+#include <list>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
-
-#include "model/file_state.h"
 
 namespace canopy::fuse {
 
 uint64_t get_page_size();
 
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+
+  uint64_t get_end_offset() const { return offset + size; }
+  bool operator==(const ByteRange&) const = default;
+};
+
 // A page's baseline is its content when the kernel last read it or wrote it. Thread-safe.
 class PageBaselines {
  public:
-  using PageIndexes = std::set<uint64_t>;
-  struct Range {
+  // Bytes that the kernel may or may not have put into its pages.
+  struct UncertainBytes {
     uint64_t offset = 0;
-    uint64_t size = 0;
+    std::string bytes;
   };
+  using UncertainBytesId = std::list<UncertainBytes>::const_iterator;
 
-  // `bytes` begin a read of `size` bytes, whose rest the kernel fills with zeros. Keeps baselines
-  // only for the boundary pages of `exclusive_locks`.
-  void record_read(std::string_view bytes, uint64_t offset, uint64_t size,
-                   const std::vector<FileLock>& exclusive_locks);
-  // The parts of a write-back that must be written, in order.
-  std::vector<Range> find_changes(std::string_view bytes, uint64_t offset,
-                                  const std::vector<FileLock>& exclusive_locks);
-  // `bytes` have been written to the object, and are in the kernel's pages.
+  // Adds its memory to `total_bytes`.
+  explicit PageBaselines(std::atomic<uint64_t>& total_bytes) : total_bytes_(total_bytes) {}
+  ~PageBaselines() { discard_pages(UINT64_MAX); }
+
+  // `bytes` begin a read of `size` bytes into pages, whose rest the kernel fills with zeros.
+  void record_read(std::string_view bytes, uint64_t offset, uint64_t size);
+  // The kernel has copied `bytes` into its pages, which adds those that they cover.
   void record_write(std::string_view bytes, uint64_t offset);
-  // The kernel zeroes or drops its pages from `size` on.
-  void record_truncation(uint64_t size);
-  // The object's range has been zeroed, and the kernel zeroes or drops it in its pages.
-  void record_zeroing(uint64_t offset, uint64_t length);
+  // `bytes` are in the kernel's pages, and their changes are in the object.
+  void record_writeback(std::string_view bytes, uint64_t offset);
+  // Until their removal, a write-back that carries these bytes does not count them as changes.
+  UncertainBytesId add_uncertain_bytes(UncertainBytes bytes);
+  void remove_uncertain_bytes(UncertainBytesId id);
+  // The stores in a write-back, in order. That is all of a page without a baseline.
+  std::vector<ByteRange> find_changes(std::string_view bytes, uint64_t offset);
+
+  // Increases with each read and write.
+  uint64_t get_sequence();
+  // The kernel has dropped all pages since get_sequence returned `sequence`.
+  void discard_pages(uint64_t sequence);
 
  private:
-  std::mutex mutex_;
-  std::map<uint64_t, std::string> baselines_;  // By page index.
-};
+  struct Page {
+    std::string bytes;  // Empty if all are zero.
+    uint64_t sequence = 0;
 
-// The pages of which `range` covers only a part.
-PageBaselines::PageIndexes find_boundary_pages(const FileLock& range);
+    uint64_t get_memory_size() const;
+  };
+
+  // These require `mutex_`.
+  void add_page(uint64_t index, std::string_view bytes);
+  void update_pages(std::string_view bytes, uint64_t offset, bool adds_pages);
+  bool is_uncertain_byte(char byte, uint64_t offset) const;
+
+  std::atomic<uint64_t>& total_bytes_;
+  std::mutex mutex_;                // Guards the members below.
+  std::map<uint64_t, Page> pages_;  // By page index.
+  std::list<UncertainBytes> uncertain_bytes_;
+  uint64_t sequence_ = 0;
+};
 
 }  // namespace canopy::fuse

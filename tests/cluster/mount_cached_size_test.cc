@@ -85,16 +85,12 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
   ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "B", 1, 1), 1);
   mapping.store_byte('A');  // A background write-back may have cleaned the page.
   ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
-  const std::string contents = read_small_file(second / "file");
-  ASSERT_THAT(contents, AnyOf("ABaa", "Aaaa"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "ABaa"));
+  EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
   const SharedMapping mapping(add_proxied_mount() / "file");
-  if (has_kernel_version("6.6")) {  // Before, a granted lock does not invalidate its pages.
-    ASSERT_EQ(mapping.load_byte(), 'a');
-  }
+  ASSERT_EQ(mapping.load_byte(), 'a');
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(remote.get(), F_WRLCK, 1);
@@ -120,13 +116,7 @@ TEST_F(MountCachedSizeTest, ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite) {
   ASSERT_EQ(pwrite(remote.get(), "B", 1, 1), 1);
   mapping.store_byte('A');
   ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
-  const std::string contents = read_small_file(second / "file");
-  ASSERT_THAT(contents, AnyOf("ABaa", "Aaaa"));
-  if (has_kernel_version("6.6")) {
-    EXPECT_EQ(contents, "ABaa");
-  } else {
-    EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "ABaa"));
-  }
+  EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
 TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation) {
@@ -173,7 +163,6 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHol
 }
 
 TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
-  if (!has_kernel_version("7.3")) GTEST_SKIP() << "only some earlier kernels have this bug";
   const SharedMapping mapping(add_proxied_mount() / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
@@ -183,9 +172,7 @@ TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
   mapping.store_byte('A');
   ASSERT_EQ(ftruncate(mapping.get_descriptor(), 5), 0);
   ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
-  const std::string contents = read_small_file(second / "file");
-  ASSERT_THAT(contents, AnyOf("AaaaB", std::string("Aaaa\0", 5)));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "AaaaB"));
+  EXPECT_EQ(read_small_file(second / "file"), "AaaaB");
 }
 
 // The load must fault during the unlock, so the sequence is repeated.
@@ -220,9 +207,7 @@ TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBackUnderFlo
 }
 
 TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack) {
-  const std::string contents = store_beside_lock(F_WRLCK, "aa");
-  ASSERT_THAT(contents, AnyOf("aaaa", "BBaa"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaa"));
+  EXPECT_EQ(store_beside_lock(F_WRLCK, "aa"), "aaaa");
 }
 
 // The mount cannot read where such a call ends, but must not keep its lock for the whole stream.
@@ -241,9 +226,7 @@ TEST_F(MountCachedSizeTest, ProxiedStoreBeyondCachedSizeIsWrittenBack) {
   append_remotely();
   mapping.store_byte('X', 6);
   ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
-  const std::string contents = read_small_file(second / "file");
-  ASSERT_THAT(contents, AnyOf("aaaabbXb", "aaaabbbb"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbXb"));
+  EXPECT_EQ(read_small_file(second / "file"), "aaaabbXb");
 }
 
 TEST_F(MountCachedSizeTest, CopyFileRangeIncludesRemoteAppend) {

@@ -98,7 +98,7 @@ void MountTest::remove_mount(const std::filesystem::path& mount_point) {
 size_t MountTest::count_objects() const {
   size_t count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(get_data_directory()))
-    count += entry.is_regular_file();
+    count += entry.is_regular_file() && entry.path().filename() != "import.lock";
   return count;
 }
 

@@ -26,8 +26,9 @@ std::vector<SessionId> fill_first_partition(SimulatedCluster& cluster) {
 SimulatedMount::SimulatedMount(SimulatedCluster& cluster, SimulatedClient& client,
                                const fuse::DataDirectory& data)
     : session(*this, client.get_host(), kSessionTimeout, /*data_directory_id=*/1),
-      files({*this, data, session, inodes}),
-      reclaimer({*this, data, session, inodes}),
+      page_tokens(data, /*max_baseline_bytes=*/UINT64_MAX),
+      files({*this, data, session, inodes, page_tokens}),
+      reclaimer({*this, data, session, inodes, page_tokens}),
       cluster_(cluster),
       client_(client) {
   require_ok(session.renew_session(*this));

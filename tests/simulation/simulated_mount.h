@@ -54,6 +54,7 @@ class SimulatedMount : public fuse::MetadataService, public fuse::Caller, public
   uint64_t raised_size = 0;
   fuse::Session session;
   fuse::InodeTable inodes{{}, session};
+  fuse::PageTokens page_tokens;
   fuse::OpenFileTable files;
   fuse::Reclaimer reclaimer;
 

@@ -1,4 +1,5 @@
 // Attributes, extended attributes and statfs.
+#include <absl/cleanup/cleanup.h>
 #include <sys/xattr.h>
 
 #include "fuse/kernel/acl_handlers.h"
@@ -96,11 +97,20 @@ Request make_setattr(const struct stat& values, int fields) {
 
 Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t size,
                          fuse_file_info* info) {
+  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
+  const auto truncation = file ? file->pages.begin_truncation(size) : std::nullopt;
+  const absl::Cleanup end_truncation = [&] {
+    if (truncation) file->pages.end_truncation(*truncation);
+  };
   RETURN_IF_ERROR(truncate_inode(request, inode_number, size, info));
   // A truncation must not make PageCache calls, so its reply omits any later growth.
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
   inode.attributes.size = size;
-  return request.send_attributes(convert_attributes(inode.attributes));
+  RETURN_IF_ERROR(request.send_attributes(convert_attributes(inode.attributes)));
+  if (!truncation) return {};
+  file->pages.record_truncation_reply(*truncation);
+  request.wait_for_inode_lock(request.node);
+  return {};
 }
 
 // A setattr without fields is a chown(-1, -1), or precedes a write that removes set-ID bits. Fails

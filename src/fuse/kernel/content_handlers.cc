@@ -24,14 +24,23 @@ Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, o
   const auto storage = std::make_unique_for_overwrite<char[]>(size);
   const std::span buffer(storage.get(), size);
   // Only a read that bypasses the page cache names its process.
-  ASSIGN_OR_RETURN(read_size, info->lock_owner == 0
-                                  ? file.read_bytes(request, buffer, offset, /*fills_pages=*/true)
-                                  : read_uncached_bytes(request, file, buffer, offset));
+  const bool fills_pages = info->lock_owner == 0;
+  CachedPages::PendingNotifications notifications;
+  if (fills_pages && (get_connection(request.native).features & kDirectIoAllowMmap) == 0) {
+    file.pages.order_read(
+        {static_cast<uint64_t>(offset), size}, [&] { request.wait_for_inode_lock(request.node); },
+        notifications);
+  }
+  Result<size_t> read_size = fills_pages ? file.read_bytes(request, buffer, offset, fills_pages)
+                                         : read_uncached_bytes(request, file, buffer, offset);
   // Some kernels cache these pages for a splice, although stores to a mapping bypass them.
-  const bool drops_pages = info->lock_owner == 0 && description.backing_id != 0;
-  const Status status = send_reply(request, fuse_reply_buf, buffer.data(), read_size);
+  const bool drops_pages = fills_pages && description.backing_id != 0;
+  std::ignore = read_size.get_status().is_ok()
+                    ? send_reply(request, fuse_reply_buf, buffer.data(), read_size.get_value())
+                    : send_status(request, read_size.get_status());
   if (drops_pages) request.invalidate_pages(inode_number, offset, size);
-  return status;
+  for (const std::future<void>& notification : notifications) notification.wait();
+  return {};
 }
 
 // After another mount's change of the size, the kernel has cached an append at a wrong offset. It
@@ -39,13 +48,13 @@ Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, o
 void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_offset) {
   Result<ObjectState> object = read_object_state(file.object.get_descriptor());
   if (!object.get_status().is_ok() || object.get_value().size == end_offset) return;
-  request.invalidate_all_pages(file.get_inode_number());
+  file.pages.drop_pages(request);
   std::ignore = file.pages.raise_size(request);
 }
 
 // Follows the reply to a part of an append. Also returns once the system call has ended, unless
 // `check_delay` is std::nullopt.
-void wait_for_next_part(fuse_session* session, KernelNodeId node, AppendLock& lock,
+void wait_for_next_part(const KernelPageCache& cache, KernelNodeId node, AppendLock& lock,
                         uint64_t retention_id,
                         std::optional<std::chrono::milliseconds> check_delay) {
   if (lock.wait_for_retention_end(retention_id, check_delay.value_or(kPartTimeout)) || !check_delay)
@@ -60,9 +69,7 @@ void wait_for_next_part(fuse_session* session, KernelNodeId node, AppendLock& lo
     lock.wait_for_retention_end(retention_id, kPartTimeout);
     return;
   }
-  // A write holds the inode's lock across its parts. This takes that lock, and then fails with
-  // ENOTDIR.
-  fuse_lowlevel_notify_inval_entry(session, node, "-", 1);
+  cache.wait_for_inode_lock(node);  // A write holds it across its parts.
   lock.end_retention(retention_id);
 }
 
@@ -86,6 +93,8 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
     return send_reply(request, fuse_reply_write, size);
   }
   write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;
+  CachedPages::PendingNotifications notifications;
+  write.notifications = &notifications;
   write.is_append = (info->flags & O_APPEND) != 0;
   const std::optional<std::chrono::milliseconds> check_delay = description.appends->classify_write(
       request.get_thread(), {get_connection(request.native).device, inode_number}, write);
@@ -112,17 +121,18 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
   }
   if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
 
-  fuse_session* session = get_connection(request.native).session;
-  if (status.is_ok()) std::ignore = send_reply(request, fuse_reply_write, outcome.size);
+  std::ignore = status.is_ok() ? send_reply(request, fuse_reply_write, outcome.size)
+                               : send_status(request, status);
   if (outcome.retention_id) {
     if (status.is_ok())
-      wait_for_next_part(session, request.node, file->append_lock, *outcome.retention_id,
+      wait_for_next_part(request, request.node, file->append_lock, *outcome.retention_id,
                          check_delay);
     file->append_lock.end_retention(outcome.retention_id);
   }
   if (status.is_ok() && write.is_append && write.path == WritePath::kCached)
     correct_cached_append(request, *file, write.offset + outcome.size);
-  return status;
+  for (const std::future<void>& notification : notifications) notification.wait();
+  return {};
 }
 
 Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
@@ -137,21 +147,21 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
   OpenFile& file = *description.file;
   request.begin_change();
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, file));
-  RETURN_IF_ERROR(
-      file.allocate_range(request, get_writer(request, description), mode, offset, length));
+  RETURN_IF_ERROR(file.allocate_range(request, request, get_writer(request, description), mode,
+                                      offset, length));
   // The reply raises the kernel's size.
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0)
     std::ignore = file.pages.raise_size(request, offset + length);
   return send_status(request, {});
 }
 
-Status handle_lseek(KernelRequest& request, uint64_t inode_number, off_t offset, int whence,
+Status handle_lseek(KernelRequest& request, uint64_t /*inode_number*/, off_t offset, int whence,
                     fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   // A store to a mapping may have filled a hole.
   if (description.backing_id == 0 && file.writable_description_count > 0)
-    request.invalidate_all_pages(inode_number);
+    file.pages.drop_pages(request);
   RETURN_IF_ERROR(refresh_unopened_file(request, file));
   ASSIGN_OR_RETURN(result, file.seek_extent(request, offset, whence));
   return send_reply(request, fuse_reply_lseek, result);

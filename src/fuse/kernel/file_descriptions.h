@@ -12,6 +12,7 @@ struct FileDescription {
   uid_t unsquashed_uid = 0;
   bool is_writable = false;
   bool bypasses_cache = false;
+  bool can_dirty_pages = false;
   int backing_id = 0;                       // Of a description with passthrough.
   std::shared_ptr<AppendDetector> appends;  // Of a writable one.
 };

@@ -97,6 +97,8 @@ Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool 
   // must see in place; see journal/mount-page-cache.md.
   description.bypasses_cache = (connection.features & kDirectIoAllowMmap) != 0 ||
                                (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  description.can_dirty_pages = is_mappable;
+  if (is_mappable) file.pages.add_mappable_description(request);
   if (is_mappable || !description.bypasses_cache) file.pages.expect_pages();
   if (!is_new) std::ignore = file.revalidate_cache(request, request.node);
   return {};
@@ -272,6 +274,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
+  file.publish_stores(request);
   const Status settlement = description.is_writable
                                 ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
                                 : Status{};
@@ -289,7 +292,9 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
   request.nodes.remove_open(request.node);
   ReleaseCaller caller(request.native);
+  if (released.can_dirty_pages) released.file->pages.remove_mappable_description();
   std::ignore = released.file->unlock_description(caller, &released);
+  released.file->publish_stores(caller);  // Those of a mapping that has outlasted its descriptor.
   released.file->writable_description_count -= released.is_writable;
   std::ignore = request.file_system.files.close_file(caller, released.file);
   connection.descriptions.remove_description(info->fh);

@@ -83,12 +83,12 @@ struct stat convert_attributes(const Attributes& attributes) {
 }
 
 KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
-    : native(request),
+    : KernelPageCache(get_connection(request)),
+      native(request),
       node(target),
       file_system(get_connection(request).file_system),
       nodes(get_connection(request).nodes),
-      session_(get_connection(request).session),
-      receiver_(get_connection(request).receiver) {}
+      session_(get_connection(request).session) {}
 
 bool KernelRequest::has_signal() const {
   return fuse_session_exited(session_) != 0 || fuse_req_interrupted(native) != 0;
@@ -100,22 +100,6 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
          (is_repeatable && !is_change_ &&
           read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs &&
           has_interrupting_signal(get_thread()) && !is_in_mutating_call(get_thread()));
-}
-
-void KernelRequest::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
-  const KernelNodeId file_node = nodes.find_file_node(inode_number);
-  fuse_lowlevel_notify_inval_inode(session_, file_node, offset, length);
-  // Before Linux 6.16, that does not wait for a write-back that had already begun.
-  const std::shared_ptr<OpenFile> file = file_system.files.find_file(inode_number);
-  if (!file || file->writable_description_count == 0 || !file->pages.may_have_pages()) return;
-  receiver_.wait_for_queued_requests(session_, file_node);
-  file->writebacks.wait_for_writebacks(offset, length);
-}
-
-void KernelRequest::raise_size(uint64_t inode_number, uint64_t size, char last_byte) {
-  fuse_bufvec bytes{.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
-  fuse_lowlevel_notify_store(session_, nodes.find_file_node(inode_number), size - 1, &bytes,
-                             FUSE_BUF_NO_SPLICE);
 }
 
 Status KernelRequest::check_caller() const {

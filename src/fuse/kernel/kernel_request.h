@@ -7,6 +7,7 @@
 #include "fuse/kernel/backing_table.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
+#include "fuse/kernel/kernel_page_cache.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/kernel/path_prefetch.h"
 #include "fuse/kernel/request_receiver.h"
@@ -36,7 +37,7 @@ struct KernelConnection {
 
 KernelConnection& get_connection(fuse_req_t request);
 
-class KernelRequest : public Caller, public PageCache {
+class KernelRequest : public Caller, public KernelPageCache {
  public:
   KernelRequest(fuse_req_t request, KernelNodeId target);
 
@@ -46,9 +47,6 @@ class KernelRequest : public Caller, public PageCache {
   }
   // From now on, no wait counts as repeatable, because programs do not repeat a failed change.
   void begin_change() { is_change_ = true; }
-  // These two may also follow the reply.
-  void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) override;
-  void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
   // Whether the caller has received any signal, or the mount is ending.
   bool has_signal() const;
   // 0 for a caller outside the mount's PID namespace, and for the kernel's own requests.
@@ -112,7 +110,6 @@ class KernelRequest : public Caller, public PageCache {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  RequestReceiver& receiver_;
   bool is_change_ = false;
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<ThreadCredentials> credentials_;

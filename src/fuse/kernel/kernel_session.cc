@@ -49,6 +49,17 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
   return session;
 }
 
+void serve_page_recalls(KernelConnection& connection, const std::stop_token& stop) {
+  const auto drop_pages = [&](uint64_t inode_number, bool frees_memory) {
+    KernelPageCache cache(connection);
+    const std::shared_ptr<OpenFile> file = connection.file_system.files.find_file(inode_number);
+    if (!file) return cache.invalidate_all_pages(inode_number);
+    file->pages.drop_pages(cache, frees_memory);
+    std::ignore = file->pages.raise_size(cache);  // A truncation in between has its own recall.
+  };
+  connection.file_system.page_tokens.serve_recalls(stop, drop_pages);
+}
+
 }  // namespace
 
 void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
@@ -75,7 +86,8 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device);
   on_mounted();
-  run_worker_pool(session, connection.receiver, watchdog, options.allows_polling);
+  run_worker_pool(session, connection.receiver, watchdog, options.allows_polling,
+                  std::bind_front(serve_page_recalls, std::ref(connection)));
 }
 
 }  // namespace canopy::fuse

@@ -64,26 +64,13 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   const bool ends_exclusion =
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);
-  std::optional<FileRegistration::Downgrade> downgrade;
   if (ends_exclusion) {
-    // A page that is read after the invalidation needs a baseline if `lock` divides it.
-    downgrade = file.registration.begin_downgrade(lock);
-    request.invalidate_all_pages(file.get_inode_number());
+    file.pages.drop_pages(request);
+    file.publish_stores(request);
   }
-  const Status result = (is_blocking ? wait_for_lock : try_lock)(request, description, lock);
-  if (downgrade) file.registration.end_downgrade(*downgrade);
-  RETURN_IF_ERROR(result);
+  RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
   if (lock.type == LockType::kUnlocked)
     return send_status(request, ends_exclusion ? file.object.get_writeback_status() : Status{});
-  // A page that was read before has no baseline. But an invalidation can undo a cached write; see
-  // journal/bug-invalidation-undoes-cached-write.md.
-  const bool has_cached_writes =
-      (get_connection(request.native).features & kDirectIoAllowMmap) == 0;
-  if (lock.type == LockType::kExclusive && !has_cached_writes && description.backing_id == 0 &&
-      file.writable_description_count > 0) {
-    for (const uint64_t index : find_boundary_pages(lock))
-      request.invalidate_pages(file.get_inode_number(), index * get_page_size(), 1);
-  }
   // The lock is held even if this fails.
   std::ignore = file.revalidate_cache(request, request.node);
   return send_status(request, {});

@@ -46,11 +46,17 @@ class WorkerPool {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
   }
 
-  void serve_until_exit(const ConnectionWatchdog& watchdog) {
+  void serve_until_exit(const ConnectionWatchdog& watchdog, const BackgroundTask& task) {
+    std::jthread task_thread([&](const std::stop_token& stop) {
+      task(stop);
+      end_thread();
+    });
     std::unique_lock lock(mutex_);
+    ++thread_count_;
     start_thread();
     while (!has_exited()) thread_ended_.wait_for(lock, kExitPollInterval);
     waiter_.set_deadline(0);
+    task_thread.request_stop();
     // A handler may be waiting in the kernel for a request that no thread will read.
     const int device = fuse_session_fd(session_);
     bool has_aborted = false;
@@ -83,6 +89,10 @@ class WorkerPool {
       is_needed = end_request();
     }
     std::free(buffer.mem);
+    end_thread();
+  }
+
+  void end_thread() {
     const std::lock_guard lock(mutex_);
     --thread_count_;
     thread_ended_.notify_one();
@@ -173,9 +183,10 @@ class WorkerPool {
 }  // namespace
 
 void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
-                     const ConnectionWatchdog& watchdog, bool allows_polling) {
+                     const ConnectionWatchdog& watchdog, bool allows_polling,
+                     const BackgroundTask& task) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session, receiver, allows_polling).serve_until_exit(watchdog);
+  WorkerPool(session, receiver, allows_polling).serve_until_exit(watchdog, task);
 }
 
 }  // namespace canopy::fuse

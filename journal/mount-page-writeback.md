@@ -1,0 +1,57 @@
+# The write-back of mapped pages without passthrough
+
+## Problem
+
+The kernel knows only that a page is dirty, and writes back all of it. [The first fix](bug-dirty-page-undoes-remote-write.md) kept copies of the pages that
+contain the boundary of a lock. Each operation had to maintain them, and testers found six faults. This design replaces it.
+
+## Invariant
+
+**A write-back changes only the bytes that differ from what the kernel was given, and no change is acknowledged while any mount caches an older copy of its pages that can become dirty.**
+
+Each half is needed. A comparison alone loses a store that equals an outdated byte: after a page held `a` and another mount wrote `b`, the write-back carries `a`
+whether the program has stored it or not. A recall alone loses the write that it announces, because the recalled page is written back. With both, no lock of the program matters.
+
+| Rule | Where |
+| --- | --- |
+| While a proxied `O_RDWR` description is open, every cached page has a baseline. Only a read and, before Linux 6.6, a `write` add pages; the first such open drops the earlier ones. | `PageBaselines` |
+| Every other change drops its pages before its reply, so none edits a baseline. The kernel's zeros of a hole punch then change nothing. | `CachedPages` |
+| Two changes cannot be ordered that way: a cached `write` whose page may have been read again, and the zeros after an extending truncation. Until their pages are dropped, neither the old nor the new byte counts as a store. | `UncertainBytes` |
+| The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
+| A mount takes a token before it reads such a page. On a recall it takes a new token, drops the pages, raises the size, and releases the old token. | `PageTokens` |
+| A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite also does so first, so that it follows their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
+| A write-back with over two runs of changes reads, merges and writes them under an exclusive lock of its pages. The other changes take that lock shared, a `write` only if it has seen a token. | `RemotePages` |
+
+Tokens, recalls and those locks are OFD locks on `import.lock` in the data directory (`PageLockFile`). So the servers take no part, and no format or message changes.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Baselines without recalls | Not built. It [mixes the records](bug-lock-drops-mapped-store.md) of programs that overwrite a region in turns, which 0.2 serves correctly. |
+| Recalls through the servers | Not built. A commit per token, a new message, and no effect until all servers are upgraded. |
+| Tokens on the object | An append locks the whole object, also in 0.2, and would wait for every mapping. |
+| One write per run of changes | An array of 64-bit counters would need 512 requests to NFS per page. It remains the fallback while another mount holds the lock. |
+| A token from each open on | It would make `sendfile` and `copy_file_range` [exact](bug-splice-ends-at-cached-size.md). But each append would wait for every `tail -f`, and 10 s for a paused one. |
+
+## Cost
+
+- Each `write` at an offset makes two `F_OFD_GETLK` calls, and an append or truncation one. On NFS each is a request.
+- While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series 6 ms instead of 0.05 ms.
+  That mount drops all pages of the file. Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
+- A paused or unreachable mount with a token delays another mount's first change of that file by 10 s. One that is paused inside a merge delays changes of those pages until it resumes.
+- Baselines take as much memory as the pages, except those of zeros. At a quarter of the memory, the mount drops all of both.
+
+## Limits
+
+Without a recall, the first half still holds: a write-back keeps the other's bytes. But the mapping is outdated, and a store of the byte that it shows is not written.
+
+- A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount. Neither takes the lock of a merge.
+- A recall ends after 10 s. The late mount drops its pages when it resumes.
+- A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. After 50 ms such a call releases that mount's tokens, because two of them could wait for each other.
+
+A `write` that has seen no token takes no lock, which saves NFS three requests. It can be undone only if, between its check and its effect, another mount faults the page, stores to it and begins a merge.
+
+## Tests
+
+`MountPageWritebackTest` has two random models: four writers of disjoint bytes in shared pages, and two mounts that overwrite the same bytes in turns. `CANOPY_PAGE_MODEL_SEEDS` makes them longer.

@@ -1,0 +1,25 @@
+// The notifications that change the kernel's cached pages.
+#pragma once
+
+#include "fuse/node_table.h"
+#include "fuse/page_cache.h"
+
+namespace canopy::fuse {
+
+struct KernelConnection;
+
+// Needs no request, so its calls may also follow a reply. Thread-safe.
+class KernelPageCache : public PageCache {
+ public:
+  explicit KernelPageCache(KernelConnection& connection) : connection_(connection) {}
+
+  void invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) override;
+  void raise_size(uint64_t inode_number, uint64_t size, char last_byte) override;
+  // Returns once the system call that holds the lock of the regular file `file_node` has ended.
+  void wait_for_inode_lock(KernelNodeId file_node) const;
+
+ private:
+  KernelConnection& connection_;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,125 @@
+#include "fuse/page_lock_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "io/random.h"
+
+namespace canopy::fuse {
+namespace {
+
+// An offset has two bits for its region, and then these fields. All mounts must agree on them.
+//   A range:   file hash, page index.
+//   A token:   file hash, mount id, sequence number.
+//   A recall:  mount id, file hash, sequence number.
+constexpr uint64_t kRangeRegion = uint64_t{1} << 61;
+constexpr uint64_t kTokenRegion = uint64_t{2} << 61;
+constexpr uint64_t kRecallRegion = uint64_t{3} << 61;
+constexpr int kHashBits = 30;
+constexpr int kMountBits = 21;
+constexpr int kSequenceBits = 10;
+constexpr int kPageIndexBits = kMountBits + kSequenceBits;
+constexpr uint64_t kLockedPageSize = 4096;
+
+uint64_t get_low_bits(uint64_t value, int bit_count) { return value % (uint64_t{1} << bit_count); }
+
+uint64_t compute_file_offset(uint64_t inode_number) {
+  return (inode_number * 0x9e3779b97f4a7c15) >> (64 - kHashBits) << kPageIndexBits;
+}
+
+// Exchanges the two fields above the sequence number of `offset`, and removes its region.
+uint64_t swap_fields(uint64_t offset, int high_bit_count, int low_bit_count) {
+  const uint64_t low = get_low_bits(offset >> kSequenceBits, low_bit_count);
+  const uint64_t high = get_low_bits(offset >> (kSequenceBits + low_bit_count), high_bit_count);
+  return (low << high_bit_count | high) << kSequenceBits | get_low_bits(offset, kSequenceBits);
+}
+
+}  // namespace
+
+PageLockFile::PageLockFile(const DataDirectory& data)
+    : path_(data.get_path() / kImportLockName),
+      mount_id_(get_low_bits(generate_random_id(), kMountBits)) {
+  get_descriptor();  // Before the mount can reach its descriptor limit.
+}
+
+// The sequence numbers are even, because the kernel merges adjacent locks.
+Result<PageToken> PageLockFile::acquire_token(uint64_t inode_number) {
+  const PageToken token = kTokenRegion | compute_file_offset(inode_number) |
+                          mount_id_ << kSequenceBits |
+                          get_low_bits(2 * token_count_++, kSequenceBits);
+  RETURN_IF_ERROR(set_lock(F_RDLCK, token));
+  return token;
+}
+
+void PageLockFile::release_token(PageToken token) { std::ignore = set_lock(F_UNLCK, token); }
+
+std::vector<PageToken> PageLockFile::list_tokens(uint64_t inode_number) {
+  return list_locks(kTokenRegion | compute_file_offset(inode_number),
+                    uint64_t{1} << kPageIndexBits);
+}
+
+bool PageLockFile::is_token_held(PageToken token) { return !list_locks(token, 1).empty(); }
+
+void PageLockFile::set_recall(PageToken token, bool is_recalled) {
+  std::ignore = set_lock(is_recalled ? F_RDLCK : F_UNLCK,
+                         kRecallRegion | swap_fields(token, kHashBits, kMountBits));
+}
+
+std::vector<PageToken> PageLockFile::list_recalled_tokens() {
+  constexpr int kRecallBits = kHashBits + kSequenceBits;
+  std::vector<PageToken> tokens =
+      list_locks(kRecallRegion | mount_id_ << kRecallBits, (uint64_t{1} << kRecallBits) - 1);
+  for (PageToken& token : tokens) token = kTokenRegion | swap_fields(token, kMountBits, kHashBits);
+  return tokens;
+}
+
+Status PageLockFile::set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length,
+                                    int16_t type) {
+  const auto get_page_index = [](uint64_t position) {
+    return std::min(position / kLockedPageSize, (uint64_t{1} << kPageIndexBits) - 1);
+  };
+  const uint64_t first_index = get_page_index(offset);
+  return set_lock(type, kRangeRegion | compute_file_offset(inode_number) | first_index,
+                  get_page_index(offset + std::max<uint64_t>(length, 1) - 1) - first_index + 1);
+}
+
+int PageLockFile::get_descriptor() {
+  const std::lock_guard lock(open_mutex_);
+  if (!file_.is_open())
+    file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  return file_.get();
+}
+
+Status PageLockFile::set_lock(int16_t type, uint64_t offset, uint64_t length) {
+  const struct flock lock {
+    .l_type = type, .l_start = static_cast<off_t>(offset), .l_len = static_cast<off_t>(length)
+  };
+  const Status status = get_call_status(fcntl(get_descriptor(), F_OFD_SETLK, &lock));
+  return status.error == EACCES ? Status{EAGAIN} : status;
+}
+
+// F_OFD_GETLK reports any one of the conflicts, so both sides of it are searched again.
+std::vector<uint64_t> PageLockFile::list_locks(uint64_t offset, uint64_t length) {
+  std::vector<uint64_t> offsets;
+  std::vector<std::pair<uint64_t, uint64_t>> ranges{{offset, offset + length}};  // Half-open.
+  while (!ranges.empty()) {
+    const auto [begin_offset, end_offset] = ranges.back();
+    ranges.pop_back();
+    if (begin_offset == end_offset) continue;
+    struct flock lock {
+      .l_type = F_WRLCK, .l_start = static_cast<off_t>(begin_offset),
+      .l_len = static_cast<off_t>(end_offset - begin_offset)
+    };
+    if (fcntl(get_descriptor(), F_OFD_GETLK, &lock) < 0 || lock.l_type == F_UNLCK) continue;
+    const auto found_offset = static_cast<uint64_t>(lock.l_start);
+    if (found_offset < begin_offset || found_offset >= end_offset) continue;
+    offsets.push_back(found_offset);
+    ranges.emplace_back(begin_offset, found_offset);
+    ranges.emplace_back(found_offset + 1, end_offset);
+  }
+  return offsets;
+}
+
+}  // namespace canopy::fuse

@@ -1,0 +1,53 @@
+// The OFD locks through which the mounts of one data directory coordinate their cached pages. They
+// are on kImportLockName, above the offsets of imports, because an AppendLock covers a whole
+// object.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "fuse/data_directory.h"
+
+namespace canopy::fuse {
+
+// A shared lock on one byte, which tells that its mount may cache pages of one file. Files can
+// share their tokens and ranges, which only causes needless recalls and waits.
+using PageToken = uint64_t;
+
+// One instance per mount. Thread-safe.
+class PageLockFile {
+ public:
+  explicit PageLockFile(const DataDirectory& data);
+
+  // Returns a token that differs from the last 511 of this mount.
+  Result<PageToken> acquire_token(uint64_t inode_number);
+  void release_token(PageToken token);
+  // These two report only other mounts' tokens, and none after an error.
+  std::vector<PageToken> list_tokens(uint64_t inode_number);
+  bool is_token_held(PageToken token);
+
+  // Asks the mount that holds `token` to release it, or withdraws that request.
+  void set_recall(PageToken token, bool is_recalled);
+  // The tokens of this mount that others have recalled.
+  std::vector<PageToken> list_recalled_tokens();
+
+  // Applies F_RDLCK, F_WRLCK or F_UNLCK to the pages of a range. Fails with EAGAIN for a conflict.
+  // The threads of a mount share these locks.
+  Status set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length, int16_t type);
+
+ private:
+  // Returns -1 while the file cannot be opened, as on read-only storage.
+  int get_descriptor();
+  Status set_lock(int16_t type, uint64_t offset, uint64_t length = 1);
+  // The offsets of the other mounts' locks in a range, all of which must be one byte long.
+  std::vector<uint64_t> list_locks(uint64_t offset, uint64_t length);
+
+  const std::filesystem::path path_;
+  const uint64_t mount_id_;
+  std::atomic<uint64_t> token_count_ = 0;
+  std::mutex open_mutex_;  // Guards the next member.
+  FileDescriptor file_;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,130 @@
+#include "fuse/page_tokens.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace canopy::fuse {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The interval is a fraction of the time since the last recall, because recalls come in series.
+constexpr int kPollIntervalDivisor = 8;
+constexpr Clock::duration kMinPollInterval = std::chrono::microseconds(250);
+constexpr Clock::duration kMaxPollInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+void PageTokens::add_file(uint64_t inode_number) {
+  const std::lock_guard lock(mutex_);
+  ++files_[inode_number].reference_count;
+}
+
+void PageTokens::remove_file(uint64_t inode_number) {
+  const std::lock_guard lock(mutex_);
+  FileTokens& file = files_.at(inode_number);
+  if (--file.reference_count > 0) return;
+  release_token(file.current_token);
+  release_token(file.previous_token);
+  cached_file_count_ -= std::exchange(file.has_pages, false);
+  if (!file.is_renewing) files_.erase(inode_number);
+}
+
+void PageTokens::hold_token(uint64_t inode_number) {
+  const std::lock_guard lock(mutex_);
+  FileTokens& file = files_.at(inode_number);
+  if (!file.current_token) acquire_token(inode_number, file);
+  if (!std::exchange(file.has_pages, true) && ++cached_file_count_ == 1) changed_.notify_all();
+}
+
+void PageTokens::request_renewal(uint64_t inode_number, bool releases_tokens) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = files_.find(inode_number);
+  if (entry == files_.end() || !entry->second.has_pages) return;
+  if (releases_tokens) {
+    release_token(entry->second.current_token);
+    release_token(entry->second.previous_token);
+  }
+  has_renewal_request_ = entry->second.needs_renewal = true;
+  changed_.notify_all();
+}
+
+void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& drop_pages) {
+  std::vector<std::future<void>> renewals;  // Their destructors wait without `lock`.
+  std::unique_lock lock(mutex_);
+  Clock::time_point poll_time = Clock::now();
+  Clock::time_point recall_time = poll_time;
+  while (!stop.stop_requested()) {
+    if (cached_file_count_ == 0) {
+      changed_.wait(lock, stop, [&] { return cached_file_count_ > 0; });
+      poll_time = Clock::now();
+    }
+    const Clock::duration interval = (Clock::now() - recall_time) / kPollIntervalDivisor;
+    changed_.wait_for(lock, stop, std::clamp(interval, kMinPollInterval, kMaxPollInterval),
+                      [&] { return has_renewal_request_; });
+    has_renewal_request_ = false;
+    lock.unlock();
+    const Clock::time_point previous_poll_time = std::exchange(poll_time, Clock::now());
+    const std::vector<PageToken> recalled_tokens = locks.list_recalled_tokens();
+    const bool may_have_missed_recall = Clock::now() - previous_poll_time > kRecallTimeout / 2;
+    if (!recalled_tokens.empty()) recall_time = poll_time;
+    std::erase_if(renewals, [](const std::future<void>& renewal) {
+      return renewal.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    lock.lock();
+    const bool frees_memory = baseline_bytes > max_baseline_bytes_;
+    for (auto& [inode_number, file] : files_) {
+      file.needs_renewal |=
+          may_have_missed_recall || std::ranges::count(recalled_tokens, file.current_token) > 0;
+      if (!file.has_pages || file.is_renewing || !(file.needs_renewal || frees_memory)) continue;
+      if (auto renewal = start_renewal(inode_number, file, frees_memory, drop_pages);
+          renewal.valid())
+        renewals.push_back(std::move(renewal));
+    }
+  }
+}
+
+void PageTokens::acquire_token(uint64_t inode_number, FileTokens& file) {
+  Result<PageToken> token = locks.acquire_token(inode_number);
+  static std::atomic_flag has_warned;
+  if (token.get_status().is_ok()) {
+    file.current_token = token.get_value();
+  } else if (!has_warned.test_and_set()) {
+    spdlog::warn("cannot lock {} in the data directory, so mappings can miss remote writes: {}",
+                 kImportLockName, std::strerror(token.get_status().error));
+  }
+}
+
+void PageTokens::release_token(std::optional<PageToken>& token) {
+  if (token) locks.release_token(*std::exchange(token, std::nullopt));
+}
+
+// Returns an invalid future if no thread can start, and leaves the renewal to the next poll.
+std::future<void> PageTokens::start_renewal(uint64_t inode_number, FileTokens& file,
+                                            bool frees_memory, const DropPages& drop_pages) {
+  const auto renew_token = [=, this, &file, &drop_pages] {
+    std::unique_lock lock(mutex_);
+    if (file.has_pages) {
+      file.needs_renewal = false;
+      file.previous_token = std::exchange(file.current_token, std::nullopt);
+      acquire_token(inode_number, file);
+      lock.unlock();
+      drop_pages(inode_number, frees_memory);
+      lock.lock();
+      release_token(file.previous_token);
+    }
+    file.is_renewing = false;
+    if (file.reference_count == 0) files_.erase(inode_number);
+  };
+  try {
+    std::future<void> renewal = std::async(std::launch::async, renew_token);
+    file.is_renewing = true;
+    return renewal;
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+}  // namespace canopy::fuse

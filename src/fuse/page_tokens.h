@@ -1,0 +1,65 @@
+// The tokens that this mount holds for the files whose cached pages can become dirty, and the
+// answers to their recalls. See journal/mount-page-writeback.md.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <map>
+
+#include "fuse/page_lock_file.h"
+
+namespace canopy::fuse {
+
+// A renewal takes a new token, drops the file's pages, and then releases the old token. So each
+// page was read under a token that is still held. Thread-safe.
+class PageTokens {
+ public:
+  // Writes back and drops all pages of an inode. With `frees_memory`, also its baselines.
+  using DropPages = std::function<void(uint64_t inode_number, bool frees_memory)>;
+
+  // A recall ends after this time, so that a paused mount cannot block the others.
+  static constexpr std::chrono::seconds kRecallTimeout{10};
+
+  // Renews all tokens whenever the baselines of all files exceed `max_baseline_bytes`.
+  PageTokens(const DataDirectory& data, uint64_t max_baseline_bytes)
+      : locks(data), max_baseline_bytes_(max_baseline_bytes) {}
+
+  // Calls of these two nest. The last remove_file releases the file's tokens.
+  void add_file(uint64_t inode_number);
+  void remove_file(uint64_t inode_number);
+  // Precedes each read of bytes that the kernel will cache. Requires add_file.
+  void hold_token(uint64_t inode_number);
+  // Renews the file's token soon, if it has one. With `releases_tokens`, no recall waits for that.
+  void request_renewal(uint64_t inode_number, bool releases_tokens = false);
+  // Polls for recalls until `stop`, and runs each renewal in a thread of its own.
+  void serve_recalls(const std::stop_token& stop, const DropPages& drop_pages);
+
+  PageLockFile locks;
+  std::atomic<uint64_t> baseline_bytes = 0;
+
+ private:
+  struct FileTokens {
+    size_t reference_count = 0;
+    bool has_pages = false;
+    bool needs_renewal = false;
+    bool is_renewing = false;
+    std::optional<PageToken> current_token;
+    std::optional<PageToken> previous_token;  // Until the renewal has ended.
+  };
+
+  // These require `mutex_`.
+  void acquire_token(uint64_t inode_number, FileTokens& file);
+  void release_token(std::optional<PageToken>& token);
+  std::future<void> start_renewal(uint64_t inode_number, FileTokens& file, bool frees_memory,
+                                  const DropPages& drop_pages);
+
+  const uint64_t max_baseline_bytes_;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable_any changed_;
+  std::map<uint64_t, FileTokens> files_;  // By inode number.
+  size_t cached_file_count_ = 0;          // Of those with `has_pages`.
+  bool has_renewal_request_ = false;
+};
+
+}  // namespace canopy::fuse

@@ -1,0 +1,51 @@
+// The changes of one file, as they concern the pages that other mounts cache. See
+// journal/mount-page-writeback.md.
+#pragma once
+
+#include <set>
+
+#include "fuse/file_object.h"
+#include "fuse/page_baselines.h"
+#include "fuse/page_tokens.h"
+
+namespace canopy::fuse {
+
+// Thread-safe, except that calls of the last two functions must not overlap.
+class RemotePages {
+ public:
+  RemotePages(PageTokens& tokens, FileObject& object, uint64_t inode_number)
+      : tokens_(tokens), object_(object), inode_number_(inode_number) {}
+
+  // Waits until the other mounts have written back and dropped the pages that they cache now.
+  // Returns whether there was such a mount. `blocks_own_pages` tells that this mount cannot do the
+  // same before the current request has its reply.
+  bool recall_pages(Caller& caller, bool blocks_own_pages = false);
+  // A write-back cannot wait for a recall, because it can be a part of the answer to one.
+  void defer_recall() { ++deferred_count_; }
+  void run_deferred_recall(Caller& caller);
+
+  // Runs `change` while no other mount is between the read and the write of write_changes.
+  Status run_range_change(Caller& caller, ByteRange range, absl::FunctionRef<Status()> change);
+  // Writes the `changes` of `pages`, which begin at `offset`, and alters no other byte.
+  Status write_changes(Caller& caller, std::string_view pages, uint64_t offset,
+                       const std::vector<ByteRange>& changes);
+
+ private:
+  Status write_all_bytes(std::string_view bytes, uint64_t offset);
+  // Requires the exclusive lock of `range`.
+  Status merge_changes(std::string_view pages, uint64_t offset,
+                       const std::vector<ByteRange>& changes, ByteRange range);
+  // Runs `change`, and then releases the lock of `range`.
+  Status run_and_unlock(ByteRange range, absl::FunctionRef<Status()> change);
+
+  PageTokens& tokens_;
+  FileObject& object_;
+  const uint64_t inode_number_;
+  std::atomic<uint64_t> deferred_count_ = 0;
+
+  std::mutex mutex_;              // Guards the members below.
+  uint64_t completed_count_ = 0;  // Of the deferred recalls.
+  std::set<PageToken> unresponsive_tokens_;
+};
+
+}  // namespace canopy::fuse

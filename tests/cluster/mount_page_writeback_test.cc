@@ -1,0 +1,276 @@
+// Shared mappings without passthrough, while other processes and mounts change the same pages.
+#include <sys/file.h>
+
+#include <future>
+#include <random>
+#include <thread>
+
+#include "cluster/mount_object_fixture.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kFileSize = 2 * 4096 + 1000;
+constexpr size_t kSlotSize = 24;  // Some slots cross the boundary of a page.
+constexpr size_t kSlotCount = kFileSize / kSlotSize;
+
+// CANOPY_PAGE_MODEL_SEEDS makes the random tests longer.
+uint64_t get_seed_count() {
+  const char* count = std::getenv("CANOPY_PAGE_MODEL_SEEDS");
+  return count == nullptr ? 2 : std::stoull(count);
+}
+
+// One open and mapping of the file.
+class MappedFile {
+ public:
+  explicit MappedFile(fs::path path) : path_(std::move(path)) { reopen_file(); }
+
+  void reopen_file() { mapping_.emplace(path_, kFileSize); }
+  int get_descriptor() const { return mapping_->get_descriptor(); }
+  std::string load_bytes(size_t offset, size_t size) const {
+    std::string bytes;
+    for (size_t index = 0; index < size; ++index) bytes += mapping_->load_byte(offset + index);
+    return bytes;
+  }
+  void store_bytes(std::string_view bytes, size_t offset) const {
+    for (const char byte : bytes) mapping_->store_byte(byte, offset++);
+  }
+  void sync_mapping() const {
+    check_system_call(msync(mapping_->get_address(), kFileSize, MS_SYNC), "msync");
+  }
+  void write_bytes(std::string_view bytes, size_t offset) const {
+    check_system_call(pwrite(get_descriptor(), bytes.data(), bytes.size(), offset), "pwrite");
+  }
+  void append_bytes(const std::string& bytes) const {
+    write_text(open_file(path_, O_WRONLY | O_APPEND), bytes);
+  }
+  void punch_hole(size_t offset, size_t size) const {
+    check_system_call(
+        fallocate(get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size),
+        "fallocate");
+  }
+  void set_lock(int16_t type, size_t offset, size_t size) const {
+    const struct flock lock {
+      .l_type = type, .l_start = static_cast<off_t>(offset), .l_len = static_cast<off_t>(size)
+    };
+    check_system_call(fcntl(get_descriptor(), F_OFD_SETLKW, &lock), "F_OFD_SETLKW");
+  }
+
+ private:
+  fs::path path_;
+  std::optional<SharedMapping> mapping_;
+};
+
+// Applies random calls to a file and to `expected`. Bytes have three values, so that a store often
+// equals an outdated byte.
+class RandomWriter {
+ public:
+  RandomWriter(const fs::path& path, uint64_t seed, std::string& expected)
+      : file(path), random_(seed), expected_(expected) {}
+
+  size_t draw_number(size_t limit) { return random_() % limit; }
+
+  // Returns whether other mounts must show the change already.
+  bool change_slot(size_t slot) {
+    const size_t offset = slot * kSlotSize;
+    const size_t kind = draw_number(10);
+    const std::string bytes = kind == 0 ? std::string(kSlotSize, '\0') : draw_bytes(kSlotSize);
+    std::ranges::copy(bytes, expected_.begin() + offset);
+    if (kind == 0) {
+      file.punch_hole(offset, kSlotSize);
+    } else if (kind <= 2) {
+      file.write_bytes(bytes, offset);
+    } else if (kind == 3) {
+      file.set_lock(F_WRLCK, offset, kSlotSize);
+      file.store_bytes(bytes, offset);
+      file.set_lock(F_UNLCK, offset, kSlotSize);
+    } else {
+      file.store_bytes(bytes, offset);
+      if (kind == 4) file.reopen_file();
+      if (kind == 5) file.sync_mapping();
+    }
+    return kind <= 5;
+  }
+
+  // `tail` is the part of the file from kFileSize on, which shares a page with the last slots.
+  void change_tail(std::string& tail) {
+    const size_t size = 1 + draw_number(200);
+    const size_t kind = draw_number(6);
+    const std::string bytes = kind <= 1 ? draw_bytes(size) : std::string(size, '\0');
+    if (kind == 0) file.append_bytes(bytes);
+    if (kind == 1) file.write_bytes(bytes, kFileSize + tail.size());
+    tail += bytes;
+    if (kind >= 4) tail.resize(draw_number(tail.size()));
+    const auto file_size = static_cast<off_t>(kFileSize + tail.size());
+    if (kind == 2)
+      check_system_call(fallocate(file.get_descriptor(), 0, 0, file_size), "fallocate");
+    if (kind >= 3) check_system_call(ftruncate(file.get_descriptor(), file_size), "ftruncate");
+  }
+
+  void check_slot(size_t slot) const {
+    ASSERT_EQ(file.load_bytes(slot * kSlotSize, kSlotSize),
+              std::string_view(&expected_[slot * kSlotSize], kSlotSize))
+        << "slot " << slot;
+  }
+
+  MappedFile file;
+
+ private:
+  std::string draw_bytes(size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = "ab"[draw_number(3)];
+    return bytes;
+  }
+
+  std::mt19937_64 random_;
+  std::string& expected_;
+};
+
+class MountPageWritebackTest : public MountObjectTest {
+ protected:
+  MountPageWritebackTest() { common_options = {"--passthrough", "off"}; }
+
+  std::string create_file(const std::string& name) const {
+    std::string contents(kFileSize, 'a');
+    write_text(first / name, contents);
+    return contents;
+  }
+  static void check_contents(const fs::path& path, const std::string& expected) {
+    const std::string contents = read_small_file(path, SIZE_MAX);
+    ASSERT_EQ(contents.size(), expected.size());
+    ASSERT_EQ(std::ranges::mismatch(contents, expected).in1 - contents.begin(), contents.size());
+  }
+};
+
+// Two threads on each mount own every fourth slot, and one of them also changes the size.
+TEST_F(MountPageWritebackTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
+  constexpr size_t kWriterCount = 4;
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const std::string name = std::to_string(seed);
+    std::string expected = create_file(name);
+    std::string tail;
+    const auto run_writer = [&](size_t index) {
+      RandomWriter writer((index % 2 == 0 ? first : second) / name, seed * kWriterCount + index,
+                          expected);
+      const auto draw_slot = [&] {
+        return writer.draw_number(kSlotCount / kWriterCount) * kWriterCount + index;
+      };
+      for (int step = 0; step < 150 && !HasFailure(); ++step) {
+        const size_t slot = draw_slot();
+        writer.change_slot(slot);
+        writer.check_slot(slot);
+        writer.check_slot(draw_slot());
+        if (index == 0 && writer.draw_number(2) == 0) writer.change_tail(tail);
+      }
+    };
+    std::vector<std::future<void>> writers;
+    writers.reserve(kWriterCount);
+    for (size_t index = 0; index < kWriterCount; ++index)
+      writers.push_back(std::async(std::launch::async, run_writer, index));
+    for (std::future<void>& writer : writers) writer.get();
+    check_contents(second / name, expected + tail);
+  }
+}
+
+// The mounts take turns. A slot changes its mount once the previous stores to it are synced.
+TEST_F(MountPageWritebackTest, RandomSequentialChangesOfSameBytesAreKept) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const std::string name = std::to_string(seed);
+    std::string expected = create_file(name);
+    std::string tail;
+    std::array writers{std::make_unique<RandomWriter>(first / name, 2 * seed, expected),
+                       std::make_unique<RandomWriter>(second / name, 2 * seed + 1, expected)};
+    std::map<size_t, RandomWriter*> unsynced_writers;  // By slot.
+    for (int step = 0; step < 250; ++step) {
+      RandomWriter& writer = *writers[writers[0]->draw_number(2)];
+      const size_t slot = kSlotCount - 1 - writer.draw_number(8) * 10;
+      if (const auto entry = unsynced_writers.extract(slot); entry && entry.mapped() != &writer) {
+        entry.mapped()->file.sync_mapping();
+      }
+      if (writer.draw_number(2) == 0) {
+        ASSERT_NO_FATAL_FAILURE(writer.check_slot(slot)) << step;
+      }
+      if (!writer.change_slot(slot)) unsynced_writers[slot] = &writer;
+      if (writer.draw_number(3) == 0) writer.change_tail(tail);
+    }
+    writers = {};
+    check_contents(second / name, expected + tail);
+  }
+}
+
+TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentHolePunchAndWrite) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  const std::jthread neighbor([&](const std::stop_token& stop) {
+    const MappedFile other(first / "file");
+    for (char byte = 0; !stop.stop_requested(); ++byte) {
+      other.set_lock(F_WRLCK, 100, 1);
+      other.store_bytes({&byte, 1}, 100);
+      other.set_lock(F_UNLCK, 100, 1);
+      other.store_bytes({&byte, 1}, 101);
+      other.sync_mapping();
+    }
+  });
+  const FileDescriptor object = open_file(find_object(first / "file"), O_RDONLY);
+  const auto read_synced_byte = [&] {
+    char byte = 0;
+    check_system_call(fsync(file.get_descriptor()), "fsync");
+    check_system_call(pread(object.get(), &byte, 1, 0), "pread");
+    return byte;
+  };
+  for (uint64_t round = 0; round < 150 * get_seed_count(); ++round) {
+    file.write_bytes("x", 0);
+    ASSERT_EQ(read_synced_byte(), 'x') << round;
+    file.punch_hole(0, 1);
+    ASSERT_EQ(read_synced_byte(), '\0') << round;
+  }
+}
+
+// The reply to the truncation must not lower a size that the append's recall has raised.
+TEST_F(MountPageWritebackTest, WritebackKeepsAppendThatOverlapsTruncation) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  const FileDescriptor appender = open_file(second / "file", O_WRONLY | O_APPEND);
+  const fs::path object = find_object(first / "file");
+  for (int round = 0; round < 30; ++round) {
+    file.write_bytes("tail", kFileSize);
+    auto append = std::async(std::launch::async, [&] {
+      while (fs::file_size(object) != kFileSize) std::this_thread::yield();
+      write_text(appender, "B");
+    });
+    ASSERT_EQ(ftruncate(file.get_descriptor(), kFileSize), 0);
+    append.get();
+    file.store_bytes("X", kFileSize - 1);
+    file.sync_mapping();
+    file.store_bytes("Y", kFileSize - 1);
+    ASSERT_EQ(fs::file_size(first / "file"), kFileSize + 1);
+    file.sync_mapping();
+    ASSERT_EQ(read_small_file(object, SIZE_MAX).substr(kFileSize - 1), "YB") << round;
+  }
+}
+
+TEST_F(MountPageWritebackTest, WriteFollowsUnsyncedRemoteStore) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  file.store_bytes("aX", 0);
+  MappedFile(second / "file").write_bytes("BB", 0);
+  file.sync_mapping();
+  EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 3), "BBa");
+}
+
+// Neither the object's other writers nor a mount of release 0.2 recall pages.
+TEST_F(MountPageWritebackTest, WritebackKeepsWriteWithoutRecall) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  file.store_bytes("XaXaXaXa", 0);
+  ASSERT_EQ(pwrite(open_file(find_object(first / "file"), O_WRONLY).get(), "B", 1, 3), 1);
+  file.sync_mapping();
+  EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 8), "XaXBXaXa");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -6,7 +6,10 @@ Found by a model that reviewed the limits on a client's work.
 
 **Cause.** The name hash has no secret, and a page or a handoff never divides names with equal hashes, so their number is limited.
 
-**Fix.** None; no code was tried. A keyed hash changes every stored key, and clients need the key to predict anchors. A higher limit only needs more names.
-A limit per owner would have to read the inodes of hard links on other shards, and would no longer bound a page.
+**Attempt, reverted.** A user who owned none of the colliding names could exceed the limit, up to 64. The blocked create then succeeded. But the entry of a separate inode names no owner, so
+a user who retained or linked each file passed the limit too, and could fill the higher one.
 
-**Test.** `NameCollisionTest.OtherUsersNamesDoNotBlockCreate`, which is expected to fail.
+Reading those inodes would only raise the number of uids needed, and a client key can state any uid. A keyed hash changes every stored key. No limit would protect the name, because whoever can create
+the colliding names can create the name itself.
+
+**Tests.** `NameCollisionTest.OtherUsersNamesDoNotBlockCreate`, which is expected to fail; `LimitCountsTheNamesOfSeparateInodes`.

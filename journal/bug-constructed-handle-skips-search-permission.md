@@ -6,14 +6,12 @@ Found by a model that read the trust model.
 
 **Cause.** A handle holds no secret, and its use checks no ancestor.
 
-**Options.** Each was examined on paper, and none was built.
+**Attempt, reverted.** Every request of a user other than root proved its inode's path as [confinement](access-control.md#confinement) does, and failed below a directory that only root may search.
+That refused the constructed handle, but also one that had been issued before a `chmod` of its directory, which is what a working directory or a descriptor of a mount sends.
 
-| Option | Why not |
-| --- | --- |
-| Check the ancestors at each use, as [confinement](access-control.md#confinement) does | A mount sends the same request for a working directory or a descriptor, which must keep working after a `chmod` of an ancestor. A file has no parent pointer, and the key can claim to be a mount. |
-| Sign handles | Unsigned handles must stay valid, because running mounts of 0.2 have them and programs may have stored them. While they are accepted, a signature protects nothing. Mounts also build the handles of orphans and written files from a scan that any unconfined key may run. |
-| Random inode numbers | They would protect only new files, and that scan reveals some of them. |
+**No check can tell the two apart** for a file of release 0.2. A lookup stores nothing, and the issued handle has the same bytes as the constructed one. So the server gets the same request in the same state,
+and the manual promises that the issued one works. Signed handles could protect later files, but need a key on all servers, and mounts of 0.2 build unsigned handles from a scan that any unconfined key may run.
 
 A host with a mount also reads the whole data directory. A confined key has none of these ways.
 
-**Test.** `ClientKeyTest.ConstructedHandleDoesNotBypassSearchPermission`, which is expected to fail.
+**Tests.** `ClientKeyTest.ConstructedHandleDoesNotBypassSearchPermission`, which is expected to fail; `IssuedHandleOutlivesSearchPermission`.

@@ -101,6 +101,21 @@ TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {
   EXPECT_EQ(wait_for_error(removal), 0);
 }
 
+TEST_F(TrashUpgradeTest, RenameDuringEnableMovesToParentWithAllOtherLocks) {
+  require_success(make_mkdir("/a/old"));
+  require_success(make_mount_request(require_success(make_stat("/a")).handle, SetTrashPolicy{1}));
+  const std::string inode_key =
+      make_inode_key(make_entry_key(fetch_placement("/a"), "new"), fetch_inode_number("/a/old"));
+  refresh_hints("/a/old");
+  hold_shard_messages(kShardA, kRootShard);
+  const Future<Response> rename = start_request(make_rename("/a/old", "/a/new"));
+  ASSERT_TRUE(is_blocked(rename));
+  EXPECT_TRUE(get_primary_state(kShardA).find_value(Table::kLock, inode_key));
+  release_messages();
+  EXPECT_EQ(wait_for_error(rename), 0);
+  set_trash_policy(root, "/a", 0);
+}
+
 TEST_F(TrashUpgradeTest, ProbeReplyOfOldReleaseKeepsDirectory) {
   const std::string placement = fetch_placement("/a/top");
   const auto read_reply = [&](QueryKind kind) {

@@ -64,21 +64,20 @@ Status check_permissions(const OperationContext& context, const Side& source,
   return {};
 }
 
-// Fails with EXDEV if the rename would have to change the trash policy of a whole subtree. Within
-// one directory, policies differ only during a set_trash_policy, whose listing can miss the renamed
-// entry. A new ctime in the directory's inode makes it repeat that listing.
-Status check_trash_policies(OperationContext& context, Side& source, Side& destination) {
-  if (fits_trash_policy(source.node->inode, destination.get_directory().inode) &&
-      (!context.has_flag(kExchange) ||
-       fits_trash_policy(destination.node->inode, source.get_directory().inode))) {
-    return {};
-  }
-  Node directory = destination.get_directory();
-  if (directory.get_inode_number() != source.get_directory().get_inode_number()) return {EXDEV};
-  RETURN_IF_ERROR(context.execution.read_record(directory.key).get_status());
-  update_node(context.execution, directory);
-  source.parent.directory = std::make_shared<const Node>(std::move(directory));
-  destination.parent.directory = source.parent.directory;
+bool has_trash_policy_mismatch(const OperationContext& context, const Side& source,
+                               const Side& destination) {
+  return !fits_trash_policy(source.node->inode, destination.get_directory().inode) ||
+         (context.has_flag(kExchange) &&
+          !fits_trash_policy(destination.node->inode, source.get_directory().inode));
+}
+
+// Within one directory, trash policies differ only during a set_trash_policy, whose listing can
+// miss the renamed entry. A new ctime in the inode of `directory` makes it repeat that listing.
+// Must be the last read of a record: a server of release 0.2 does not lock `directory`, and would
+// return the transaction for a later one forever.
+Status invalidate_policy_listing(Execution& execution, Node directory) {
+  RETURN_IF_ERROR(execution.read_record(directory.key).get_status());
+  update_node(execution, directory);
   return {};
 }
 
@@ -139,6 +138,8 @@ Status exchange_nodes(OperationContext& context, const Side& source, const Side&
   Execution& execution = context.execution;
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, destination.entry.key));
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, source.entry.key));
+  if (has_trash_policy_mismatch(context, source, destination))
+    RETURN_IF_ERROR(invalidate_policy_listing(execution, destination.get_directory()));
   move_node(context, *source.node, destination);
   move_node(context, *destination.node, source);
   return {};
@@ -146,9 +147,16 @@ Status exchange_nodes(OperationContext& context, const Side& source, const Side&
 
 Status replace_destination(OperationContext& context, Side& source, Side& destination) {
   Execution& execution = context.execution;
+  std::optional<Node> updated_directory;
   if (destination.node) {
     RETURN_IF_ERROR(apply_trash_policy(context, destination.get_directory(), destination.entry,
-                                       *destination.node));
+                                       *destination.node, &updated_directory));
+  }
+  if (has_trash_policy_mismatch(context, source, destination)) {
+    RETURN_IF_ERROR(invalidate_policy_listing(
+        execution, updated_directory.value_or(destination.get_directory())));
+  }
+  if (destination.node) {
     if (destination.is_directory())
       RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
     RETURN_IF_ERROR(drop_link(execution, *destination.node));
@@ -218,7 +226,11 @@ Status execute_rename(OperationContext& context) {
   RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
   if (is_exchange)
     RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
-  RETURN_IF_ERROR(check_trash_policies(context, source, destination));
+  // A rename to another directory would have to change the policy of a whole subtree.
+  if (has_trash_policy_mismatch(context, source, destination) &&
+      source.get_directory().get_inode_number() != destination.get_directory().get_inode_number()) {
+    return {EXDEV};
+  }
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||
        (execution.is_full_at(destination.entry.key) && !execution.is_full_at(source.entry.key)))) {

@@ -8,8 +8,9 @@ namespace canopy {
 // Writes the TrashEntry for `entry` if a policy applies, or if `node` may hold trash entries. Then
 // makes its inode `node` separate and gives it a Retention; the caller must pass it to drop_link.
 // Must precede prepare_directory_removal, because no read may follow its probe.
+// Sets `updated_directory` if it writes `directory`.
 Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
-                          Node& node);
+                          Node& node, std::optional<Node>* updated_directory = nullptr);
 // Whether `moved` and its subtree need no other policy in `new_parent`.
 inline bool fits_trash_policy(const Inode& moved, const Inode& new_parent) {
   return !moved.is_directory() || moved.is_trash_top() ||

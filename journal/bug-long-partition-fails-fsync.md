@@ -8,6 +8,8 @@ Found by a model that read the manual and the code.
 
 **Fix.** The mount repeats a settlement, registration or lock call as a new request. Each is idempotent or has a conflict, and the old request can no longer execute.
 
-**What remains.** A change of a name or attribute may have taken effect before the partition, so repeating it could undo a later change. It still fails with EIO.
+An `unlink`, `rmdir` or `rename` is repeated once if the name still has the inode and the ctime of its lookup, because then it had no effect.
 
-**Tests.** `MountExpiryTest.FsyncWaitsOutLongPartition`; `UnlinkWaitsOutLongPartition` is expected to fail.
+**What remains.** Any other change of a name or attribute may have taken effect before the partition, so repeating it could undo a later change. It still fails with EIO. An absent name does not show whether a `mkdir` was followed by a removal.
+
+**Tests.** `MountExpiryTest.FsyncWaitsOutLongPartition`, `UnlinkWaitsOutLongPartition` and `UnlinkOfChangedFileIsNotRepeated`; `MkdirWaitsOutLongPartition` is expected to fail.

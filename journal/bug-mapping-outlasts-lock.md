@@ -14,6 +14,9 @@ Linux has no call that revokes another process's mapping, short of truncating th
 | Replace the object with a copy at the expiry | The valid mappings and passthrough descriptors of all mounts would stay on the old one. |
 | Keep the lock while the object is mapped | A read lease shows only that some process can write the object, and the contender is one. |
 
+**Attempt.** The eviction of a lock was made to wait [like that of a writer](bug-mapping-changes-sealed-file.md). The contender, whose own descriptor is writable, then never got the lock. Finding the holder's mappings in `/proc` would not suffice, because its descriptor
+can still be mapped without a request. Each fence of the object itself, such as the immutable flag, also stops the next holder's mapping of the same inode.
+
 With `--passthrough off`, the write-back fails instead.
 
 **Test.** `MountLockScopeTest.ExpiredHolderCannotStoreToItsMapping` is expected to fail.

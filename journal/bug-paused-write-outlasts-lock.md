@@ -12,4 +12,6 @@ The handler replaces the duplicate with an `O_PATH` descriptor. It runs before t
 **What remains.** A call that stalls inside the kernel or the storage for over three eighths of the timeout, as on a partitioned NFS client, cannot be recalled. Nor does the timer help on a paused
 virtual machine whose clock stops, or for [a passthrough mapping](bug-mapping-outlasts-lock.md).
 
-**Test.** `MountLockScopeTest.PausedWriteDoesNotOverwriteTheNextHolder`.
+**Attempt.** Each write of a locked file was made to hold the lock on the object, like an append, which orders a stalled write before those of the next holder. But a paused mount then kept that lock, and both tests below hung, so an expiry no longer freed the file. The next holder's reads would not be ordered either.
+
+**Tests.** `MountLockScopeTest.PausedWriteDoesNotOverwriteTheNextHolder`; `MountStalledWriteTest.StalledWriteDoesNotOverwriteTheNextHolder`, which stalls a mount without a timer, is expected to fail.

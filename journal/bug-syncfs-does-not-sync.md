@@ -7,6 +7,9 @@ A later protocol version adds `FUSE_HAS_SYNCFS` for root's mounts. The newest ke
 
 **Options.** `fuseblk` needs root and a block device per mount, and helps only from 6.18 on. Syncing every write would make each one wait for the disk.
 
+**Attempts.** A sync of each write, measured with `O_DSYNC` in one run on a loaded machine, lowered writes of 4 KiB from 14,900 to 340 a second, and would not cover mappings. A dirty page that the mount keeps as a signal does not work either:
+`syncfs` returned while the mount was stopped and a mapped page was dirty, because `sync_inodes_sb` only wakes the flusher for `SB_I_NO_DATA_INTEGRITY`.
+
 **Exposure.** On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. That leaves `syncfs` on local storage, both calls on other
 network file systems, and stores to a mapping without passthrough.
 

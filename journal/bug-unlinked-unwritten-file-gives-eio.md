@@ -8,7 +8,9 @@ Found by a model that tested the mount.
 
 **Fix.** A mount registers such an open file before it unlinks or replaces it, for one commit.
 
-**What remains.** A removal by another client within those seconds still gives EIO. Locks local to the mount would have two holders.
+After another client's removal, the periodic registration no longer marks the file as lost, unless the lease has lapsed since the open: only an inode without contents can have been erased.
+
+**What remains.** After another client's removal within those seconds, a lock still gives EIO, and so does each later call. Locks local to the mount would have two holders.
 Registering in each such open was built and undone: it [made opens fail](bug-open-of-replaced-file-gives-estale.md), which is worse.
 
-**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount`; `UnwrittenFileOutlivesItsRemovalOnAnotherMount` is expected to fail.
+**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount` and `MountExpiryTest.UnwrittenFileIsReadableAfterAnotherClientsRemoval`; `UnwrittenFileOutlivesItsRemovalOnAnotherMount` is expected to fail.

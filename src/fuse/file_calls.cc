@@ -21,7 +21,13 @@ Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
   return lock;
 }
 
-Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller, Request request) {
+Result<Response> FileCalls::execute_request(const Lock& lock, Caller& caller, Request request) {
+  Result<Response> result = try_request(lock, caller, std::move(request));
+  if (result.get_status().error == ESTALE) return mark_lost();
+  return result;
+}
+
+Result<Response> FileCalls::try_request(const Lock& /*lock*/, Caller& caller, Request request) {
   const uint64_t sequence = services.session.get_status().sequence;
   const auto execute_on_handle = [&](const Handle& handle) {
     request.location.base = handle;
@@ -38,7 +44,6 @@ Result<Response> FileCalls::execute_request(const Lock& /*lock*/, Caller& caller
                       request.operation == Operation::kMountCall;
        ++count)
     result = execute_attempt();
-  if (result.get_status().error == ESTALE) return mark_lost();
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;
   services.inodes.update_inode(inode_number, {handle_, result.get_value().attributes, sequence});

@@ -23,6 +23,8 @@ class FileCalls {
   // Executes `request` on the file's handle, and stores the resulting inode in the InodeTable. If
   // the inode no longer exists, the file is lost.
   Result<Response> execute_request(const Lock& lock, Caller& caller, Request request);
+  // The same, but fails with ESTALE instead of losing the file.
+  Result<Response> try_request(const Lock& lock, Caller& caller, Request request);
   Result<Response> execute_call(const Lock& lock, Caller& caller, const MountCall& call) {
     return execute_request(lock, caller, make_mount_request({}, call));
   }

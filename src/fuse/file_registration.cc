@@ -65,14 +65,26 @@ Status FileRegistration::join_session(const FileCalls::Lock& call_lock, Caller& 
   }
   if (is_registered_ || linked_sequence_ >= std::max(session, min_linked_sequence)) return {};
   may_be_registered_ = true;
-  Result<Response> result = calls_.execute_call(call_lock, caller, RegisterFile{registration_});
-  if (result.get_status().error == ENFILE) return calls_.mark_lost();
+  Result<Response> result =
+      calls_.try_request(call_lock, caller, make_mount_request({}, RegisterFile{registration_}));
+  const int error = result.get_status().error;
+  if (error == ESTALE && is_erased_without_contents()) return {};
+  if (error == ESTALE || error == ENFILE) return calls_.mark_lost();
   ASSIGN_OR_RETURN(response, std::move(result));
   // Between the two sessions, the reclamation of an orphan may have begun.
   if (response.attributes.link_count == 0 && find_latest_linked_sequence() < session)
     return calls_.mark_lost();
   is_registered_ = true;
   return {};
+}
+
+// While the lease is continuous, no orphan of an open file is reclaimed, and no handle expires.
+bool FileRegistration::is_erased_without_contents() const {
+  const Attributes attributes = calls_.services.inodes.find_attributes(calls_.inode_number);
+  return attributes.content_version == 0 && attributes.writer_count == 0 &&
+         linked_sequence_ >= registration_.session &&
+         calls_.services.session.has_lease(registration_.session) &&
+         calls_.services.session.get_lapse_count() == lapse_count_;
 }
 
 uint64_t FileRegistration::find_latest_linked_sequence() const {

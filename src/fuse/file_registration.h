@@ -60,6 +60,9 @@ class FileRegistration {
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
                       uint64_t min_linked_sequence = 0);
+  // Follows ESTALE. Whether the file was erased with its last link because it was never written.
+  // It then stays readable, but has no record that could hold a lock.
+  bool is_erased_without_contents() const;
   // Includes the lookups since the open, such as that of an unlink on this mount.
   uint64_t find_latest_linked_sequence() const;
   std::vector<LockOwner> list_lock_owners(Description description);
@@ -78,7 +81,8 @@ class FileRegistration {
 
   FileCalls& calls_;
   const uint64_t linked_sequence_;
-  std::atomic<SessionId> locking_session_ = 0;  // 0 without locks.
+  const uint64_t lapse_count_ = calls_.services.session.get_lapse_count();  // At the open.
+  std::atomic<SessionId> locking_session_ = 0;                              // 0 without locks.
 
   std::mutex owner_mutex_;  // Never held during a request.
   std::map<LockOwner, OwnerState> lock_owners_;

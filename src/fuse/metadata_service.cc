@@ -44,4 +44,17 @@ Result<bool> MetadataService::evict_ended_session(Caller& caller, const Handle& 
   return true;
 }
 
+Result<Response> execute_name_removal(const Attributes& target,
+                                      absl::FunctionRef<Result<Response>()> remove,
+                                      absl::FunctionRef<Result<Response>()> stat_name) {
+  Result<Response> result = remove();
+  if (result.get_status().error != EIO) return result;
+  Result<Response> current = stat_name();
+  if (!current.get_status().is_ok()) return result;
+  const Attributes& attributes = current.get_value().attributes;
+  const bool is_unchanged =
+      attributes.inode_number == target.inode_number && attributes.ctime_ns == target.ctime_ns;
+  return is_unchanged ? remove() : result;
+}
+
 }  // namespace canopy::fuse

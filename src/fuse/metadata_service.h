@@ -1,6 +1,8 @@
 // How a mount's threads call the cluster.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <future>
 
@@ -66,5 +68,12 @@ class MetadataService {
     return pending.wait_for(kInterruptPollInterval) == std::future_status::ready;
   }
 };
+
+// Runs `remove`, an unlink, rmdir or rename of a name that had the inode `target` before. Its
+// outcome is unknown after a partition that outlasts the retry records. Repeats it if `stat_name`
+// then finds `target` unchanged, which proves that it had no effect.
+Result<Response> execute_name_removal(const Attributes& target,
+                                      absl::FunctionRef<Result<Response>()> remove,
+                                      absl::FunctionRef<Result<Response>()> stat_name);
 
 }  // namespace canopy::fuse

@@ -47,11 +47,32 @@ TEST_F(MountLockScopeTest, DirectoryLockExcludesLocalProcessAfterRemoteMove) {
 
 // The kernel does not repeat a mkdir whose lookup fails to move the dentry.
 TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirOfItsNewPath) {
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
   run_script(first, "mkdir -p queued/job done");
   const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
   fs::rename(second / "queued/job", second / "done/job");
   ASSERT_EQ(get_errno(mkdir((first / "done/job").c_str(), 0777)), EEXIST);
+  EXPECT_FALSE(is_flock_granted(first / "done/job"));
+}
+
+TEST_F(MountLockScopeTest, MkdirBelowMovedDirectorySucceeds) {
+  run_script(first, "mkdir done queued; ln -s done/job link");
+  for (const char* path : {"done/job/job", "link/job", "done/job/../job/job", "done/job/./job/"}) {
+    fs::create_directory(first / "queued/job");
+    const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+    fs::rename(second / "queued/job", second / "done/job");
+    EXPECT_EQ(get_errno(mkdir((first / path).c_str(), 0777)), 0) << path;
+    EXPECT_EQ(fs::remove_all(second / "done/job"), 2) << path;
+  }
+}
+
+TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirInItsNewPath) {
+  run_script(first, "mkdir -p queued/job done");
+  const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  fs::rename(second / "queued/job", second / "done/job");
+  ASSERT_EQ(get_errno(mkdir((first / "done/job/output").c_str(), 0777)), 0);
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
 }
 

@@ -51,6 +51,21 @@ class MountExpiryTest : public SimulatedMountTest {
     return first.write_text(*file, "text").error;
   }
 
+  // Returns the error of an unlink of "/a/f". Calls `action` after its lookup.
+  int unlink_during_long_partition(const std::function<void()>& action) {
+    SimulatedClient& client = add_client();
+    SimulatedMount isolated{*this, client, data};
+    require_value(isolated.create_file("/a/f"));
+    const Attributes target = fetch_attributes("/a/f");
+    action();
+    isolated.on_request = begin_long_partition(client);
+    const auto unlink_name = [&] {
+      return isolated.execute_request(isolated, make_unlink("/a/f"));
+    };
+    const auto stat_name = [&] { return isolated.execute_request(isolated, make_stat("/a/f")); };
+    return fuse::execute_name_removal(target, unlink_name, stat_name).get_status().error;
+  }
+
   // What `first` does for a rename(2).
   void rename_locally(uint64_t inode_number, const std::string& path, const std::string& directory,
                       const std::string& name) {
@@ -149,13 +164,40 @@ TEST_F(MountExpiryTest, FsyncWaitsOutLongPartition) {
 }
 
 TEST_F(MountExpiryTest, UnlinkWaitsOutLongPartition) {
+  EXPECT_EQ(unlink_during_long_partition([] {}), 0);
+  EXPECT_EQ(first.stat_file("/a/f").get_status().error, ENOENT);
+}
+
+// The mount cannot tell this from an unlink that has taken effect, and a link that has followed it.
+TEST_F(MountExpiryTest, UnlinkOfChangedFileIsNotRepeated) {
+  const auto restore_name = [&] {
+    require_success(make_rename("/a/f", "/a/other"));
+    require_success(make_rename("/a/other", "/a/f"));
+  };
+  EXPECT_EQ(unlink_during_long_partition(restore_name), EIO);
+  EXPECT_EQ(first.stat_file("/a/f").get_status().error, 0);
+}
+
+TEST_F(MountExpiryTest, MkdirWaitsOutLongPartition) {
   SimulatedClient& client = add_client();
   SimulatedMount isolated{*this, client, data};
   require_value(isolated.create_file("/a/f"));
   isolated.on_request = begin_long_partition(client);
-  const int error = isolated.execute_request(isolated, make_unlink("/a/f")).get_status().error;
+  const int error = isolated.execute_request(isolated, make_mkdir("/a/d")).get_status().error;
   ASSERT_THAT(error, AnyOf(0, EIO));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountExpiryTest, UnwrittenFileIsReadableAfterAnotherClientsRemoval) {
+  require_success(make_create("/a/f"));
+  first.run_periodic_tasks();
+  const auto file = require_value(first.open_file(make_stat("/a/f")));
+  require_success(make_unlink("/a/f"));
+  first.run_periodic_tasks();
+  first.run_periodic_tasks();
+  std::array<char, 1> buffer{};
+  EXPECT_EQ(file->read_bytes(first, buffer, 0).get_status().error, 0);
+  EXPECT_EQ(file->set_lock(first, {.type = LockType::kExclusive}, nullptr).get_status().error, EIO);
 }
 
 TEST_F(MountExpiryTest, FileThatIsUnlinkedInTheNewSessionIsWritable) {

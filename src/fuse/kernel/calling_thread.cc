@@ -424,6 +424,13 @@ bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&)) {
   return call && matches(*call);
 }
 
+bool is_mkdir(const SystemCall& call) {
+#ifdef SYS_mkdir
+  if (call.number == SYS_mkdir) return true;
+#endif
+  return call.number == SYS_mkdirat;
+}
+
 bool is_exclusive_rename(const SystemCall& call) {
   return call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0;
 }

@@ -21,6 +21,15 @@ Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory
   if (request.nodes.is_renamed_source(request.get_thread(), result.get_value().inode.attributes) &&
       is_in_call(request.get_thread(), is_exclusive_rename))
     return Status{ENOENT};
+  // A directory that another mount has moved would get a second node, without the locks of its
+  // first.
+  const Attributes& found = result.get_value().inode.attributes;
+  if (S_ISDIR(found.mode) && request.use_prefetch([&](PathPrefetch& prefetch) {
+        return prefetch.is_mkdir_target(found.inode_number);
+      }) &&
+      request.file_system.inodes.find_inode(found.inode_number).get_status().is_ok() &&
+      request.nodes.find_named_node(name) == 0)
+    return Status{EEXIST};
   return request.make_entry(name, std::move(result.get_value()));
 }
 
@@ -144,11 +153,26 @@ void retain_removed_file(KernelRequest& request, KernelNodeId node) {
     request.file_system.files.retain_removed_file(request.nodes.get_inode_number(node));
 }
 
+// `removal` is an unlink, rmdir or rename of a name in `directory`, the inode of `request.node`.
+Status remove_name(KernelRequest& request, uint64_t directory, const Request& removal) {
+  const KernelNodeId node = request.nodes.find_named_node({request.node, removal.location.path});
+  const Attributes target =
+      request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node));
+  const auto stat_name = [&] {
+    request.begin_change();
+    return request.execute_at(directory,
+                              {Operation::kStat, removal.location, {}, kSkipDirectoryTimes});
+  };
+  return execute_name_removal(
+             target, [&] { return request.execute_at(directory, removal); }, stat_name)
+      .get_status();
+}
+
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
   RETURN_IF_ERROR(register_unwritten_file(request, {request.node, name}));
   const KernelNodeId node = request.nodes.find_named_node({request.node, name});
-  RETURN_IF_ERROR(request.execute_at(directory, {kOperation, {{}, name}}).get_status());
+  RETURN_IF_ERROR(remove_name(request, directory, {kOperation, {{}, name}}));
   // The kernel marks the node as dead, but the directory may return from the trash.
   if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
   if (kOperation == Operation::kUnlink) retain_removed_file(request, node);
@@ -173,7 +197,7 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   const KernelNodeId replaced_node = request.nodes.find_named_node({new_parent_node, new_name});
-  RETURN_IF_ERROR(request.execute_at(directory, std::move(rename)).get_status());
+  RETURN_IF_ERROR(remove_name(request, directory, rename));
   record_new_name(request, {request.node, name}, {new_parent_node, new_name});
   if ((flags & RENAME_EXCHANGE) != 0) {
     record_new_name(request, {new_parent_node, new_name}, {request.node, name});

@@ -70,6 +70,11 @@ class PathPrefetch {
   // below it.
   Result<LookupResult> lookup_name(KernelRequest& request, const KnownInode& directory,
                                    const std::string& name);
+  // Follows lookup_name. Whether that has found `inode_number` at the end of the path of a mkdir.
+  bool is_mkdir_target(uint64_t inode_number) const {
+    return !paths_.empty() && is_mkdir(*call_) && target_ == inode_number && lookups_.empty() &&
+           pending_paths_.empty();
+  }
   // Records attributes that were fetched during the current request.
   void add_attributes(const Attributes& attributes);
 

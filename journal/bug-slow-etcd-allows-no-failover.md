@@ -1,12 +1,15 @@
-# An etcd that needs over a second for every request allows no failover (open)
+# An etcd that needs over a second for every request allowed no failover
 
 Found by reading the code against [its dependencies](dependency-assumptions.md).
 
-**Symptom.** Every read of a controller fails, although etcd answers each after 2 s.
+**Symptom.** Behind a proxy that delayed each answer of etcd by 2 s, a killed primary was not replaced in 60 s.
 
-**Cause.** The timeout of a request is a fixed second.
+**Cause.** The timeout of a request was a fixed second.
 
-**Options, not built.** A timeout that doubles would also grow during an outage, which is far more common. Its attempts would then hold the controller's threads and
-connections for seconds after etcd has returned, and `status` would report a silent controller instead of the cause. A late answer cannot serve a later read, which must not be older than its start.
+**Fix.** The timeout is twice the latency of the last answer, between 1 and 5 s. After a failed request, one attempt per endpoint may outlast its request by up to 5 s, and its late answer
+raises the timeout. An outage gives no answer, so it raises nothing; a timeout that doubles after each failure would have delayed the recovery from every outage.
+A controller answers a status call that has waited for etcd for 1.5 s, and names that cause. The failover behind that proxy now takes 5 s.
 
-**Tests.** `EtcdStoreTest.ReadsFromEtcdThatTakesTwoSecondsPerRequest` is expected to fail.
+**Cost.** A controller that is stopped while etcd is silent exits up to 5 s later. An etcd that needs over 5 s counts as down.
+
+**Tests.** `EtcdStoreTest.ReadsFromEtcdThatTakesTwoSecondsPerRequest` and `SlowEtcdTest`. The former had stopped etcd again before it could answer at all; it now leaves it 500 ms between two stops.

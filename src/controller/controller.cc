@@ -25,6 +25,8 @@ constexpr Nanoseconds kResendIntervalPerServerNs = 2 * kMillisecond;
 constexpr int kUnpacedVersionCount = 3;
 
 constexpr size_t kPrimaryChangeCount = 32;
+// Above the timeout of a request to an etcd that is down, and below that of `canopy status`.
+constexpr Nanoseconds kMaxStatusDelayNs = 1500 * kMillisecond;
 
 // Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
 // Damage sets `has_used_directory` on a new server too, so that contradicts no existing map.
@@ -81,7 +83,8 @@ class Controller::Components {
       const auto call_id = decoder.read<uint64_t>();
       handle_call({sender, call_id}, decoder.get_remainder());
     } else if (type == MessageType::kServerStatusRequest && sender.role != Role::kClient) {
-      status_calls_.emplace_back(sender.node, decoder.read_varint());
+      status_calls_.push_back(
+          {sender.node, decoder.read_varint(), clock_.get_monotonic_ns() + kMaxStatusDelayNs});
       if (!failure_cause_.empty()) answer_status_calls(std::exchange(status_calls_, {}));
     } else if (!is_optional_type(type)) {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
@@ -104,7 +107,10 @@ class Controller::Components {
       monitor_.track_commit_records(map_);
       needs_plan_ = true;
     }
-    if (is_request_pending_) return check_deadline_ns_;
+    const Nanoseconds status_deadline_ns =
+        std::min(answer_overdue_calls(checked_status_calls_, now_ns),
+                 answer_overdue_calls(status_calls_, now_ns));
+    if (is_request_pending_) return std::min(check_deadline_ns_, status_deadline_ns);
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
     if (call_) {
       execute_call(*call_);
@@ -116,9 +122,12 @@ class Controller::Components {
     }
     // An answer says that etcd was available after the question.
     if (!is_request_pending_ && !status_calls_.empty()) {
-      read_map(find_server_ahead(), [this, calls = std::exchange(status_calls_, {})](bool is_read) {
-        if (!is_read) return answer_status_calls(calls);
-        probe_write([this, calls] { answer_status_calls(calls); });
+      checked_status_calls_ = std::exchange(status_calls_, {});
+      read_map(find_server_ahead(), [this](bool is_read) {
+        const auto answer_calls = [this] {
+          answer_status_calls(std::exchange(checked_status_calls_, {}));
+        };
+        is_read ? probe_write(answer_calls) : answer_calls();
       });
     }
     return std::min(check_deadline_ns_, takeover_deadline_ns_);
@@ -133,7 +142,12 @@ class Controller::Components {
     ControllerRequest request;
   };
 
-  using StatusCalls = std::vector<std::pair<NodeId, uint64_t>>;  // Clients and call ids.
+  struct StatusCall {
+    NodeId client;
+    uint64_t id = 0;
+    Nanoseconds deadline_ns = 0;
+  };
+  using StatusCalls = std::vector<StatusCall>;  // In order of arrival.
 
   // Why this controller cannot change the map, or empty.
   std::string get_problem() const {
@@ -143,11 +157,22 @@ class Controller::Components {
     return map_.version == 0 ? missing_server_cause_ : "";
   }
 
-  void answer_status_calls(const StatusCalls& calls) {
-    const ServerStatus status{.problem = get_status().problem,
+  // Returns the deadline of the remaining `calls`.
+  Nanoseconds answer_overdue_calls(StatusCalls& calls, Nanoseconds now_ns) {
+    if (calls.empty()) return kNoDeadline;
+    if (now_ns < calls.front().deadline_ns) return calls.front().deadline_ns;
+    answer_status_calls(
+        std::exchange(calls, {}),
+        "etcd is so slow that a failover takes seconds; check its disks and its load");
+    return kNoDeadline;
+  }
+
+  void answer_status_calls(const StatusCalls& calls, const std::string& default_problem = "") {
+    const std::string problem = get_status().problem;
+    const ServerStatus status{.problem = problem.empty() ? default_problem : problem,
                               .map_version = map_.version,
                               .dashboard_address = settings_.dashboard_address};
-    for (const auto& [client, call_id] : calls) {
+    for (const auto& [client, call_id, deadline_ns] : calls) {
       network_.send(client, TrafficClass::kClient,
                     encode(MessageType::kServerStatus, call_id, status));
     }
@@ -526,8 +551,9 @@ class Controller::Components {
   ServerMonitor monitor_;
   MapPublisher publisher_;
 
-  std::optional<Call> call_;  // Waits for the running etcd request.
-  StatusCalls status_calls_;  // Wait for the next etcd request.
+  std::optional<Call> call_;          // Waits for the running etcd request.
+  StatusCalls status_calls_;          // Wait for the next etcd request.
+  StatusCalls checked_status_calls_;  // Wait for the running one.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
   std::string failure_cause_;         // Of the last request.

@@ -23,11 +23,14 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::chrono::seconds kTimeout(1);
+using Duration = std::chrono::steady_clock::duration;
+
+constexpr const char* kReadPath = "/v3/kv/range";
+constexpr Duration kMinTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxTimeout = std::chrono::seconds(5);
 // A healthy etcd answers well before the first repetition.
 constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
-constexpr std::chrono::milliseconds kRepeatInterval(50);
-constexpr size_t kMaxAttemptCount = kTimeout / kRepeatInterval;
+constexpr int kMaxAttemptCount = 20;       // Spread evenly over a request's timeout.
 constexpr size_t kMaxIdleClientCount = 8;  // Per endpoint.
 
 struct EtcdClient : httplib::SSLClient {
@@ -42,6 +45,12 @@ void record_expiry(const SSL* ssl, int event, int /*result*/) {
       find_first_expiry(*ssl);
 }
 
+void set_timeouts(EtcdClient& client, Duration timeout) {
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+}
+
 std::unique_ptr<EtcdClient> make_client(const std::string& endpoint, const TlsFiles& tls) {
   const auto [host, port] = parse_address(endpoint);
   auto client = std::make_unique<EtcdClient>(host, port);
@@ -51,9 +60,7 @@ std::unique_ptr<EtcdClient> make_client(const std::string& endpoint, const TlsFi
   client->set_ca_cert_path(tls.ca_file);  // Otherwise the system's CAs would be trusted too.
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
-  client->set_connection_timeout(kTimeout);
-  client->set_read_timeout(kTimeout);
-  client->set_write_timeout(kTimeout);
+  set_timeouts(*client, kMinTimeout);
   return client;
 }
 
@@ -132,7 +139,9 @@ void block_sigpipe() {
 class EtcdStore::Worker {
  public:
   Worker(EventLoop& loop, const EtcdConfiguration& configuration)
-      : loop_(loop), tls_(configuration.tls) {
+      : loop_(loop),
+        tls_(configuration.tls),
+        attempt_threads_(kMaxAttemptCount + configuration.endpoints.size()) {
     for (const std::string& address : configuration.endpoints) {
       make_client(address, tls_);  // Checks the configuration.
       endpoints_.push_back({address});
@@ -167,8 +176,14 @@ class EtcdStore::Worker {
     std::string address;
     std::vector<std::shared_ptr<EtcdClient>> idle_clients;  // Connected.
     bool is_connecting = false;
+    bool has_long_attempt = false;
     // By path, because an etcd that has exceeded its quota fails only writes.
     std::map<std::string_view, std::string> last_failures;
+  };
+
+  struct Timing {
+    Duration timeout = kMinTimeout;  // Twice the latency of the last answer.
+    bool has_failed = false;         // No answer has arrived since a request failed.
   };
 
   struct Call {
@@ -177,25 +192,33 @@ class EtcdStore::Worker {
     std::optional<Json> response;
     size_t running_count = 0;
     std::map<size_t, std::string> failures;  // By endpoint index.
+    bool has_failed = false;
   };
 
   Json execute_call(const std::shared_ptr<Call>& call) {
     std::unique_lock lock(mutex_);
     const auto start_time = std::chrono::steady_clock::now();
+    const Duration own_timeout = timings_[call->path].timeout;
+    // Writes are rare, and no faster than reads.
+    const Timing timing{std::max(own_timeout, timings_[kReadPath].timeout),
+                        timings_[call->path].has_failed};
     const size_t first_index = preferred_index_;
     for (size_t attempt = 0; call->failures.size() < endpoints_.size() &&
-                             std::chrono::steady_clock::now() < start_time + kTimeout;
+                             std::chrono::steady_clock::now() < start_time + timing.timeout;
          ++attempt) {
-      const bool has_started = start_attempt(call, (first_index + attempt) % endpoints_.size());
-      attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : kRepeatInterval, [&] {
-        return call->response || (has_started && call->running_count == 0);
-      });
+      const bool has_started =
+          start_attempt(call, (first_index + attempt) % endpoints_.size(), timing);
+      const Duration delay = attempt == 0 ? kFirstRepeatDelay : timing.timeout / kMaxAttemptCount;
+      attempt_ended_.wait_for(
+          lock, delay, [&] { return call->response || (has_started && call->running_count == 0); });
       if (call->response) return *call->response;
     }
     // An attempt that is slow may outlast those that failed.
-    attempt_ended_.wait_until(lock, start_time + kTimeout,
+    attempt_ended_.wait_until(lock, start_time + timing.timeout,
                               [&] { return call->response || call->running_count == 0; });
     if (call->response) return *call->response;
+    call->has_failed = true;
+    if (timings_[call->path].timeout == own_timeout) timings_[call->path] = {.has_failed = true};
     std::vector<std::string> causes;
     for (size_t index = 0; index < endpoints_.size(); ++index) {
       causes.push_back(fmt::format(
@@ -206,30 +229,34 @@ class EtcdStore::Worker {
   }
 
   // Handshakes could take all the time of a slow member, so each has at most one. The only member
-  // has no leader to lose, and gets no repetition.
-  bool start_attempt(const std::shared_ptr<Call>& call, size_t index) {
+  // has no leader to lose, and gets no repetition. After a failed request, one more attempt per
+  // endpoint may outlast its request, which tells a slow etcd from one that is down.
+  bool start_attempt(const std::shared_ptr<Call>& call, size_t index, const Timing& timing) {
     Endpoint& endpoint = endpoints_[index];
     if ((endpoint.idle_clients.empty() && endpoint.is_connecting) ||
         (endpoints_.size() == 1 && call->running_count > 0)) {
       return false;
     }
+    const bool is_long = timing.has_failed && !std::exchange(endpoint.has_long_attempt, true);
     std::shared_ptr<EtcdClient> client;
     if (endpoint.idle_clients.empty()) {
-      endpoint.is_connecting = true;
+      endpoint.is_connecting = !is_long;
     } else {
       client = std::move(endpoint.idle_clients.back());
       endpoint.idle_clients.pop_back();
     }
     ++call->running_count;
     asio::post(attempt_threads_,
-               [this, call, index, client] { run_attempt(*call, index, client); });
+               [=, this] { run_attempt(*call, index, client, is_long, timing.timeout); });
     return true;
   }
 
   // Connects if `client` is null.
-  void run_attempt(Call& call, size_t index, std::shared_ptr<EtcdClient> client) {
+  void run_attempt(Call& call, size_t index, std::shared_ptr<EtcdClient> client, bool is_long,
+                   Duration timeout) {
+    const auto start_time = std::chrono::steady_clock::now();
     Endpoint& endpoint = endpoints_[index];
-    bool is_connecting = client == nullptr;
+    bool is_connecting = client == nullptr && !is_long;
     const auto end_connecting = [&] {
       const std::scoped_lock lock(mutex_);
       if (std::exchange(is_connecting, false)) endpoint.is_connecting = false;
@@ -239,6 +266,7 @@ class EtcdStore::Worker {
     std::string failure;
     try {
       if (client == nullptr) client = make_client(endpoint.address, tls_);
+      set_timeouts(*client, is_long ? kMaxTimeout : timeout);
       response = send_request(*client, call.path, call.request, end_connecting);
     } catch (const std::exception& error) {
       failure = error.what();
@@ -250,10 +278,13 @@ class EtcdStore::Worker {
       endpoint.idle_clients.push_back(client);
     }
     --call.running_count;
-    if (call.response) return;
+    if (is_long) endpoint.has_long_attempt = false;
+    if (call.response || (is_long && call.has_failed && !failure.empty())) return;
     if (failure.empty()) {
       call.response = std::move(response);
       preferred_index_ = index;
+      const Duration latency = std::chrono::steady_clock::now() - start_time;
+      timings_[call.path] = {std::clamp(2 * latency, kMinTimeout, kMaxTimeout)};
     } else {
       call.failures[index] = failure;
     }
@@ -272,12 +303,13 @@ class EtcdStore::Worker {
   const TlsFiles tls_;
   std::string failure_cause_;  // Used by the event loop only.
 
-  std::mutex mutex_;  // Guards the next two fields, and what attempts write to a Call.
+  std::mutex mutex_;  // Guards the next three fields, and what attempts write to a Call.
   std::vector<Endpoint> endpoints_;
   size_t preferred_index_ = 0;
+  std::map<std::string_view, Timing> timings_;  // By path, because a slow disk delays only writes.
   std::condition_variable attempt_ended_;
 
-  asio::thread_pool attempt_threads_{kMaxAttemptCount};
+  asio::thread_pool attempt_threads_;
   asio::thread_pool request_thread_{1};
 };
 
@@ -288,7 +320,7 @@ EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::read_value(const std::string& key,
                            std::function<void(std::optional<VersionedValue>)> callback) {
-  worker_->submit_request("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, parse_range_response,
+  worker_->submit_request(kReadPath, {{"key", absl::Base64Escape(key)}}, parse_range_response,
                           std::move(callback));
 }
 
@@ -328,7 +360,7 @@ std::optional<std::string> probe_etcd_endpoint(const std::string& endpoint, cons
   const std::unique_ptr<EtcdClient> client = make_client(endpoint, tls);
   block_sigpipe();
   try {
-    send_request(*client, "/v3/kv/range", {{"key", absl::Base64Escape("/canopy/")}});
+    send_request(*client, kReadPath, {{"key", absl::Base64Escape("/canopy/")}});
     const std::string version =
         send_request(*client, "/v3/maintenance/status", Json::object()).value("version", "");
     if (is_supported_etcd_version(version)) return std::nullopt;

@@ -12,7 +12,6 @@
 #include "cluster/cluster_fixture.h"
 #include "io/files.h"
 #include "support/key_validity.h"
-#include "support/known_bug.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -110,15 +109,17 @@ TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
 TEST_F(EtcdStoreTest, ReadsFromEtcdThatTakesTwoSecondsPerRequest) {
   const pid_t pid = std::stoi(read_small_file(etcd_.get_directory() / "pid"));
   bool has_result = false;
-  for (int count = 0; count < 2; ++count) {
+  for (int count = 0; count < 10 && !has_result; ++count) {
     check_system_call(kill(pid, SIGSTOP), "kill");
     const std::jthread resumer([pid] {
       std::this_thread::sleep_for(std::chrono::seconds(2));
       kill(pid, SIGCONT);
+      // Without this, the next SIGSTOP would precede etcd's answer.
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));
     });
     has_result = try_read().has_value();
   }
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_result));
+  EXPECT_TRUE(has_result);
 }
 
 TEST_F(EtcdStoreTest, StopsUsingConnectionWhenKeyExpires) {

@@ -18,5 +18,6 @@ set_property(SOURCE promise_check_test.cc trash_commands_test.cc PROPERTY COMPIL
 add_library(canopy_write_shim MODULE write_shim/write_shim.cc)
 target_compile_options(canopy_write_shim PRIVATE -fno-sanitize=all)  # fusermount3 loads it too.
 add_dependencies(cluster_test canopy_write_shim)
-set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_stalled_write_test.cc PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_page_cache_test.cc
+             mount_stalled_write_test.cc PROPERTY COMPILE_DEFINITIONS
              CANOPY_WRITE_SHIM="$<TARGET_FILE:canopy_write_shim>")

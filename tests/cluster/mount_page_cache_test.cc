@@ -260,13 +260,17 @@ TEST_F(MountPageCacheTest, TruncationCompletesDuringRemoteGrowth) {
   EXPECT_THAT(read_small_file(second / "file"), testing::StartsWith("Hhhhhhhh"));
 }
 
-// Each append waits in the kernel for the reads of its page. Without an abort, this test hangs.
-TEST_F(MountPageCacheTest, CallsFailWhenMountEndsDuringAppends) {
-  if (geteuid() != 0 && fs::is_empty("/sys/fs/fuse/connections"))
-    GTEST_SKIP() << "the watchdog of another user's mount needs the fusectl file system";
+class MountWatchdogTest : public MountPageCacheTest {
+ protected:
+  void end_mounts_during_appends(int round_count, const Arguments& command_prefix);
+};
+
+// Each append waits in the kernel for the reads of its page. Without the watchdog, this hangs.
+void MountWatchdogTest::end_mounts_during_appends(int round_count,
+                                                  const Arguments& command_prefix) {
   constexpr size_t kMappedSize = 1 << 20;
-  for (int round = 0; round < 12; ++round) {
-    const fs::path mount_point = add_mount(fmt::format("ending-{}", round));
+  for (int round = 0; round < round_count; ++round) {
+    const fs::path mount_point = add_mount(fmt::format("ending-{}", round), {}, command_prefix);
     const FileDescriptor file = open_file(mount_point / "log", O_WRONLY | O_CREAT | O_APPEND);
     write_text(file, kHeader);
     // Unlike an access, MADV_POPULATE_READ fails without a SIGBUS once the mount has ended.
@@ -286,6 +290,15 @@ TEST_F(MountPageCacheTest, CallsFailWhenMountEndsDuringAppends) {
       EXPECT_EQ(wait_for_mount_exit(mount_point).exit_code, 0);
     }
   }
+}
+
+TEST_F(MountWatchdogTest, CallsFailWhenMountEndsDuringAppends) {
+  end_mounts_during_appends(12, {});
+}
+
+TEST_F(MountWatchdogTest, CallsFailWithoutFusectl) {
+  end_mounts_during_appends(
+      36, {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM, "CANOPY_HIDES_FUSECTL=1"});
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
           (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
   connection.mount_point = options.mount_point;
   connection.device = read_mount_device(options.mount_point.c_str());
-  const ConnectionWatchdog watchdog(connection.device);
+  const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();
   run_worker_pool(session, connection.receiver, watchdog, options.allows_polling,
                   std::bind_front(serve_page_recalls, std::ref(connection)));

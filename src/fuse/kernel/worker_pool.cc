@@ -38,15 +38,17 @@ bool is_connected(int device) {
 
 class WorkerPool {
  public:
-  WorkerPool(fuse_session* session, RequestReceiver& receiver, bool allows_polling)
+  WorkerPool(fuse_session* session, RequestReceiver& receiver, const ConnectionWatchdog& watchdog,
+             bool allows_polling)
       : session_(session),
         receiver_(receiver),
+        watchdog_(watchdog),
         waiter_(fuse_session_fd(session)),
         pollers_(allows_polling ? get_poller_count() : 0, BusyPoller(clock_, kBusyPollTimeoutNs)) {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
   }
 
-  void serve_until_exit(const ConnectionWatchdog& watchdog, const BackgroundTask& task) {
+  void serve_until_exit(const BackgroundTask& task) {
     std::jthread task_thread([&](const std::stop_token& stop) {
       task(stop);
       end_thread();
@@ -62,7 +64,7 @@ class WorkerPool {
     bool has_aborted = false;
     while (!thread_ended_.wait_for(lock, kHandlerExitTimeout, [&] { return thread_count_ == 0; })) {
       has_aborted |= is_connected(device);
-      watchdog.abort_connection();
+      watchdog_.abort_connection();
     }
     // fuse_session_unmount takes an aborted device for a finished unmount, and does nothing.
     if (has_aborted)
@@ -160,11 +162,13 @@ class WorkerPool {
       if (result != -ECONNABORTED) error_ = -result;
       fuse_session_exit(session_);
     }
+    if (result > 0) watchdog_.record_request(buffer.mem);
     return result > 0;
   }
 
   fuse_session* const session_;
   RequestReceiver& receiver_;
+  const ConnectionWatchdog& watchdog_;
   const SystemClock clock_;
   InputWaiter waiter_;
   std::atomic<int> error_ = 0;
@@ -186,7 +190,7 @@ void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
                      const ConnectionWatchdog& watchdog, bool allows_polling,
                      const BackgroundTask& task) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session, receiver, allows_polling).serve_until_exit(watchdog, task);
+  WorkerPool(session, receiver, watchdog, allows_polling).serve_until_exit(task);
 }
 
 }  // namespace canopy::fuse

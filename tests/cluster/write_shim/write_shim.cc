@@ -1,5 +1,5 @@
 // For LD_PRELOAD: pauses a mount's write before its first or after its last change of the object.
-// Can also make the request queue appear non-empty.
+// Can also make the request queue appear non-empty, and the fusectl file system appear empty.
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/file.h>
@@ -22,6 +22,12 @@ void wait_for_pause_file(const char* variable) {
 }
 
 }  // namespace
+
+// With CANOPY_HIDES_FUSECTL, the detached mount of fusectl is another directory.
+extern "C" int fsmount(int context, unsigned flags, unsigned attributes) {
+  if (std::getenv("CANOPY_HIDES_FUSECTL") != nullptr) return open("/", O_PATH | O_CLOEXEC);
+  return static_cast<int>(syscall(SYS_fsmount, context, flags, attributes));
+}
 
 // If CANOPY_POLL_LOG_FILE names a file, a non-blocking poll appends a byte to it and reports input.
 // It takes 20 ms, so that scheduling delays add few polls to a loop that waits for another thread.

@@ -1,10 +1,12 @@
 # An unavailable shard stops the reclamation of all files (open)
 
-Found by a model that tested the mount. No removed file's contents are deleted until the shard is back; nothing is lost.
+Found by a model that tested the mount. No removed file's contents were deleted until the shard was back; nothing is lost.
 
-**Cause.** The scan visits the key ranges in order, and waits for each. A mount with an open file on that shard also acknowledges no sequence number, which every scan needs.
+**Cause.** The scan visited the key ranges in order, and waited for each. A mount with an open file on that shard also acknowledges no sequence number, which every scan needs.
 
-**Not built.** A server could omit the ranges of silent shards from its cursor, but an idle healthy shard counts as silent too, so its orphans might never be reclaimed.
-A timeout in the mount would need the end of the range, which only the servers know, and would leave one request pending per scan.
+**Fix.** Each page names the first range of the next 16 shards. After 3 s without an answer, the scan omits that shard until it has answered, so one request per shard stays pending.
+An omitted orphan is only reclaimed later. The scan of the entries no longer blocks that of the orphans either. With servers of 0.2, or if the first range is unavailable, the scan still waits.
 
-**Test.** `MountShardOutageTest.ReclaimsOtherFiles` is expected to fail.
+**Still open.** A mount that cannot register an open file stops the reclamation. That file may have been renamed to any other shard and removed there, so its acknowledgement would have to list such files.
+
+**Tests.** `MountShardOutageTest.ReclaimsOtherFiles`. `ReclaimsOtherFilesWhileOneIsOpenOnTheShard` is expected to fail.

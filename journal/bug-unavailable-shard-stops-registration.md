@@ -11,7 +11,6 @@ A timeout per file was rejected: each round would take that timeout times the nu
 
 **Cost.** One thread per blocked file and task. Beyond 4,096 such files, the others wait again.
 
-**Still open.** The scan for orphans visits all shards in order, and needs every mount's acknowledgement. So no object is deleted until the shard is back
-(`MountShardOutageTest.ReclaimsOtherFiles`).
+**Still open.** The scan for orphans needs every mount's acknowledgement, so such a file [stops the reclamation](bug-outage-stops-reclamation.md).
 
 **Test.** `PeriodicTaskTest.RepeatsSubtaskWhileOthersAreBlocked`, and `MountShardOutageTest`.

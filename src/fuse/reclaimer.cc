@@ -10,6 +10,22 @@ namespace canopy::fuse {
 namespace {
 
 constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a later scan.
+constexpr std::chrono::seconds kPageTimeout(3);    // Longer than a failover.
+
+class PageCaller final : public Caller {
+ public:
+  explicit PageCaller(Caller& parent) : parent_(parent) {}
+
+  bool is_interrupted(bool is_repeatable) override {
+    return has_timed_out() || parent_.is_interrupted(is_repeatable);
+  }
+  bool has_timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
+
+ private:
+  Caller& parent_;
+  const std::chrono::steady_clock::time_point deadline_ =
+      std::chrono::steady_clock::now() + kPageTimeout;
+};
 
 }  // namespace
 
@@ -25,10 +41,43 @@ Status Reclaimer::scan_entry_page(Caller& caller) {
     if (!std::exchange(is_entry_scan_due_, false)) return {};
     entry_cursor_ = get_first_orphan_cursor();
   }
-  ASSIGN_OR_RETURN(response,
-                   services_.metadata.execute_call(caller, entry_cursor_, SeparateWrittenFiles{}));
+  if (!pending_entry_page_.valid()) {
+    pending_entry_page_ =
+        services_.metadata.start_request(make_mount_request(entry_cursor_, SeparateWrittenFiles{}));
+  } else if (!is_ready(pending_entry_page_)) {
+    return {ETIMEDOUT};
+  }
+  ASSIGN_OR_RETURN(response, wait_for_page(caller, pending_entry_page_));
   entry_cursor_ = decode<Handle>(response.value);
   return {};
+}
+
+Result<Response> Reclaimer::wait_for_page(Caller& caller, PendingResponse& pending) {
+  PageCaller page_caller(caller);
+  Result<Response> response =
+      services_.metadata.wait_for_response(page_caller, pending, /*is_repeatable=*/true);
+  if (pending.valid() && page_caller.has_timed_out()) return Status{ETIMEDOUT};
+  return response;
+}
+
+Result<OrphanPage> Reclaimer::fetch_orphan_page(Caller& caller) {
+  std::erase_if(overdue_pages_, [](const auto& entry) { return is_ready(entry.second); });
+  for (const auto& [shard, cursor] : shard_cursors_) {
+    if (cursor.empty()) return OrphanPage{};
+    if (overdue_pages_.contains(shard)) continue;
+    PendingResponse pending =
+        services_.metadata.start_request(make_mount_request(cursor, ListOrphans{}));
+    Result<Response> result = wait_for_page(caller, pending);
+    if (result.get_status().error == ETIMEDOUT) {
+      overdue_pages_.emplace(shard, std::move(pending));
+      continue;
+    }
+    ASSIGN_OR_RETURN(response, std::move(result));
+    return decode<OrphanPage>(response.value);
+  }
+  // The first page, or one after which no available shard is known.
+  ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
+  return decode<OrphanPage>(response.value);
 }
 
 Status Reclaimer::scan_orphan_page(Caller& caller) {
@@ -45,8 +94,7 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
     if (may_start && cursor_.empty()) cursor_ = get_first_orphan_cursor();
   }
   if (cursor_.empty()) return {};
-  ASSIGN_OR_RETURN(response, services_.metadata.execute_call(caller, cursor_, ListOrphans{}));
-  auto page = decode<OrphanPage>(response.value);
+  ASSIGN_OR_RETURN(page, fetch_orphan_page(caller));
   if (writability.is_ok()) RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
   WriterEviction eviction(services_.metadata, services_.data);
   for (const WrittenFile& file : page.written_files) {
@@ -54,6 +102,7 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
   }
   if (page.next_cursor.empty()) RETURN_IF_ERROR(finish_scan(caller));
   cursor_ = std::move(page.next_cursor);
+  shard_cursors_ = std::move(page.shard_cursors);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <map>
 
 #include "fuse/mount_services.h"
 
@@ -15,7 +16,8 @@ namespace canopy::fuse {
 // only settles. A scan reclaims the unregistered orphans that the previous scan found as well.
 // Between the two, every session has acknowledged a new sequence number of its partition (see
 // open_file_table.h). After the expiry of a session, the same mount also scans all entries, and has
-// those with writers made separate. Not thread-safe.
+// those with writers made separate. A scan for orphans omits the shards that do not answer. Not
+// thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}
@@ -25,7 +27,11 @@ class Reclaimer {
 
  private:
   Status scan_orphan_page(Caller& caller);
+  // Returns the first page from `cursor_` on an available shard, or an empty one if none follows.
+  Result<OrphanPage> fetch_orphan_page(Caller& caller);
   Status scan_entry_page(Caller& caller);
+  // Fails with ETIMEDOUT, and leaves `pending` valid, if the shard appears to be unavailable.
+  Result<Response> wait_for_page(Caller& caller, PendingResponse& pending);
   Result<PartitionStatus> inspect_partition(Caller& caller, uint32_t partition);
   // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
   // in which no mount renews.
@@ -34,8 +40,11 @@ class Reclaimer {
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
 
   const MountServices services_;
-  Handle cursor_;        // Empty between scans.
-  Handle entry_cursor_;  // Likewise.
+  Handle cursor_;                                     // Empty between scans.
+  Handle entry_cursor_;                               // Likewise.
+  std::vector<ShardCursor> shard_cursors_;            // Of the page before `cursor_`.
+  std::map<ShardId, PendingResponse> overdue_pages_;  // Each shard is omitted until it answers.
+  PendingResponse pending_entry_page_;                // For `entry_cursor_`.
   bool is_entry_scan_due_ = false;
   std::array<uint64_t, kSessionPartitionCount> expiry_counts_{};  // When the previous scan ended.
   absl::flat_hash_set<uint64_t> previous_orphans_;

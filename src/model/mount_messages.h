@@ -231,12 +231,21 @@ struct WrittenFile {
 };
 CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers)
 
+struct ShardCursor {
+  ShardId shard = 0;  // A hint.
+  Handle cursor;      // Empty at the end of the key space.
+};
+CANOPY_EXTENSIBLE_FIELDS(ShardCursor, shard, cursor)
+
 struct OrphanPage {
   std::vector<Orphan> orphans;
   Handle next_cursor;                      // Empty after the last page.
   std::vector<WrittenFile> written_files;  // The other inodes that have writers.
+  // Where the next few shards' first ranges from `next_cursor` begin, in order, so that a scan can
+  // omit an unavailable shard.
+  std::vector<ShardCursor> shard_cursors;
 };
-CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor, written_files)
+CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor, written_files, shard_cursors)
 
 // Scans a bounded number of entries, and makes those inodes in them separate that have writers, so
 // that ListOrphans finds them. Has the cursors of that call. Returns the next one as a Handle.

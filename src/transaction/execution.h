@@ -81,7 +81,10 @@ class Execution {
   Result<std::string> scan_inode_table(
       std::string_view begin, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
-  // The same for Table::kEntry. Also visits the locked records, whose values may be outdated.
+  // Hints, except for this shard's rows.
+  const RangeMap& get_range_map() const { return transport_.ownership.get_map(); }
+  // Like scan_inode_table, for Table::kEntry. Also visits the locked records, whose values may be
+  // outdated.
   Result<std::string> scan_entry_table(
       std::string_view begin, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {

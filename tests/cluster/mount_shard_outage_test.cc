@@ -90,7 +90,18 @@ TEST_F(MountShardOutageTest, ReclaimsOtherFiles) {
   signal_servers(SIGSTOP);
   ASSERT_EQ(count_objects(), 2);
   ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
-  std::this_thread::sleep_for(std::chrono::seconds(8));  // Twice the usual delay.
+  ASSERT_TRUE(wait_until([&] { return count_objects() == 1; }));
+  signal_servers(SIGCONT);
+  ASSERT_TRUE(std::filesystem::remove(first / "down/file"));
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+}
+
+TEST_F(MountShardOutageTest, ReclaimsOtherFilesWhileOneIsOpenOnTheShard) {
+  files.push_back(open_file(first / "down/file", O_RDONLY));
+  signal_servers(SIGSTOP);
+  ASSERT_EQ(count_objects(), 2);
+  ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
+  std::this_thread::sleep_for(std::chrono::seconds(12));  // The usual delay is 7 s.
   EXPECT_KNOWN_BUG(EXPECT_EQ(count_objects(), 1));
   signal_servers(SIGCONT);
   EXPECT_TRUE(wait_until([&] { return count_objects() == 1; }));

@@ -1,4 +1,6 @@
 // The orphans are the queue for data deletion. They migrate and fail over like any other inode.
+#include <absl/algorithm/container.h>
+
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -7,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxVisitedCount = 1024;  // Keeps one page well below a millisecond.
 constexpr size_t kMaxSeparatedCount = 16;
+constexpr size_t kMaxShardCursorCount = 16;
 
 // Returns std::nullopt unless `value` is an inode with writers.
 std::optional<Inode> decode_written_inode(std::string_view value) {
@@ -25,6 +28,20 @@ Handle make_entry_cursor(std::string_view previous_key, std::string next_key) {
   // A hash boundary is no record key, and no name is less than this one.
   if (!is_record_key(next_key) && is_record_key(next_key + '\0')) next_key += '\0';
   return make_orphan_cursor(std::move(next_key));
+}
+
+std::vector<ShardCursor> list_shard_cursors(const RangeMap& map, std::string_view first_key) {
+  std::vector<ShardCursor> cursors;
+  size_t row_count = 0;
+  bool is_complete = true;
+  map.visit_rows(first_key, kKeySpaceEnd, [&](const RangeRowView& row) {
+    const ShardId shard = row.ownership.shard;
+    if (absl::c_none_of(cursors, [&](const ShardCursor& other) { return other.shard == shard; }))
+      cursors.push_back({shard, make_orphan_cursor(std::string(std::max(first_key, row.begin)))});
+    return is_complete = ++row_count < kMaxVisitedCount && cursors.size() < kMaxShardCursorCount;
+  });
+  if (is_complete) cursors.emplace_back();
+  return cursors;
 }
 
 }  // namespace
@@ -48,7 +65,9 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
   };
   ASSIGN_OR_RETURN(next_key,
                    context.execution.scan_inode_table(cursor->key, kMaxVisitedCount, add_orphan));
-  page.next_cursor = make_orphan_cursor(std::move(next_key));
+  page.next_cursor = make_orphan_cursor(next_key);
+  if (!page.next_cursor.empty())
+    page.shard_cursors = list_shard_cursors(context.execution.get_range_map(), next_key);
   context.response.value = encode(page);
   return {};
 }

@@ -415,6 +415,8 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes(
       "0c010300000001620103000000",
       OrphanPage{.orphans = {Orphan{}}, .next_cursor = "b", .written_files = {WrittenFile{}}});
+  expect_bytes("03010162", ShardCursor{.shard = 1, .cursor = "b"});
+  expect_bytes("050000000100", OrphanPage{.shard_cursors = {ShardCursor{}}});
   expect_bytes("110101620d00000000000000000000000000",
                LookupEnd{.error = 1, .symlink_target = "b", .base_attributes = {}});
   expect_bytes("0161", PackedRows{.bytes = "a"});

@@ -11,7 +11,7 @@ namespace canopy {
 namespace {
 
 // Steps between two samples of the ownership. Each shard confirms that it owns the page it returns.
-constexpr size_t kMaxRoundStepCount = 32;
+constexpr size_t kMinRoundStepCount = 32;
 constexpr size_t kConcurrentPagesPerShard = 4;
 
 using QueryStack = std::vector<DumpRecords>;
@@ -44,7 +44,11 @@ bool read_round(BlockingClient& client, const RangeMap& owners, QueryStack& quer
     }
   }
   bool has_progress = false;
-  for (size_t step = 0; step < kMaxRoundStepCount; ++step) {
+  // A round costs time in proportion to its queries, so it reads as many pages.
+  size_t step_count = kMinRoundStepCount;
+  for (const QueryStack& stack : shard_queries)
+    step_count = std::max(step_count, stack.size() / kConcurrentPagesPerShard + 1);
+  for (size_t step = 0; step < step_count; ++step) {
     const std::vector<ShardCall> calls = take_calls(shard_queries);
     const auto pages = client.call_shards_for<OwnedRecordPage>(calls);
     for (size_t index = 0; index < calls.size(); ++index) {

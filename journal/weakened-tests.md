@@ -10,8 +10,11 @@ A review of release 0.2 listed the tests that had been changed after a failure, 
 | The count of replies in `ClientLimitsTest` (faf869c) | Every repeated reply was ignored. The old count was wrong for reads, whose relayed reply may arrive twice. | A second reply to a mutation, or one with another status, fails the test. |
 | `DivisionSeparatesHotSlots` (76934f5) | At least 6 of 9 importers instead of all, because that commit removed the rules for large slots. | Exact again: the load of each importer, at most 90 samples instead of 110. **It uses 7 importers, not 9.** The highest load is that of one indivisible slot, so two more would not lower it. |
 | The random workload (1239238) | The publishers' directories are created before the faults start. | Unchanged. No check was relaxed: twenty concurrent `mkdir` calls under one listing gave the checker no verdict. The other workers still create directories under faults. |
-| `UnfinishedScrapesDoNotStallServer` (80ea7c9) | One of three attempts must have no failover. | Unchanged. The old test was wrong, because a loaded machine causes [failovers at any time](flaky-tests.md). A stall for the HTTP timeout of 2 s fails every attempt. **An intermittent stall would pass**; no deterministic test of it was found. `HttpServer` has its own threads, and only a complete request posts work to the event loop. |
+| `UnfinishedScrapesDoNotStallServer` (80ea7c9) | One of three attempts must have no failover. | One attempt, under a `StallMonitor`. The old test was wrong, because a loaded machine causes [failovers at any time](flaky-tests.md). |
 | The operations guide (80ea7c9) | It ran without `adaptive_failover`. | [The default is back](bug-repeated-false-failovers.md). |
+
+`StallMonitor` pings the server and reads its main thread's scheduler statistics. It fails a test if that thread computes for 400 ms without answering (4 s with sanitizers), or sleeps that long; time on the run queue
+does not count. The three cases of `ClientLimitsTest` that stop etcd use it too. All four tests fail with a sleep of 450 ms in a request's handler, and those three also with a busy loop.
 
 ## Safeguards without a test
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/access_fixture.h"
+#include "cluster/stall_monitor.h"
 #include "shard/shard_settings.h"
 #include "support/close_cause.h"
 
@@ -79,8 +80,12 @@ class ClientLimitsTest : public AccessFixture {
     }));
   }
 
-  // A failover would discard requests that send_copies does not retransmit. It needs etcd.
-  void disable_failovers() const { send_signal("etcd", SIGKILL); }
+  // A loaded machine causes failovers, which discard requests that send_copies does not retransmit.
+  // They need etcd. The result detects the stalls by which the server would cause one itself.
+  [[nodiscard]] StallMonitor disable_failovers() const {
+    send_signal("etcd", SIGKILL);
+    return {get_client_configuration(), get_pid("server-0")};
+  }
 
   void wait_for_all_replies(NetworkNode& node) {
     ASSERT_TRUE(run_nodes_until({&node}, [&] {
@@ -146,7 +151,7 @@ TEST_F(ClientLimitsTest, RefusesConnectionsBeyondLimitButAdmitsOtherKeysAndPeers
 }
 
 TEST_F(ClientLimitsTest, RefusesListingsBeyondReplyBacklog) {
-  disable_failovers();
+  const StallMonitor monitor = disable_failovers();
   const Request listing = prepare_large_listing();
   const auto node = connect_node();
   send_copies(*node, listing, 4000);
@@ -170,7 +175,7 @@ TEST_F(ClientLimitsTest, ServesOthersWhileManyClientsDoNotRead) {
 }
 
 TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
-  disable_failovers();
+  const StallMonitor monitor = disable_failovers();
   const uint64_t limit = ShardSettings().transaction.max_client_lane_count;
   const auto node = connect_node();
   const auto start_time = std::chrono::steady_clock::now();
@@ -187,7 +192,7 @@ TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
 }
 
 TEST_F(ClientLimitsTest, RefusesRepeatedLongPathWalks) {
-  disable_failovers();
+  const StallMonitor monitor = disable_failovers();
   ASSERT_EQ(root_->make_directory("/d").error, 0);
   std::string target;
   while (target.size() < 4000) target += "d/../";

@@ -4,6 +4,7 @@
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/ports.h"
 #include "cluster/monitoring_fixture.h"
+#include "cluster/stall_monitor.h"
 #include "io/configuration.h"
 #include "io/file_descriptor.h"
 #include "io/files.h"
@@ -97,28 +98,17 @@ TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
   const uint16_t port = get_layout().get_metrics_port(get_layout().get_server_port(0));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   const std::string_view partial_request = "GET /metrics HTTP/1.1\r\n";
-  const auto get_shard = [&] { return run_report({"status"})["shards"][0]; };
-  // A stall for the HTTP timeout causes a failover in every attempt, and a loaded machine in few.
-  for (int attempt = 0; attempt < 3; ++attempt) {
-    json initial_shard;
-    ASSERT_TRUE(wait_until([&] {
-      initial_shard = get_shard();
-      return initial_shard["primary"] == 0;
-    }));
-    std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
-    for (FileDescriptor& connection : connections) {
-      connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-      ASSERT_EQ(
-          connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-          0);
-      ASSERT_EQ(write(connection.get(), partial_request.data(), partial_request.size()),
-                partial_request.size());
-    }
-    check_canopy({"fs", "mkdir", "/during-scrapes-" + std::to_string(attempt)});
-    ASSERT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
-    if (get_shard()["epoch"] == initial_shard["epoch"]) return;
+  const StallMonitor monitor(get_client_configuration(), get_pid("server-0"));
+  std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
+  for (FileDescriptor& connection : connections) {
+    connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    ASSERT_EQ(
+        connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(write(connection.get(), partial_request.data(), partial_request.size()),
+              partial_request.size());
   }
-  FAIL() << "shard 0 failed over in every attempt";
+  check_canopy({"fs", "mkdir", "/during-scrapes"});
+  ASSERT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
 }
 
 TEST_F(HttpEndpointsTest, DashboardNeedsItsToken) {

@@ -18,7 +18,8 @@ With the lowest burst thresholds forced on every congested seed, 4 of about the 
 | No burst split at all | 1 to 6 s in those four |
 | Chosen | At most 26 s in 79 seeds. In one more, the calls finished in 5 s, but the check of a history with unknown outcomes was inconclusive. |
 
-**Still open.** A move by command or by heat sends up to a window of handoffs, and the writes of both shards queue behind their replication. Avoiding that needs a
-budget per link, which was not built.
+**Still open.** A move by command or by heat sends up to a window of handoffs, and the writes of both shards queue behind their replication. With a window and handoffs of 64 KiB instead of 512 and 256 KiB,
+the test's longest write takes 175 ms instead of 1,271 ms, and with 32 and 16 KiB it takes 105 ms. So the cause is the window alone. But a fixed window must match the link, and this one would cut the speed of every move on a
+fast link. Adapting it needs a budget per link, which was not built.
 
 **Tests.** `SlowLinkLatencyTest.BurstDoesNotSplitLargeRecords` (3.0 s before), and 40 congested seeds in CTest. `WritesMeetBoundDuringMoveOfLargeRecords` is expected to fail.

@@ -1,14 +1,18 @@
-# A path that loses only large packets stalls a client (open)
+# A path that loses only large packets stalled a client
 
 Found by reading [the detection of broken links](broken-links.md), and reproduced on real processes.
 
-**Symptom.** With an MTU of 9,000 and a filter that dropped one server's packets above 2,000 bytes to a client, `fs stat` returned at once and `fs ls` of 300 names took 5 s.
-The process's other replies from that server wait behind the large one.
+**Symptom.** With a filter that dropped one server's packets above 2,500 bytes to a client, listings of 300 names took 4.5 to 14.6 s. The process's other replies from that server waited behind them.
 
-**Cause.** The client's packets are acknowledged, so the server looks merely slow to it, as does a proxy that acknowledges and discards. The server checks TCP only
-after replies to forwarded requests, because only those have another server through which it can tell the client. The kernel resets the connection after 5 s.
+**Cause.** The client's packets are acknowledged, so the server looks merely slow to it. The server checked TCP only after replies to forwarded requests. The kernel resets the connection after 5 s.
 
-**Options, not built.** Relaying whenever a server is slow would let all clients of an overloaded one bypass its backpressure. Reconnecting with a small `TCP_MAXSEG` needs the
-cause of the reset, which only the server has. Linux has MTU probing for this fault (`net.ipv4.tcp_mtu_probing`), but not per socket.
+**Fix.** The server also checks after each 1,200 bytes of consecutive replies to one client, and reports a stall through up to four other servers. The client then uses a relay, as for any broken link.
+A busy client keeps repeating an old acknowledgement, so a connection in loss recovery counts as stalled too if nothing new is acknowledged between two checks.
 
-**Tests.** `PathMtuTest.ClientAvoidsPathThatLosesLargeReplies` is expected to fail.
+After the kernel's reset, the answer to a ping returns the client to the direct path, so one large reply in about 5 s waits for the detection again. Of 85 listings under the same filter, four took 0.3 s, one 1.5 s, and the rest at most 10 ms.
+The cause of that one was not traced. A client that is connected to none of the four servers still waits for the reset or for a later report.
+
+**Cost.** Up to 2,560 more `getsockopt` calls per second in a server.
+
+**Tests.** `PathMtuTest.ClientAvoidsPathThatLosesLargeReplies`. Its former message filter did not show the missing acknowledgements to the sender; the simulated network now has a limit on the size of packets.
+The check of the loss recovery ran only by hand, on real processes.

@@ -11,4 +11,14 @@ Found by the benchmarks: [populated directories](populated-directories.md), [har
 The first two are limits of capacity; [moving slots ahead of the cursor](populated-directories.md#why-slots-ahead-lost) was slower. A forwarded request that waits for over a second is still repeated,
 because its client cannot tell it from a lost one.
 
-**Tests.** Both cases of `BurstLatencyTest` are expected to fail.
+Traces of the two tests show no held message, backoff or unfair queue:
+
+- **Populated.** All writes of the first 0.6 s end together, at about 0.9 s. A simulated server receives 6.4 MB/s, and each backup of the old owner must receive the handoffs of all 20,000 files, roughly 4 MB, before they leave.
+  With 5,000 files the longest write takes 331 ms instead of 951 ms.
+- **Hard links.** No request is retransmitted. The longest latency grows steadily to 928 ms, while the shortest stays below 75 ms. At 8,000 links/s it levels off, at up to 392 ms.
+
+**Two pauses add up.** A listing whose shard stalls pauses writes for 240 ms, and a backup command that stalls holds replies for 250 ms. A write that meets one after the other misses the bound.
+Halving both would fail listings and backups on slow networks. The single writes of 1,117 ms [during a checkpoint](full-size.md#not-explained), 524 ms [in a spread directory](populated-directories.md) and 7.5 s with ACLs remain
+unexplained; they were not measured again.
+
+**Tests.** Both cases of `BurstLatencyTest`, and `WritePauseLatencyTest.StalledListingAndStalledBackupMeetBound`, are expected to fail.

@@ -10,6 +10,13 @@ Found by a model that recorded histories under faults.
 and all later calls then use the right key. A second model found two gaps, which are closed: if the path's parent does not resolve, the lookup repeats with
 shorter prefixes; and up to 16 lookups may exceed the limit on lanes, because all lanes can be waiting for them.
 
-A mutation that was sent before that still waits. Its first attempt may yet execute, and only the owner of its anchor knows, so a second anchor could execute it twice.
+A mutation cannot change its anchor while an attempt may yet execute. So a server that has known of the owner's failure for a second refuses a first attempt instead of forwarding it, as the owner's server does
+while it does not serve. After such a refusal the client looks up the placement, waits 100 ms or for a new cluster map, and predicts the anchor again.
+Refusing at once lengthened an ordinary failover to over 150 ms in `StandbyControllerDistributesMapOfCrashedWriter`.
 
-**Tests.** `OutageIsolationTest.*BelowAReusedName*`; `OutageIsolationTest.NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDirectory`, whose last expectation is expected to fail.
+**Still open.** A first attempt that is lost instead of refused, as just after a power loss, still waits. No client can tell it from one that is only delayed, which would execute again under its first anchor if the former directory got its name back.
+Avoiding it needs a lookup before the first mutation in every directory, a second round trip for each client of a burst.
+
+**Cost.** A mutation whose first attempt is refused takes 100 ms longer, unless a failover has just happened or follows.
+
+**Tests.** `OutageIsolationTest.*BelowAReusedName*` and `NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDirectory`. `CreateBelowAReusedNameSurvivesAnUnnoticedPowerLoss` is expected to fail.

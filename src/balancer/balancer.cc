@@ -153,6 +153,15 @@ void Balancer::handle_message(ShardId sender, std::string_view payload) {
   }
 }
 
+void Balancer::handle_disconnect(ShardId shard) {
+  state_->context.loads.record_disconnect(shard, state_->context.clock.get_monotonic_ns());
+}
+
+bool Balancer::is_unresponsive_since(ShardId shard, Nanoseconds time_ns) const {
+  const BalancerContext& context = state_->context;
+  return context.settings.is_enabled && context.loads.is_unresponsive_since(shard, time_ns);
+}
+
 void Balancer::handle_cluster_map(const ClusterMap& cluster_map) {
   state_->context.loads.handle_cluster_map(cluster_map);
 }

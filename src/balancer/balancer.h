@@ -37,6 +37,10 @@ class Balancer {
   void record_operator_move(const KeyRange& range);
   // Throws DecodeError, with no effect.
   void handle_message(ShardId sender, std::string_view payload);
+  // A connection to the primary of `shard` has failed.
+  void handle_disconnect(ShardId shard);
+  // See LoadTable::is_unresponsive_since. False while the balancer is disabled.
+  bool is_unresponsive_since(ShardId shard, Nanoseconds time_ns) const;
   // Learns which shards are served by this process and by the servers of its backups.
   void handle_cluster_map(const ClusterMap& cluster_map);
   // Called once per turn. Returns the monotonic time by which it must be called again.

@@ -26,6 +26,11 @@ void LoadTable::raise_shard_count(size_t shard_count) {
     if (2 * offset != shard_count) peers_.push_back((shard_ + shard_count - offset) % shard_count);
   }
   absl::c_shuffle(peers_, random_);
+  for (ShardId shard = 0; shard < shard_count; ++shard) {  // A former peer gets no further query.
+    Nanoseconds& deadline_ns = entries_[shard].answer_deadline_ns;
+    if (deadline_ns != kNoDeadline && !absl::c_linear_search(peers_, shard))
+      deadline_ns = kNoDeadline;
+  }
 }
 
 void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
@@ -63,12 +68,22 @@ void LoadTable::record_message(ShardId shard, Nanoseconds now_ns) {
   entries_[shard].answer_deadline_ns = kNoDeadline;
 }
 
+void LoadTable::record_disconnect(ShardId shard, Nanoseconds now_ns) {
+  // The query itself fails while the peer is down, which must not cause another one.
+  if (!absl::c_linear_search(peers_, shard) || now_ns >= entries_[shard].answer_deadline_ns) return;
+  entries_[shard].next_query_ns = entries_[shard].answer_deadline_ns = now_ns;
+}
+
 std::vector<ShardId> LoadTable::take_silent_peers(Nanoseconds now_ns) {
   std::vector<ShardId> silent_peers;
   for (const ShardId peer : peers_) {
     Entry& entry = entries_[peer];
     if (!entry.next_query_ns) record_message(peer, now_ns);
-    if (entry.is_down || now_ns < entry.next_query_ns) continue;
+    if (now_ns < entry.next_query_ns) continue;
+    if (entry.is_down) {  // It is queried as soon as it is up.
+      entry.answer_deadline_ns = std::min(entry.answer_deadline_ns, now_ns);
+      continue;
+    }
     entry.next_query_ns = now_ns + settings_.idle_interval_ns;
     entry.answer_deadline_ns = std::min(entry.answer_deadline_ns, *entry.next_query_ns);
     silent_peers.push_back(peer);
@@ -79,8 +94,8 @@ std::vector<ShardId> LoadTable::take_silent_peers(Nanoseconds now_ns) {
 std::vector<ShardId> LoadTable::list_available_peers(Nanoseconds now_ns) const {
   std::vector<ShardId> peers = peers_;
   std::erase_if(peers, [&](ShardId peer) {
-    return entries_[peer].is_down || now_ns < entries_[peer].unavailable_until_ns ||
-           now_ns >= entries_[peer].answer_deadline_ns;
+    return entries_[peer].is_down || is_unresponsive_since(peer, now_ns) ||
+           now_ns < entries_[peer].unavailable_until_ns;
   });
   return peers;
 }

@@ -25,6 +25,8 @@ class LoadTable {
   // Makes `shard` unavailable for BalancerSettings::idle_interval_ns or until its next report.
   void record_timeout(ShardId shard, Nanoseconds now_ns);
   void record_message(ShardId shard, Nanoseconds now_ns);
+  // Makes a peer silent at once.
+  void record_disconnect(ShardId shard, Nanoseconds now_ns);
   // Returns the peers that must be sent a LoadQuery because they have been silent. One that leaves
   // it unanswered for BalancerSettings::idle_interval_ns is unavailable until its next message.
   std::vector<ShardId> take_silent_peers(Nanoseconds now_ns);
@@ -37,6 +39,10 @@ class LoadTable {
   const std::vector<ShardId>& get_peers() const { return peers_; }
   // The other shards that this process serves.
   const std::vector<ShardId>& get_colocated_shards() const { return colocated_shards_; }
+  // Whether `shard` is a peer whose answer has been overdue since the monotonic `time_ns`.
+  bool is_unresponsive_since(ShardId shard, Nanoseconds time_ns) const {
+    return shard < entries_.size() && entries_[shard].answer_deadline_ns <= time_ns;
+  }
   std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
 
   // Whether `shard` accepts imports, and another process than this one serves it.

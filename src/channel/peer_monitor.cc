@@ -20,6 +20,7 @@ void PeerMonitor::handle_epoch_change(ShardId shard) {
 }
 
 void PeerMonitor::handle_disconnect(ShardId shard) {
+  last_message_times_ns_[shard] = std::numeric_limits<Nanoseconds>::min() / 2;
   if (const auto query = queries_.find(shard); query != queries_.end())
     query->second.restart_backoff(context_);
 }

@@ -21,7 +21,8 @@ class PeerMonitor {
   void set_answer_callback(std::function<void(ShardId)> callback) {
     answer_callback_ = std::move(callback);
   }
-  // The time since the last message of `shard`, or since this primary started.
+  // The time since the last message of `shard`, or since this primary started. Unbounded if a
+  // connection to its primary has failed since.
   Nanoseconds get_silence_ns(ShardId shard) const;
   // Sends ChannelQuery messages to `shard` until any message from it arrives.
   void query_shard(ShardId shard) { queries_.try_emplace(shard); }

@@ -12,6 +12,7 @@
 #include "model/cluster_map.h"
 #include "model/server_status.h"
 #include "runtime/environment.h"
+#include "transaction/transaction_settings.h"
 
 namespace canopy {
 
@@ -28,6 +29,8 @@ struct ClientSettings {
   Nanoseconds timeout_ns = 120 * kSecond;      // Until a request fails with kOutcomeUnknown.
   std::set<ServerId> servers_without_address;  // Exceptions among the `server_count` servers.
   std::string root_placement;                  // Of the directory that the key is confined to.
+  // The size of each shard's bucket of new lanes for this process.
+  uint64_t lane_token_count = TransactionSettings().max_client_lane_count;
 };
 
 struct ClientCounters {

@@ -18,8 +18,10 @@ constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThreshold
 // Below the output queue of a connection, whose reset would repeat all requests.
 constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
 constexpr size_t kMaxSmallRequestBytes = kMaxLargeBytesPerShard / RequestTracker::kMaxLaneCount;
+constexpr Nanoseconds kTokenRefillNs = TransactionSettings().retry_retention_ns;  // Of all tokens.
 constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
 constexpr size_t kMaxPlacementLookupCount = 16;
+constexpr Nanoseconds kAnchorVerificationNs = 100 * kMillisecond;
 
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
@@ -46,6 +48,7 @@ bool has_set_mtime_of_written_file(const Request& request, const Response& respo
 RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
                                ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy)
     : timeout_ns_(settings.timeout_ns),
+      lane_token_count_(static_cast<int64_t>(settings.lane_token_count)),
       clock_(clock),
       network_(network),
       subscriber_(subscriber),
@@ -58,52 +61,84 @@ void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache,
   ++counters_.request_count;
   if (const int error = check_request_limits(request)) {
     refusals_.push_back({error, std::move(callback)});
-  } else if (count_request_bytes(request) > kMaxSmallRequestBytes) {
-    queue_large_request({cache, std::move(request), std::move(callback), now_ns});
+  } else if (needs_admission(request, now_ns)) {
+    queue_for_shard({cache, std::move(request), std::move(callback), now_ns});
   } else {
-    start_request(cache, std::move(request), std::move(callback), now_ns, now_ns);
+    start_request(cache, std::move(request), std::move(callback), now_ns, now_ns,
+                  /*is_admitted=*/false);
   }
 }
 
+bool RequestTracker::needs_admission(const Request& request, Nanoseconds now_ns) const {
+  return count_request_bytes(request) > kMaxSmallRequestBytes ||
+         (now_ns < token_shortage_end_ns_ && is_mutation(request.operation));
+}
+
 void RequestTracker::start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
-                                   Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns) {
+                                   Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
+                                   bool is_admitted) {
   if (get_busy_lane_count() >= kMaxLaneCount || !queued_requests_.empty()) {
-    queued_requests_.push_back({cache, std::move(request), std::move(callback), start_ns});
+    queued_requests_.push_back(
+        {cache, std::move(request), std::move(callback), start_ns, is_admitted});
   } else {
     transmit_request(acquire_lane(cache, std::move(request), std::move(callback), start_ns),
                      now_ns);
   }
 }
 
-void RequestTracker::queue_large_request(QueuedRequest queued) {
+void RequestTracker::queue_for_shard(QueuedRequest queued) {
   std::string anchor;
   queued.cache->predict_anchor(queued.request, anchor);
-  LargeRequests& large = large_requests_[queued.cache->find_owner(anchor).shard];
-  large.waiting.push_back(std::move(queued));
-  admit_large_requests(large);
+  ShardQueue& queue = shard_queues_[queued.cache->find_owner(anchor).shard];
+  queue.waiting.push_back(std::move(queued));
+  admit_requests(queue);
 }
 
-void RequestTracker::admit_large_requests(LargeRequests& large) {
+void RequestTracker::admit_requests(ShardQueue& queue) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (; !large.waiting.empty() && large.admitted_bytes < kMaxLargeBytesPerShard;
-       large.waiting.pop_front()) {
-    QueuedRequest& queued = large.waiting.front();
-    const Nanoseconds start_ns = std::max(queued.start_ns, large.last_result_ns);
+  const int64_t max_count = compute_admission_limit(queue, now_ns);
+  for (; !queue.waiting.empty() && queue.admitted_bytes < kMaxLargeBytesPerShard &&
+         queue.admitted_count < max_count;
+       queue.waiting.pop_front()) {
+    QueuedRequest& queued = queue.waiting.front();
+    const Nanoseconds start_ns = std::max(queued.start_ns, queue.last_result_ns);
     if (now_ns - start_ns >= timeout_ns_) {
       refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
       continue;
     }
     const size_t byte_count = count_request_bytes(queued.request);
-    large.admitted_bytes += byte_count;
-    Callback callback = [this, &large, byte_count,
+    queue.admitted_bytes += byte_count;
+    ++queue.admitted_count;
+    Callback callback = [this, &queue, byte_count,
                          complete = std::move(queued.callback)](Response response) {
-      large.admitted_bytes -= byte_count;
-      if (response.error != kOutcomeUnknown) large.last_result_ns = last_result_ns_;
-      admit_large_requests(large);
+      queue.admitted_bytes -= byte_count;
+      --queue.admitted_count;
+      if (response.error != kOutcomeUnknown) queue.last_result_ns = last_result_ns_;
+      admit_requests(queue);
       complete(std::move(response));
     };
-    start_request(queued.cache, std::move(queued.request), std::move(callback), start_ns, now_ns);
+    start_request(queued.cache, std::move(queued.request), std::move(callback), start_ns, now_ns,
+                  /*is_admitted=*/true);
   }
+}
+
+// A connection reset retires the lane of each outstanding mutation, and a retransmission that finds
+// the shard's bucket empty must wait for a token. So a reset may cost at most a quarter of the
+// remaining tokens. A quarter of the bucket is left for the lanes in use.
+int64_t RequestTracker::compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const {
+  const int64_t retired_count = std::max<Nanoseconds>(queue.token_refill_ns - now_ns, 0) /
+                                (kTokenRefillNs / lane_token_count_);
+  return std::max((lane_token_count_ * 3 / 4 - retired_count) / 4, lane_token_count_ / 1024 + 1);
+}
+
+void RequestTracker::retire_lane(Lane& lane) {
+  lane.message.id.request.client = random_();
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  ShardQueue& queue = shard_queues_[lane.cache->find_owner(lane.message.anchor).shard];
+  queue.token_refill_ns =
+      std::max(queue.token_refill_ns, now_ns) + kTokenRefillNs / lane_token_count_;
+  if (compute_admission_limit(queue, now_ns) < static_cast<int64_t>(kMaxLaneCount))
+    token_shortage_end_ns_ = std::max(token_shortage_end_ns_, queue.token_refill_ns);
 }
 
 RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<LocationCache>& cache,
@@ -120,6 +155,7 @@ RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<Locatio
   lane.state = LaneState::kUnsent;
   lane.start_ns = start_ns;
   lane.is_anchor_corrected = lane.is_placement_lookup = lane.message.is_time_probe = false;
+  lane.is_anchor_verified = false;
   lane.lookup_delay_ns = kFirstLookupDelayNs;
   lane.cache = cache;
   lane.callback = std::move(callback);
@@ -149,6 +185,8 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
                         std::max(retry_policy_.get_reply_deadline(lane.start_ns, now_ns),
                                  RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
   const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
+  if (attempt == 0 && lane.is_anchor_verified)
+    lane.cache->predict_anchor(message.request, message.anchor);
   const Ownership owner = lane.cache->find_owner(message.anchor);
   const auto target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
   if (!target) return;
@@ -210,22 +248,44 @@ void RequestTracker::look_up_placement(Lane& stalled_lane, Nanoseconds now_ns) {
       placement_lookup_count_ == kMaxPlacementLookupCount) {
     return;
   }
+  if (start_placement_lookup(stalled_lane)) stalled_lane.lookup_delay_ns = 4 * stall_ns;
+}
+
+// A mutation may change its anchor only while none of its attempts can execute. So after a refusal
+// of its first attempt, the second one waits for a placement lookup, or for a new cluster map.
+bool RequestTracker::verify_anchor(Lane& lane, Nanoseconds now_ns) {
+  if (lane.message.id.attempt > 0 || !is_mutation(lane.message.request.operation) ||
+      retry_policy_.has_recent_failover(now_ns) || lane.is_anchor_verified ||
+      !start_placement_lookup(lane)) {
+    return false;
+  }
+  lane.is_anchor_verified = true;
+  discard_attempt(lane);
+  schedule_transmission(lane, now_ns + kAnchorVerificationNs);
+  return true;
+}
+
+bool RequestTracker::start_placement_lookup(const Lane& lane) {
+  const Request& request = lane.message.request;
+  const std::shared_ptr<LocationCache>& cache = lane.cache;
   Request lookup{Operation::kAccess, get_anchor_location(request)};
   std::string& path = lookup.location.path;
   if (request.operation == Operation::kReaddir && !path.empty()) path += "/name";
-  if (!has_several_components(path)) return;
+  if (!has_several_components(path)) return false;
   const size_t first_end = find_first_component_end(path);
   std::string anchor;
   cache->predict_anchor({Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}},
                         anchor);
   if (const Ownership owner = cache->find_owner(anchor);
-      owner.generation != 0 && owner == cache->find_owner(stalled_lane.message.anchor)) {
-    return;
+      owner.generation != 0 && owner == cache->find_owner(lane.message.anchor)) {
+    return false;
   }
+  // The running lookups probably are for the same directory.
+  if (placement_lookup_count_ == kMaxPlacementLookupCount) return true;
   mark_trace_point("client.looked_up_placement");
-  stalled_lane.lookup_delay_ns = 4 * stall_ns;
   lookup.credentials = request.credentials;
   send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+  return true;
 }
 
 // Takes a lane beyond kMaxLaneCount if necessary, because all others may wait for this lookup.
@@ -311,7 +371,7 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   } else if (header.status == ReplyStatus::kEvicted) {
     const bool may_have_effect = lane.message.id.attempt > 0 && is_mutation(request.operation);
     complete_request(lane, {.error = may_have_effect ? kOutcomeUnknown : kClientEvicted});
-  } else {
+  } else if (header.status != ReplyStatus::kNotPrimary || !verify_anchor(lane, now_ns)) {
     if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(lane);
     schedule_transmission(lane,
                           std::max(retry_policy_.get_backoff_deadline(lane.start_ns, now_ns),
@@ -392,9 +452,7 @@ void RequestTracker::discard_attempt(Lane& lane) {
 }
 
 void RequestTracker::complete_request(Lane& lane, Response&& response) {
-  if (lane.unanswered_count > 0 && is_mutation(lane.message.request.operation)) {
-    lane.message.id.request.client = random_();
-  }
+  if (lane.unanswered_count > 0 && is_mutation(lane.message.request.operation)) retire_lane(lane);
   Callback callback = std::exchange(lane.callback, nullptr);
   lane.state = LaneState::kIdle;
   lane.cache.reset();
@@ -433,8 +491,8 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
 
 void RequestTracker::abandon_requests() {
   for (DelayedResult& result : delayed_results_) result.due_ns = 0;
-  for (auto& [shard, large] : large_requests_)
-    std::ranges::move(std::exchange(large.waiting, {}), std::back_inserter(queued_requests_));
+  for (auto& [shard, queue] : shard_queues_)
+    std::ranges::move(std::exchange(queue.waiting, {}), std::back_inserter(queued_requests_));
   for (QueuedRequest& queued : std::exchange(queued_requests_, {})) {
     refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
   }
@@ -484,6 +542,9 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
     const Nanoseconds start_ns = std::max(queued.start_ns, last_result_ns_);
     if (now_ns - start_ns >= timeout_ns_) {
       refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
+    } else if (!queued.is_admitted && needs_admission(queued.request, now_ns)) {
+      queued.start_ns = start_ns;
+      queue_for_shard(std::move(queued));
     } else {
       transmit_request(acquire_lane(queued.cache, std::move(queued.request),
                                     std::move(queued.callback), start_ns),

@@ -61,6 +61,7 @@ class RequestTracker {
     uint64_t send_number = 0;
     uint32_t unanswered_count = 0;  // Attempts that may still execute. Each gets at most one reply.
     bool is_anchor_corrected = false;
+    bool is_anchor_verified = false;   // verify_anchor has run for this request.
     bool is_placement_lookup = false;  // Has one attempt, and no caller.
     Nanoseconds lookup_delay_ns = 0;   // From `start_ns` until the next placement lookup.
     std::shared_ptr<LocationCache> cache;
@@ -86,12 +87,16 @@ class RequestTracker {
     Request request;
     Callback callback;
     Nanoseconds start_ns = 0;
+    bool is_admitted = false;  // By a ShardQueue.
   };
 
-  // Those for one shard, so that its outage blocks no others.
-  struct LargeRequests {
+  // The large requests for one shard, and its mutations while lane tokens are scarce. One per
+  // shard, so that its outage blocks no others.
+  struct ShardQueue {
     std::deque<QueuedRequest> waiting;
     size_t admitted_bytes = 0;
+    int64_t admitted_count = 0;
+    Nanoseconds token_refill_ns = 0;  // When the shard has replaced the tokens of retired lanes.
     Nanoseconds last_result_ns = 0;
   };
 
@@ -107,10 +112,14 @@ class RequestTracker {
   };
 
   size_t get_busy_lane_count() const { return lanes_.size() - idle_lanes_.size(); }
+  bool needs_admission(const Request& request, Nanoseconds now_ns) const;
   void start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
-                     Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns);
-  void queue_large_request(QueuedRequest queued);
-  void admit_large_requests(LargeRequests& large);
+                     Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
+                     bool is_admitted);
+  void queue_for_shard(QueuedRequest queued);
+  void admit_requests(ShardQueue& queue);
+  int64_t compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const;
+  void retire_lane(Lane& lane);
   Lane& acquire_lane(const std::shared_ptr<LocationCache>& cache, Request&& request,
                      Callback&& callback, Nanoseconds start_ns);
   void transmit_request(Lane& lane, Nanoseconds now_ns);
@@ -129,12 +138,17 @@ class RequestTracker {
   void exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns);
   void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
   void look_up_placement(Lane& stalled_lane, Nanoseconds now_ns);
+  // Returns whether it has discarded the attempt of `lane`, and scheduled the next one.
+  bool verify_anchor(Lane& lane, Nanoseconds now_ns);
+  // Returns false if the path of `lane` has no component with another owner than its anchor.
+  bool start_placement_lookup(const Lane& lane);
   void send_placement_lookup(const std::shared_ptr<LocationCache>& cache, Request lookup,
                              std::string anchor);
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);
 
   const Nanoseconds timeout_ns_;
+  const int64_t lane_token_count_;
   const Clock& clock_;
   Network& network_;
   ClusterMapSubscriber& subscriber_;
@@ -150,7 +164,8 @@ class RequestTracker {
   std::deque<DelayedResult> delayed_results_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
   std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
-  std::map<ShardId, LargeRequests> large_requests_;
+  std::map<ShardId, ShardQueue> shard_queues_;
+  Nanoseconds token_shortage_end_ns_ = std::numeric_limits<Nanoseconds>::min();  // Of any shard.
   Nanoseconds last_result_ns_ = 0;
   size_t placement_lookup_count_ = 0;
   uint64_t send_count_ = 0;

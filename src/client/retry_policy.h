@@ -18,6 +18,7 @@ class RetryPolicy {
   static constexpr Nanoseconds kMinReplyTimeoutNs = 150 * kMillisecond;
 
   void record_failover(Nanoseconds now_ns) { failover_ns_ = now_ns; }
+  bool has_recent_failover(Nanoseconds now_ns) const { return now_ns - failover_ns_ < kSecond; }
 
   // When to repeat an attempt that is sent at `now_ns` and gets no reply.
   Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {

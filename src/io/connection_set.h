@@ -13,6 +13,7 @@
 #include "io/event_loop.h"
 #include "io/frame_stream.h"
 #include "io/sender_pool.h"
+#include "io/tcp_options.h"
 
 namespace canopy {
 
@@ -29,6 +30,7 @@ class TlsConnection {
   TrafficClass traffic_class = TrafficClass::kControl;
   Nanoseconds min_round_trip_ns = 0;  // Set only in a client.
   bool is_recently_used = true;       // Cleared by TlsNetwork::close_idle_connections.
+  SendProgress send_progress;
   std::optional<Hello> peer_hello;
   FrameStream stream;
 

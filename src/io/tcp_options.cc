@@ -37,8 +37,16 @@ Nanoseconds read_min_round_trip_ns(int descriptor) {
   return read_tcp_info(descriptor).tcpi_min_rtt * kMicrosecond;
 }
 
-bool is_connection_stalled(int descriptor, Nanoseconds duration_ns) {
+bool is_connection_stalled(int descriptor, Nanoseconds duration_ns, SendProgress& progress) {
   const tcp_info info = read_tcp_info(descriptor);
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(progress.acknowledged_bytes, info.tcpi_bytes_acked) != info.tcpi_bytes_acked)
+    progress.progress_time = progress.check_time;
+  progress.check_time = now;
+  if (info.tcpi_ca_state >= TCP_CA_Recovery && info.tcpi_unacked > 0 &&
+      now - progress.progress_time >= std::chrono::nanoseconds(duration_ns)) {
+    return true;
+  }
   // Data stays unsent if a local route or filter discards it.
   const bool has_data = info.tcpi_unacked > 0 ||
                         (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);

@@ -2,6 +2,8 @@
 // measurements.
 #pragma once
 
+#include <chrono>
+
 #include "base/ids.h"
 
 namespace canopy {
@@ -9,9 +11,17 @@ namespace canopy {
 // The shortest round trip that the kernel has measured on the connection so far.
 Nanoseconds read_min_round_trip_ns(int descriptor);
 
+// What the calls of is_connection_stalled have observed on one connection.
+struct SendProgress {
+  uint64_t acknowledged_bytes = 0;
+  std::chrono::steady_clock::time_point check_time;     // Of the last call.
+  std::chrono::steady_clock::time_point progress_time;  // `acknowledged_bytes` has grown since.
+};
+
 // Whether the connection has data that the peer has room for, and has received no acknowledgement
-// for `duration_ns`.
-bool is_connection_stalled(int descriptor, Nanoseconds duration_ns);
+// for `duration_ns`. A peer that misses only large packets repeats an old acknowledgement, so a
+// connection that retransmits is stalled too, unless `progress` shows a new one in that time.
+bool is_connection_stalled(int descriptor, Nanoseconds duration_ns, SendProgress& progress);
 
 // Lowers the minimum retransmission timeout from 200 ms to 50 ms; before Linux 6.15 it does
 // nothing. Call it early, because the timeout decays slowly. Accepted sockets inherit the value.

@@ -102,9 +102,10 @@ bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
 
 bool TlsNetwork::is_stalled(NodeId node, Nanoseconds duration_ns) const {
   const Link link(node, TrafficClass::kClient);
-  const TlsConnection* connection = find_connection(link);
+  TlsConnection* connection = find_connection(link);
   if (connection == nullptr) return attempts_.contains(link);
-  return is_connection_stalled(connection->stream.get_descriptor(), duration_ns);
+  return is_connection_stalled(connection->stream.get_descriptor(), duration_ns,
+                               connection->send_progress);
 }
 
 Nanoseconds TlsNetwork::get_min_round_trip_ns(NodeId server) const {

@@ -11,6 +11,8 @@ namespace {
 constexpr Nanoseconds kRelayLifetimeNs = 5 * kSecond;  // Above the client's longest reply timeout.
 // Each check is a system call, so a burst of forwarded requests is only sampled.
 constexpr size_t kMaxCheckCount = 512;
+// Every IPv6 path carries a packet with this many bytes.
+constexpr size_t kMaxSmallPacketBytes = 1200;
 // Deadlines are multiples of this, so that checks share a turn and a client has one per interval.
 constexpr Nanoseconds kCheckIntervalNs = 10 * kMillisecond;
 
@@ -42,6 +44,15 @@ void ClientLinks::record_direct_reply(const ClientRoute& route) {
     if (check->route.client == route.client) return;
   }
   checks_.push_back({route, deadline_ns});
+}
+
+// Consecutive replies share a packet. Half of the checks are left for forwarded requests.
+void ClientLinks::record_entry_reply(const ClientRoute& route, size_t byte_count) {
+  if (std::exchange(last_client_, route.client) != route.client) unchecked_bytes_ = 0;
+  unchecked_bytes_ += byte_count;
+  if (unchecked_bytes_ <= kMaxSmallPacketBytes) return;
+  unchecked_bytes_ = 0;
+  if (checks_.size() < kMaxCheckCount / 2) record_direct_reply(route);
 }
 
 std::vector<ClientRoute> ClientLinks::take_stalled_routes() {

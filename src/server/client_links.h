@@ -28,6 +28,8 @@ class ClientLinks {
   }
   // The client has sent nothing for this reply to this server, so it cannot notice a broken link.
   void record_direct_reply(const ClientRoute& route);
+  // For a reply on the connection of its request, whose path may still lose large packets.
+  void record_entry_reply(const ClientRoute& route, size_t byte_count);
 
   // Returns the routes whose replies were not acknowledged. Their clients are now unreachable.
   std::vector<ClientRoute> take_stalled_routes();
@@ -57,6 +59,9 @@ class ClientLinks {
   absl::flat_hash_map<NodeId, Relay> relays_;
   std::deque<Check> checks_;
   Nanoseconds next_expiry_scan_ns_ = 0;
+  // Of the last calls of record_entry_reply with one client, since its last check.
+  NodeId last_client_;
+  size_t unchecked_bytes_ = 0;
 };
 
 }  // namespace canopy

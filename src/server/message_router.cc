@@ -5,6 +5,11 @@
 #include "runtime/trace_point.h"
 
 namespace canopy {
+namespace {
+
+constexpr size_t kMaxNoticeCount = 4;  // Per stalled client. Each goes through another server.
+
+}  // namespace
 
 void MessageRouter::send_to_shard(ShardId shard, std::string_view message,
                                   TrafficClass traffic_class) {
@@ -25,8 +30,8 @@ void MessageRouter::send_to_client(const ClientRoute& route, std::string_view me
   if (!relay && (is_entry_server || (!prefers_relay && process_.network.is_connected(
                                                            route.client, TrafficClass::kClient)))) {
     process_.network.send(route.client, TrafficClass::kClient, message);
-    if (!is_entry_server) client_links_.record_direct_reply(route);
-    return;
+    if (is_entry_server) return client_links_.record_entry_reply(route, message.size());
+    return client_links_.record_direct_reply(route);
   }
   mark_trace_point("server.relay_reply");
   relay_buffer_.clear();
@@ -48,10 +53,23 @@ void MessageRouter::relay_message(const RelayedMessage& relayed) {
                               encode(MessageType::kRelayed, relayed));
 }
 
+// Without another entry server, it is unknown to which servers the client is connected.
+void MessageRouter::report_lost_replies(const ClientRoute& route) {
+  const std::string notice = encode(MessageType::kRepliesLost, process_.server);
+  if (route.entry_server != process_.server) return send_to_client(route, notice);
+  size_t sent_count = 0;
+  for (size_t step = 0; step < map_.servers.size() && sent_count < kMaxNoticeCount; ++step) {
+    const auto server = static_cast<ServerId>(next_notice_index_++ % map_.servers.size());
+    if (server == process_.server || !map_.servers[server].is_up) continue;
+    send_to_client({route.client, server}, notice);
+    ++sent_count;
+  }
+}
+
 Nanoseconds MessageRouter::check_links() {
   for (const ClientRoute& route : client_links_.take_stalled_routes()) {
     mark_trace_point("server.detect_lost_replies");
-    send_to_client(route, encode(MessageType::kRepliesLost, process_.server));
+    report_lost_replies(route);
   }
   return std::min(server_links_.finish_turn(), client_links_.get_next_check_ns());
 }

@@ -45,12 +45,15 @@ class MessageRouter {
   void fill_status(ServerStatus& status) const;
 
  private:
+  void report_lost_replies(const ClientRoute& route);
+
   const ClusterMap& map_;
   ProcessContext& process_;
   LinkMonitor server_links_;
   ClientLinks client_links_;
   std::string local_messages_;
   std::string relay_buffer_;
+  size_t next_notice_index_ = 0;
 };
 
 }  // namespace canopy

@@ -23,6 +23,7 @@ constexpr size_t kMaxHeldRequestBytes = 4 << 20;
 // Each refused connection attempt is a disconnect, and each waiting call can have a remote read. So
 // a disconnect restarts only this many backoffs of grant requests, and of probes.
 constexpr size_t kMaxBackoffRestartCount = 16;
+constexpr Nanoseconds kMinOutageNs = kSecond;  // Longer than a failover.
 // The first message after a disconnect restarts all backoffs, at most this often per peer.
 constexpr Nanoseconds kMinBackoffRestartIntervalNs = 5 * kSecond;
 
@@ -78,6 +79,14 @@ class Shard::Components : public BalancerHost {
       driver_.release_task(std::move(task));
     } else if (transport_.ownership.owns_key(request.anchor)) {
       dispatcher_.start_task(std::move(task));
+    } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
+      mark_trace_point("transaction.refused_forwarding");
+      gate_.send_region_hints(route, request);
+      const ReplyHeader header{
+          .id = request.id, .status = ReplyStatus::kNotPrimary, .shard = transport_.context.shard};
+      transport_.context.output.reply_without_commit(route,
+                                                     encode(MessageType::kClientReply, header));
+      driver_.release_task(std::move(task));
     } else {
       gate_.send_region_hints(route, request);
       forward_buffer_.clear();
@@ -128,6 +137,7 @@ class Shard::Components : public BalancerHost {
 
   void handle_epoch_change(ShardId shard) {
     transport_.context.shard_count = std::max(transport_.context.shard_count, shard + 1);
+    if (disconnected_shards_.contains(shard)) disconnected_shards_[shard] = kNoDeadline;
     transport_.channels.handle_epoch_change(shard);
     transport_.gossip.handle_epoch_change(shard);
     grant_cache_.handle_epoch_change();
@@ -139,8 +149,10 @@ class Shard::Components : public BalancerHost {
     transport_.channels.handle_disconnect(shard);
     transport_.gossip.handle_disconnect(shard);
     grant_issuer_.handle_disconnect(shard);
+    balancer_.handle_disconnect(shard);
     restart_read_backoffs(shard, kMaxBackoffRestartCount);
-    disconnected_shards_.insert(shard);
+    Nanoseconds& start_ns = disconnected_shards_.try_emplace(shard, kNoDeadline).first->second;
+    start_ns = std::min(start_ns, transport_.context.clock.get_monotonic_ns());
   }
 
   void handle_cluster_map(const ClusterMap& map) {
@@ -310,6 +322,16 @@ class Shard::Components : public BalancerHost {
     }
   }
 
+  // A mutation with a lost attempt can never change its anchor, which may be mispredicted.
+  bool is_first_attempt_for_failed_shard(const ClientRequest& request) const {
+    if (request.id.attempt > 0 || !is_mutation(request.request.operation)) return false;
+    const ShardId owner = transport_.ownership.get_map().find_owner(request.anchor).shard;
+    const Nanoseconds start_ns = transport_.context.clock.get_monotonic_ns() - kMinOutageNs;
+    const auto disconnect = disconnected_shards_.find(owner);
+    return (disconnect != disconnected_shards_.end() && disconnect->second <= start_ns) ||
+           balancer_.is_unresponsive_since(owner, start_ns);
+  }
+
   void restart_read_backoffs(ShardId shard, size_t max_count) {
     grant_cache_.handle_disconnect(shard, max_count);
     gatherer_.handle_disconnect(shard, max_count);
@@ -418,7 +440,8 @@ class Shard::Components : public BalancerHost {
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.urgent_hints,
                                           grant_issuer_};
   std::string forward_buffer_;
-  std::set<ShardId> disconnected_shards_;  // No message has arrived since their disconnect.
+  // No message has arrived since their disconnect. The time of the first one in their epoch.
+  std::map<ShardId, Nanoseconds> disconnected_shards_;
   std::map<ShardId, Nanoseconds> backoff_restart_deadlines_ns_;
 };
 

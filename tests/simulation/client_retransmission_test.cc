@@ -1,7 +1,6 @@
 // A client's retransmissions must neither add to an overload nor exhaust its retry records.
 #include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -108,18 +107,45 @@ TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
   EXPECT_EQ(count_records(kShardA, Table::kRetry), initial_count + kRequestCount);
 }
 
-TEST_F(LaneLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
-  Nanoseconds max_duration_ns = 0;
-  for (int round = 0; round < 22; ++round) {
+// As in the product, the client has the servers' limit.
+struct KnownLaneLimitTest : ClientRetransmissionTest {
+  KnownLaneLimitTest()
+      : ClientRetransmissionTest([] {
+          ClusterOptions options =
+              make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}});
+          options.client.lane_token_count = kLaneLimit;
+          return options;
+        }()) {}
+
+  Nanoseconds measure_batch_with_reset_ns() {
     const Nanoseconds start_ns = get_now_ns();
     filter_replies(FilterAction::kDrop);
     const auto creates = start_creates(kLaneLimit / 20);
     run_for(100 * kMillisecond);
     release_messages();
     expect_successes(creates);
-    max_duration_ns = std::max(max_duration_ns, get_now_ns() - start_ns);
+    return get_now_ns() - start_ns;
   }
-  EXPECT_KNOWN_BUG(EXPECT_LT(max_duration_ns, 10 * kSecond));
+};
+
+TEST_F(KnownLaneLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
+  for (int round = 0; round < 40; ++round)
+    ASSERT_LT(measure_batch_with_reset_ns(), 10 * kSecond) << "round=" << round;
+}
+
+TEST_F(KnownLaneLimitTest, RetiredLanesDoNotLimitMutationsOnAnotherShard) {
+  refresh_hints("/b/file");
+  for (int round = 0; round < 40; ++round) measure_batch_with_reset_ns();
+  run_for(20 * kSecond);  // The client connects to all primaries.
+  filter_messages(FilterAction::kHold, [](const MessageView& message) {
+    return message.destination == make_server_node(kShardA) &&
+           message.sender.kind == NodeKind::kClient;
+  });
+  const auto creates = start_creates(100);
+  const Future<Response> create = start_request(make_create("/b/file"));
+  EXPECT_FALSE(is_blocked(create));
+  release_messages();
+  expect_successes(creates);
 }
 
 TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {

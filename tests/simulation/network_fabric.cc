@@ -6,8 +6,16 @@
 
 namespace canopy::simulation {
 
+bool NetworkFabric::has_oversized_packet(const Socket& sender) const {
+  const auto limit =
+      max_packet_sizes_.find({sender.owner->get_node(), sender.peer->owner->get_node()});
+  return limit != max_packet_sizes_.end() && !sender.in_flight.empty() &&
+         sender.in_flight.front().bytes.size() > limit->second;
+}
+
 void NetworkFabric::heal_partitions() {
   blocked_links_.clear();
+  max_packet_sizes_.clear();
   retry_stalled_sockets();
 }
 
@@ -80,7 +88,7 @@ bool NetworkFabric::admit_first_packet(const SocketPointer& sender) {
   const Packet& packet = sender->in_flight.front();
   const MessageView message{sender->owner->get_node(), sender->peer->owner->get_node(),
                             sender->traffic_class, packet.bytes};
-  if (!sender->peer->owner->has_power() ||
+  if (!sender->peer->owner->has_power() || has_oversized_packet(*sender) ||
       blocked_links_.contains({message.sender, message.destination})) {
     stall_socket(sender, true);
     return false;

@@ -93,6 +93,11 @@ class NetworkFabric {
   bool is_link_blocked(NodeId sender, NodeId destination) const {
     return blocked_links_.contains({sender, destination});
   }
+  // Until `heal_partitions`, a larger packet stalls its connection as a blocked link does.
+  void limit_packet_size(NodeId sender, NodeId destination, size_t max_size) {
+    max_packet_sizes_[{sender, destination}] = max_size;
+  }
+  bool has_oversized_packet(const Socket& sender) const;
   void heal_partitions();
 
   // `predicate` sees each message when it arrives, a held one more than once. It must not run the
@@ -128,6 +133,7 @@ class NetworkFabric {
   NetworkSettings settings_;
   std::map<NodeId, SimulatedNetwork*> endpoints_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
+  std::map<std::pair<NodeId, NodeId>, size_t> max_packet_sizes_;
   std::map<FilterId, Filter> filters_;
   FilterId next_filter_ = 0;
   std::vector<SocketPointer> stalled_sockets_;

@@ -8,9 +8,9 @@ namespace {
 
 // Without a controller, the shards of `servers` do not fail over.
 void start_outage(SimulatedCluster& cluster, const std::vector<ServerId>& servers,
-                  Nanoseconds duration_ns = 10 * kSecond) {
+                  Nanoseconds duration_ns = 10 * kSecond, CrashKind kind = CrashKind::kKill) {
   cluster.crash_controller(0);
-  for (const ServerId server : servers) cluster.crash_server(server);
+  for (const ServerId server : servers) cluster.crash_server(server, kind);
   cluster.run_for(duration_ns);
 }
 
@@ -28,15 +28,27 @@ class OutageIsolationTest : public ScriptedTest {
         }()) {}
 
   // Returns a client that predicts the placement of the previous "/c", whose shard is down.
-  SimulatedClient& reuse_name_and_start_outage() {
+  SimulatedClient& reuse_name_and_start_outage(Nanoseconds duration_ns = 10 * kSecond,
+                                               CrashKind kind = CrashKind::kKill) {
     require_success(make_rename("/c", "/previous"));
     require_success(make_mkdir("/c"));
     require_success(make_create("/c/file"));
     EXPECT_THAT(fetch_owners(fetch_subtree_range("/c")), ElementsAre(kRootShard));
     SimulatedClient& client = add_client();
     EXPECT_EQ(client.execute_request(make_stat("/a")).error, 0);
-    start_outage(*this, {kShardC});
+    start_outage(*this, {kShardC}, duration_ns, kind);
     return client;
+  }
+
+  // The rename follows the crash of its destination shard by more than one packet's delay.
+  bool is_source_listed_after_early_rename(CrashKind kind) {
+    require_success(make_create("/a/file"));
+    require_success(make_rename("/a/file", "/c/file"));
+    require_success(make_rename("/c/file", "/a/file"));
+    cache_all_paths();
+    start_outage(*this, {kShardC}, kMillisecond, kind);
+    EXPECT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
+    return is_answered(*this, start_request(make_request(Operation::kReaddir, "/a")));
   }
 };
 
@@ -54,14 +66,11 @@ TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
 }
 
 TEST_F(OutageIsolationTest, RenameAtTheStartOfTheOutageDoesNotBlockItsSourceDirectory) {
-  require_success(make_create("/a/file"));
-  require_success(make_rename("/a/file", "/c/file"));
-  require_success(make_rename("/c/file", "/a/file"));
-  cache_all_paths();
-  crash_controller(0);
-  crash_server(kShardC);
-  ASSERT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
-  const bool is_listed = is_answered(*this, start_request(make_request(Operation::kReaddir, "/a")));
+  EXPECT_TRUE(is_source_listed_after_early_rename(CrashKind::kKill));
+}
+
+TEST_F(OutageIsolationTest, RenameJustAfterAPowerLossDoesNotBlockItsSourceDirectory) {
+  const bool is_listed = is_source_listed_after_early_rename(CrashKind::kPowerLoss);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_listed));
 }
 
@@ -72,6 +81,13 @@ TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDir
   run_for(20 * kSecond);
   EXPECT_TRUE(stat->has_value());
   EXPECT_TRUE(is_answered(*this, client.start_request(make_create("/c/late"))));
+  EXPECT_TRUE(create->has_value());
+}
+
+TEST_F(OutageIsolationTest, CreateBelowAReusedNameSurvivesAnUnnoticedPowerLoss) {
+  SimulatedClient& client = reuse_name_and_start_outage(kMillisecond, CrashKind::kPowerLoss);
+  const Future<Response> create = client.start_request(make_create("/c/early"));
+  run_for(20 * kSecond);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(create->has_value()));
 }
 
@@ -126,11 +142,11 @@ TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
 
 // Starts a burst `delay_ns` after three shards have failed. Returns the number of its creates that
 // have not succeeded 20 s later.
-int count_blocked_creates(Nanoseconds delay_ns) {
+int count_blocked_creates(Nanoseconds delay_ns, CrashKind kind = CrashKind::kKill) {
   SimulatedCluster cluster({.server_count = 9, .records_history = false});
   cluster.require_success(make_mkdir("/job"));
   cluster.run_for(2 * kSecond);
-  start_outage(cluster, {2, 5, 8}, delay_ns);  // A split takes six of the eight peers.
+  start_outage(cluster, {2, 5, 8}, delay_ns, kind);  // A split takes six of the eight peers.
   cluster.require_success(make_create("/job/first"));
   constexpr int kCreateCount = 200;
   int success_count = 0;
@@ -147,10 +163,15 @@ int count_blocked_creates(Nanoseconds delay_ns) {
 
 TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {
   EXPECT_EQ(count_blocked_creates(10 * kSecond), 0);
+  EXPECT_EQ(count_blocked_creates(10 * kSecond, CrashKind::kPowerLoss), 0);
 }
 
 TEST(BurstDuringOutageTest, ExportsNothingToAShardThatHasJustFailed) {
-  const int blocked_count = count_blocked_creates(10 * kMillisecond);
+  EXPECT_EQ(count_blocked_creates(10 * kMillisecond), 0);
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToAShardThatHasJustLostPower) {
+  const int blocked_count = count_blocked_creates(10 * kMillisecond, CrashKind::kPowerLoss);
   EXPECT_KNOWN_BUG(EXPECT_EQ(blocked_count, 0));
 }
 

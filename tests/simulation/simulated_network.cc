@@ -61,7 +61,8 @@ bool SimulatedNetwork::is_stalled(NodeId node, Nanoseconds /*duration_ns*/) cons
   const SocketPointer socket = find_send_socket(node, TrafficClass::kClient);
   return socket != nullptr &&
          (socket->state != Socket::State::kEstablished || socket->peer->has_lost_power ||
-          fabric_.is_link_blocked(get_node(), node) || fabric_.is_link_blocked(node, get_node()));
+          fabric_.has_oversized_packet(*socket) || fabric_.is_link_blocked(get_node(), node) ||
+          fabric_.is_link_blocked(node, get_node()));
 }
 
 size_t SimulatedNetwork::get_queued_bytes(NodeId node, TrafficClass traffic_class) const {

@@ -131,6 +131,50 @@ TEST_F(SlowLinkLatencyTest, WritesMeetBoundDuringMoveOfLargeRecords) {
   EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
+class WritePauseLatencyTest : public ScriptedTest {
+ protected:
+  // A listing pauses the writes to /a, and then waits for kShardC until the pause has timed out.
+  // Returns the longest latency of the creates that start with the pause.
+  Nanoseconds measure_max_latency_ns(const std::function<void()>& before_timeout) {
+    split_directory("/a", {kShardA, kShardB, kShardC});
+    create_files("/a/old-", 30);
+    start_request(make_request(Operation::kReaddir, "/a"));
+    for (int index = 0; get_trace_point_count("probe.paused_writes") == 0; ++index) {
+      start_request(make_create(fmt::format("/a/racing-{}", index)));
+      start_request(make_request(Operation::kReaddir, "/a"));
+      run_for(100 * kMicrosecond);
+    }
+    hold_shard_messages(kShardC, kShardA);
+    run_for(kMillisecond);
+    Nanoseconds max_latency_ns = 0;
+    constexpr int kWriteCount = 30;
+    int response_count = 0;
+    for (int index = 0; index < kWriteCount; ++index) {
+      get_client().submit_request(make_create(fmt::format("/a/new-{}", index)),
+                                  [&, start_ns = get_now_ns()](const Response&) {
+                                    max_latency_ns = get_now_ns() - start_ns;
+                                    ++response_count;
+                                  });
+    }
+    run_for(200 * kMillisecond);
+    before_timeout();
+    EXPECT_TRUE(run_until([&] { return response_count == kWriteCount; }));
+    EXPECT_GT(max_latency_ns, 200 * kMillisecond);
+    return max_latency_ns;
+  }
+};
+
+TEST_F(WritePauseLatencyTest, StalledListingMeetsBound) {
+  EXPECT_LT(measure_max_latency_ns([] {}), kMaxWriteLatencyNs);
+}
+
+TEST_F(WritePauseLatencyTest, StalledListingAndStalledBackupMeetBound) {
+  const Nanoseconds latency_ns = measure_max_latency_ns([&] {
+    get_client().execute_admin_request(kShardB, OpenSnapshot{1, /*holds_replies=*/true});
+  });
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
 class RetransmissionLatencyTest : public ScriptedTest {
  protected:
   // Drops the messages from kShardA to `destination`, which block the request that `make_request`
@@ -235,27 +279,36 @@ TEST_F(ProbeBacklogTest, FirstReplyRestartsAllBackoffs) {
   EXPECT_LT(get_now_ns() - start_ns, kMaxWriteLatencyNs);
 }
 
-using PathMtuTest = ScriptedTest;
-
 // TCP delivers nothing behind a lost packet, and resets the connection after 5 s. The client's own
 // packets are still acknowledged.
+class PathMtuTest : public ScriptedTest {
+ protected:
+  PathMtuTest() { create_files("/a/" + std::string(100, 'x'), 30); }
+
+  void lose_large_replies() {
+    refresh_hints("/a/f");
+    get_network().limit_packet_size(make_server_node(kShardA), get_subject_client().get_node(),
+                                    2000);
+  }
+  // Returns the duration of a listing and of a create whose reply follows the listing's.
+  Nanoseconds measure_latency_ns(const std::string& path) {
+    const Nanoseconds start_ns = get_now_ns();
+    const Future<Response> listing = start_request(make_request(Operation::kReaddir, "/a"));
+    run_for(5 * kMillisecond);
+    EXPECT_EQ(wait_for_error(start_request(make_create(path))), 0);
+    EXPECT_EQ(wait_for_error(listing), 0);
+    return get_now_ns() - start_ns;
+  }
+};
+
 TEST_F(PathMtuTest, ClientAvoidsPathThatLosesLargeReplies) {
-  create_files("/a/" + std::string(100, 'x'), 30);
-  const NodeId server = make_server_node(kShardA);
-  const NodeId client = get_subject_client().get_node();
-  const auto is_stalled = std::make_shared<bool>(false);
-  filter_messages(FilterAction::kHold, [=](const MessageView& message) {
-    return message.sender == server && message.destination == client &&
-           (*is_stalled |= message.bytes.size() > 2000);
-  });
-  const Future<Response> listing = start_request(make_request(Operation::kReaddir, "/a"));
-  ASSERT_TRUE(run_until([&] { return *is_stalled; }));
-  const Future<Response> create = start_request(make_create("/a/f"));
-  run_for(kMaxWriteLatencyNs);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(create->has_value()));
-  release_messages();
-  EXPECT_EQ(wait_for_error(listing), 0);
-  EXPECT_EQ(wait_for_error(create), 0);
+  run_for(20 * kSecond);  // The client connects to all primaries.
+  lose_large_replies();
+  for (int index = 0; index < 24; ++index) {
+    ASSERT_LT(measure_latency_ns(fmt::format("/a/{}", index)), kMaxWriteLatencyNs) << index;
+    run_for(500 * kMillisecond);
+  }
+  EXPECT_GT(get_trace_point_count("server.detect_lost_replies"), 0);
 }
 
 class FalseFailoverTest : public ReplicationFixture {

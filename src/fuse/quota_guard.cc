@@ -40,9 +40,8 @@ Result<Response> fetch_quota(Caller& caller, const MountServices& services, uint
     Result<Response> result = services.metadata.execute_request(
         is_optional ? timeout_caller : caller,
         {Operation::kStat, {directory->handle, {}}, {}, kSkipDirectoryTimes});
-    if (is_optional && !result.get_status().is_ok()) return Status{ENODATA};
-    ASSIGN_OR_RETURN(current, std::move(result));
-    if (current.attributes.quota_flags == 0) return Status{ENODATA};
+    if (!result.get_status().is_ok()) return is_optional ? Status{ENODATA} : result.get_status();
+    if (result.get_value().attributes.quota_flags == 0) return Status{ENODATA};
   }
   return services.metadata.execute_request(
       caller, make_quota_query({std::move(directory->handle), {}}, GetQuota{}));

@@ -11,6 +11,6 @@ An `ftruncate` beyond that size zeroed another mount's append.
 
 **Fix.** The mount keeps a copy of every page that can become dirty, and other mounts recall those pages when they change the file. See [the design](mount-page-writeback.md), also for its cost and limits.
 
-**What remains.** A mount that has not accessed the mapping yet gets no recall, so its first store beyond the cached size can be lost.
+A store beyond the cached size also needed [another fix](bug-store-beyond-cached-size.md).
 
 **Tests.** `MountPageWritebackTest.*`, `MountCachedSizeTest.Proxied*`, `PageBaselinesTest.*`.

@@ -11,8 +11,8 @@ A call at the cached end therefore sends no request, so the mount can neither an
 | --- | --- |
 | Raise the size in the request for the last bytes | It misses an append after that request. A notification would also wait for the page that the request has locked. |
 | Keep the cached size too large | It is also the offset of an append, and the end of a mapping. |
-| Recall the cached size from all readers before each write returns | Each open for reading would need a commit, and a crashed reader would block the writers. |
+| Recall the cached size from all readers before each write returns | [Built for mapped pages](mount-page-writeback.md). For every open, each append would wait some milliseconds for every `tail -f`, and 10 s for a paused one. |
 
-An `open`, `stat` or lock raises the size, so close-to-open consistency holds.
+An `open`, `stat` or lock raises the size, so close-to-open consistency holds. While a proxied `O_RDWR` descriptor is open, so do a recall and the read of the last page, and a recall drops outdated pages.
 
 **Tests.** `MountCachedSizeTest.CopyFileRangeIncludesRemoteAppend` and `SendfileIncludesRemoteAppend` are expected to fail.

@@ -17,8 +17,8 @@ whether the program has stored it or not. A recall alone loses the write that it
 | While a proxied `O_RDWR` description is open, every cached page has a baseline. Only a read and, before Linux 6.6, a `write` add pages; the first such open drops the earlier ones. | `PageBaselines` |
 | Every other change drops its pages before its reply, so none edits a baseline. The kernel's zeros of a hole punch then change nothing. | `CachedPages` |
 | Two changes cannot be ordered that way: a cached `write` whose page may have been read again, and the zeros after an extending truncation. Until their pages are dropped, neither the old nor the new byte counts as a store. | `UncertainBytes` |
-| The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
-| A mount takes a token before it reads such a page. On a recall it takes a new token, drops the pages, raises the size, and releases the old token. | `PageTokens` |
+| A read that shows bytes beyond the kernel's size [raises that first](bug-store-beyond-cached-size.md). The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
+| A mount takes a token before it reads such a page. On a recall it drops the pages, raises the size, and releases that token. A later read takes a new one. | `PageTokens` |
 | A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite also does so first, so that it follows their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
 | A write-back with over two runs of changes reads, merges and writes them under an exclusive lock of its pages. The other changes take that lock shared, a `write` only if it has seen a token. | `RemotePages` |
 
@@ -37,10 +37,10 @@ Tokens, recalls and those locks are OFD locks on `import.lock` in the data direc
 ## Cost
 
 - Each `write` at an offset makes two `F_OFD_GETLK` calls, and an append or truncation one. On NFS each is a request.
-- While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series 6 ms instead of 0.05 ms.
+- While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series of recalls 6 ms instead of 0.05 ms.
   That mount drops all pages of the file. Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
 - A paused or unreachable mount with a token delays another mount's first change of that file by 10 s. One that is paused inside a merge delays changes of those pages until it resumes.
-- Baselines take as much memory as the pages, except those of zeros. At a quarter of the memory, the mount drops all of both.
+- Baselines take as much memory as the pages, except those of zeros. At an eighth of the memory, the mount drops all of both, and from a quarter on it delays page faults.
 
 ## Limits
 

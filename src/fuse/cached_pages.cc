@@ -5,6 +5,7 @@
 namespace canopy::fuse {
 namespace {
 
+constexpr uint64_t kDiscardStepSize = 1 << 20;
 // An invalidation that takes longer is probably waiting for a page that the write has locked.
 constexpr std::chrono::milliseconds kInvalidationTimeout{200};
 // After this time, the holder of the inode's lock is probably waiting for the page that is read.
@@ -39,10 +40,16 @@ void CachedPages::remove_mappable_description() {
   baselines_.discard_pages(UINT64_MAX);
 }
 
+// One invalidation can follow a sequential writer to the end of the file, so memory is freed in
+// steps.
 void CachedPages::drop_pages(PageCache& cache, bool frees_memory) {
-  const uint64_t sequence = baselines_.get_sequence();
+  for (std::optional<uint64_t> offset = frees_memory ? baselines_.find_page(0) : std::nullopt;
+       offset; offset = baselines_.find_page(*offset + kDiscardStepSize)) {
+    const uint64_t sequence = baselines_.get_sequence();
+    cache.invalidate_pages(inode_number_, *offset, kDiscardStepSize);
+    baselines_.discard_pages(sequence, {*offset, kDiscardStepSize});
+  }
   cache.invalidate_all_pages(inode_number_);
-  if (frees_memory) baselines_.discard_pages(sequence);
 }
 
 void CachedPages::expect_pages() {
@@ -137,9 +144,8 @@ void CachedPages::record_reported_size(uint64_t size) {
 // until its next getattr or short read. That exposes no byte, because the stored page is dropped,
 // and changes none, because a write-back ends at the object's size.
 Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
-  char last_byte = growth.last_byte.value_or(0);
-  if (const Status opening = object_.open_object(/*is_writable=*/false);
-      !growth.last_byte && opening.error != ENOENT) {
+  char last_byte = 0;
+  if (const Status opening = object_.open_object(/*is_writable=*/false); opening.error != ENOENT) {
     RETURN_IF_ERROR(opening);
     ASSIGN_OR_RETURN(read_size, object_.read_bytes({&last_byte, 1}, growth.size - 1));
     if (read_size == 0) return {EAGAIN};
@@ -149,8 +155,10 @@ Status CachedPages::raise_cached_size(PageCache& cache, const Growth& growth) {
   is_raising_size_ = true;
   const uint64_t begin_offset =
       is_growth_unconfirmed_ ? 0 : std::min(cached_size_, growth.size - 1);
+  const bool is_mappable = mappable_count_ > 0;  // Then the byte could undo a store.
   lock.unlock();
-  cache.raise_size(inode_number_, growth.size, last_byte);
+  cache.raise_size(inode_number_, growth.size,
+                   is_mappable ? std::nullopt : std::optional(last_byte));
   cache.invalidate_pages(inode_number_, begin_offset, growth.size - begin_offset);
   lock.lock();
   is_raising_size_ = false;
@@ -181,18 +189,32 @@ void CachedPages::order_read(ByteRange range, std::function<void()> wait_for_ino
 Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> buffer,
                                        absl::FunctionRef<Result<size_t>()> read) {
   const size_t size = buffer.size();
+  tokens_.throttle_read();
   const std::shared_lock cache_lock(cache_mutex_);
   may_have_pages_ = true;
   if (mappable_count_ > 0) tokens_.hold_token(inode_number_);
   ASSIGN_OR_RETURN(read_size, read());
   if (mappable_count_ > 0) baselines_.record_read({buffer.data(), read_size}, offset, size);
   const std::lock_guard lock(version_mutex_);
-  // No recall reports a growth that has preceded the token.
-  if (offset + read_size > cached_size_ && !is_raising_size_)
-    tokens_.request_renewal(inode_number_);
   // The kernel lowers its size to the end of a short read.
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
   return read_size;
+}
+
+// The page with the old size is among those of the read, so it needs no invalidation.
+void CachedPages::cover_read(ByteRange range, absl::FunctionRef<bool(uint64_t)> raise) {
+  const std::lock_guard lock(cache_mutex_);
+  if (mappable_count_ == 0 || range.get_end_offset() <= cached_size_) return;
+  if (range.offset <= cached_size_ && !is_growth_unconfirmed_ && truncations_.empty()) {
+    Result<std::optional<ObjectState>> object = object_.read_state();
+    const uint64_t size =
+        object.get_status().is_ok() && object.get_value() ? object.get_value()->size : 0;
+    if (size > cached_size_ && raise(size)) {
+      cached_size_ = size;
+      return;
+    }
+  }
+  if (!is_raising_size_) tokens_.request_renewal(inode_number_);
 }
 
 Status CachedPages::write_pages(std::string_view bytes, uint64_t offset, WriteChanges write) {

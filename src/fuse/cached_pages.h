@@ -54,8 +54,8 @@ class CachedPages {
   // Writes back and drops all pages. With `frees_memory`, also their baselines.
   void drop_pages(PageCache& cache, bool frees_memory = false);
 
-  // Precedes the reply to an open whose description can dirty pages. raise_size must follow: after
-  // the reply, the byte that confirms a growth could undo a store to a mapping.
+  // Precedes the reply to an open whose description can dirty pages. raise_size must follow, so
+  // that no growth is unconfirmed while the pages are dirty.
   void expect_pages();
   bool may_have_pages() const { return may_have_pages_; }
   // Drops the pages, unless the last call had the same arguments. `content_version` is std::nullopt
@@ -86,6 +86,9 @@ class CachedPages {
   // A read into `buffer` of pages that the kernel will cache.
   Result<size_t> read_pages(uint64_t offset, std::span<const char> buffer,
                             absl::FunctionRef<Result<size_t>()> read);
+  // Follows read_pages. The kernel cuts a write-back at its size, so if `range` shows a mapping
+  // bytes beyond that, calls `raise` with the object's size. That returns whether it has raised it.
+  void cover_read(ByteRange range, absl::FunctionRef<bool(uint64_t)> raise);
   // The write-back of pages that are dirty in a shared mapping. Never extends the object.
   Status write_pages(std::string_view bytes, uint64_t offset, WriteChanges write);
   // A write(2) that the kernel has also stored in its pages, at `offset`. `cache` and
@@ -114,7 +117,6 @@ class CachedPages {
   struct Growth {
     uint64_t size = 0;
     uint64_t truncation_count = 0;
-    std::optional<char> last_byte;
   };
 
   void wait_for_truncations(std::unique_lock<std::shared_mutex>& cache_lock);

@@ -13,8 +13,8 @@
 namespace canopy::fuse {
 namespace {
 
-// The copies of mapped pages may fill this fraction of the memory.
-constexpr uint64_t kBaselineMemoryDivisor = 4;
+// The copies of mapped pages are dropped when they fill this fraction of the memory.
+constexpr uint64_t kBaselineMemoryDivisor = 8;
 constexpr Nanoseconds kStartTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kShutdownTimeoutNs = 5 * kSecond;
 // Delays an unseal. After it, the kernel asks the mount again, but not the cluster.

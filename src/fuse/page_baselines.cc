@@ -70,13 +70,21 @@ uint64_t PageBaselines::get_sequence() {
   return sequence_;
 }
 
-void PageBaselines::discard_pages(uint64_t sequence) {
+std::optional<uint64_t> PageBaselines::find_page(uint64_t offset) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(pages_, [&](const auto& entry) {
-    if (entry.second.sequence > sequence) return false;
-    total_bytes_ -= entry.second.get_memory_size();
-    return true;
-  });
+  const auto entry = pages_.lower_bound(offset / get_page_size());
+  return entry == pages_.end() ? std::nullopt : std::optional(entry->first * get_page_size());
+}
+
+void PageBaselines::discard_pages(uint64_t sequence, ByteRange range) {
+  const std::lock_guard lock(mutex_);
+  const auto end = pages_.lower_bound(range.get_end_offset() / get_page_size());
+  for (auto entry = pages_.lower_bound(range.offset / get_page_size()); entry != end;) {
+    const auto page = entry++;
+    if (page->second.sequence > sequence) continue;
+    total_bytes_ -= page->second.get_memory_size();
+    pages_.erase(page);
+  }
 }
 
 void PageBaselines::add_page(uint64_t index, std::string_view bytes) {

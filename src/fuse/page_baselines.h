@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,8 +51,10 @@ class PageBaselines {
 
   // Increases with each read and write.
   uint64_t get_sequence();
-  // The kernel has dropped all pages since get_sequence returned `sequence`.
-  void discard_pages(uint64_t sequence);
+  // The offset of the first page from the one at `offset` on.
+  std::optional<uint64_t> find_page(uint64_t offset);
+  // The kernel has dropped the pages of `range` since get_sequence returned `sequence`.
+  void discard_pages(uint64_t sequence, ByteRange range = {0, UINT64_MAX});
 
  private:
   struct Page {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace canopy::fuse {
 
@@ -21,8 +22,9 @@ class PageCache {
   void discard_outstanding_attributes(uint64_t inode_number) {
     invalidate_pages(inode_number, INT64_MAX, 0);
   }
-  // Raises the cached size to `size`, and then stores `last_byte` at `size - 1`.
-  virtual void raise_size(uint64_t inode_number, uint64_t size, char last_byte) = 0;
+  // Raises the cached size to `size`, then locks the last page, and stores any `last_byte` at
+  // `size - 1`.
+  virtual void raise_size(uint64_t inode_number, uint64_t size, std::optional<char> last_byte) = 0;
 };
 
 }  // namespace canopy::fuse

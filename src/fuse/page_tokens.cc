@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <thread>
 
 namespace canopy::fuse {
 namespace {
@@ -39,14 +40,22 @@ void PageTokens::hold_token(uint64_t inode_number) {
   if (!std::exchange(file.has_pages, true) && ++cached_file_count_ == 1) changed_.notify_all();
 }
 
+// The wait is limited, because a renewal can be waiting for the pages of this read.
+void PageTokens::throttle_read() const {
+  const Clock::time_point deadline = Clock::now() + kMaxPollInterval;
+  while (baseline_bytes / 2 > max_baseline_bytes_ && Clock::now() < deadline)
+    std::this_thread::sleep_for(kMinPollInterval);
+}
+
 void PageTokens::request_renewal(uint64_t inode_number, bool releases_tokens) {
   const std::lock_guard lock(mutex_);
   const auto entry = files_.find(inode_number);
-  if (entry == files_.end() || !entry->second.has_pages) return;
+  if (entry == files_.end()) return;
   if (releases_tokens) {
     release_token(entry->second.current_token);
     release_token(entry->second.previous_token);
   }
+  if (!entry->second.has_pages) return;
   has_renewal_request_ = entry->second.needs_renewal = true;
   changed_.notify_all();
 }
@@ -78,7 +87,8 @@ void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& dro
     for (auto& [inode_number, file] : files_) {
       file.needs_renewal |=
           may_have_missed_recall || std::ranges::count(recalled_tokens, file.current_token) > 0;
-      if (!file.has_pages || file.is_renewing || !(file.needs_renewal || frees_memory)) continue;
+      file.needs_renewal &= file.has_pages;
+      if (file.is_renewing || !(file.needs_renewal || frees_memory)) continue;
       if (auto renewal = start_renewal(inode_number, file, frees_memory, drop_pages);
           renewal.valid())
         renewals.push_back(std::move(renewal));
@@ -106,10 +116,10 @@ std::future<void> PageTokens::start_renewal(uint64_t inode_number, FileTokens& f
                                             bool frees_memory, const DropPages& drop_pages) {
   const auto renew_token = [=, this, &file, &drop_pages] {
     std::unique_lock lock(mutex_);
-    if (file.has_pages) {
+    if (file.reference_count > 0) {
       file.needs_renewal = false;
+      cached_file_count_ -= std::exchange(file.has_pages, false);
       file.previous_token = std::exchange(file.current_token, std::nullopt);
-      acquire_token(inode_number, file);
       lock.unlock();
       drop_pages(inode_number, frees_memory);
       lock.lock();

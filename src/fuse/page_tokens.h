@@ -11,8 +11,8 @@
 
 namespace canopy::fuse {
 
-// A renewal takes a new token, drops the file's pages, and then releases the old token. So each
-// page was read under a token that is still held. Thread-safe.
+// A renewal leaves a new token to the next read, drops the file's pages, and then releases the old
+// token. So each page was read under a token that is still held. Thread-safe.
 class PageTokens {
  public:
   // Writes back and drops all pages of an inode. With `frees_memory`, also its baselines.
@@ -30,6 +30,8 @@ class PageTokens {
   void remove_file(uint64_t inode_number);
   // Precedes each read of bytes that the kernel will cache. Requires add_file.
   void hold_token(uint64_t inode_number);
+  // Delays a read while the baselines take twice their limit, so that the renewals can catch up.
+  void throttle_read() const;
   // Renews the file's token soon, if it has one. With `releases_tokens`, no recall waits for that.
   void request_renewal(uint64_t inode_number, bool releases_tokens = false);
   // Polls for recalls until `stop`, and runs each renewal in a thread of its own.
@@ -41,7 +43,7 @@ class PageTokens {
  private:
   struct FileTokens {
     size_t reference_count = 0;
-    bool has_pages = false;
+    bool has_pages = false;  // That were read since the last renewal began.
     bool needs_renewal = false;
     bool is_renewing = false;
     std::optional<PageToken> current_token;

@@ -210,6 +210,19 @@ TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedBytesBesideExclusiveLockIsWritte
   EXPECT_EQ(store_beside_lock(F_WRLCK, "aa"), "aaaa");
 }
 
+TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedByteFollowsPassthroughStore) {
+  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+  const SharedMapping remote(second / "file");
+  const SharedMapping mapping(add_proxied_mount() / "file");
+  ASSERT_EQ(mapping.load_byte(), 'a');
+  remote.store_byte('B');
+  ASSERT_EQ(msync(remote.get_address(), 4, MS_SYNC), 0);
+  mapping.store_byte('a');
+  ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
+  ASSERT_THAT(remote.load_byte(), AnyOf('a', 'B'));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(remote.load_byte(), 'a'));
+}
+
 // The mount cannot read where such a call ends, but must not keep its lock for the whole stream.
 TEST_F(MountCachedSizeTest, UntraceableAppendsDoNotStarveAnotherMount) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
@@ -242,9 +255,11 @@ TEST_F(MountCachedSizeTest, CopyFileRangeIncludesRemoteAppend) {
 TEST_F(MountCachedSizeTest, SendfileIncludesRemoteAppend) {
   if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
     GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
-  for (const fs::path& mount : {first, add_proxied_mount()}) {
+  std::vector<std::pair<fs::path, int>> sources{{add_proxied_mount(), O_RDONLY}};
+  if (has_passthrough()) sources.emplace_back(first, O_RDWR);
+  for (const auto& [mount, flags] : sources) {
     write_text(second / "file", "aaaa");
-    const FileDescriptor source = open_file(mount / "file", O_RDWR);
+    const FileDescriptor source = open_file(mount / "file", flags);
     const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
     append_remotely();
     const ssize_t size = sendfile(copy.get(), source.get(), nullptr, 4096);

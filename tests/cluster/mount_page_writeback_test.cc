@@ -253,6 +253,37 @@ TEST_F(MountPageWritebackTest, WritebackKeepsAppendThatOverlapsTruncation) {
   }
 }
 
+// The mount has no cached page during the append, and so gets no recall.
+TEST_F(MountPageWritebackTest, FirstStoreBeyondCachedSizeIsWrittenBack) {
+  for (int round = 0; round < 20; ++round) {
+    const std::string name = std::to_string(round);
+    write_text(first / name, "aaaa");
+    const SharedMapping mapping(first / name);
+    write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
+    mapping.store_byte('\0', 6);
+    mapping.store_byte('X', 7);
+    ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
+    ASSERT_EQ(read_small_file(second / name), std::string("aaaabb\0X", 8)) << round;
+  }
+}
+
+// The store can precede the return of the append.
+TEST_F(MountPageWritebackTest, StoreToAppendedByteThatMappingShowsIsWrittenBack) {
+  constexpr size_t kSize = 200;
+  write_text(first / "file", "X");
+  const SharedMapping mapping(first / "file", kSize);
+  const std::array appenders{open_file(first / "file", O_WRONLY | O_APPEND),
+                             open_file(second / "file", O_WRONLY | O_APPEND)};
+  for (size_t offset = 1; offset < kSize; ++offset) {
+    auto append = std::async(std::launch::async, [&] { write_text(appenders[offset % 2], "b"); });
+    while (mapping.load_byte(offset) != 'b') std::this_thread::yield();
+    mapping.store_byte('X', offset);
+    ASSERT_EQ(msync(mapping.get_address(), kSize, MS_SYNC), 0);
+    append.get();
+  }
+  EXPECT_EQ(read_small_file(second / "file"), std::string(kSize, 'X'));
+}
+
 TEST_F(MountPageWritebackTest, WriteFollowsUnsyncedRemoteStore) {
   create_file("file");
   const MappedFile file(first / "file");

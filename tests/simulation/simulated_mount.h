@@ -27,7 +27,8 @@ class SimulatedMount : public fuse::MetadataService, public fuse::Caller, public
                         uint64_t /*length*/) override {
     on_invalidation();
   }
-  void raise_size(uint64_t /*inode_number*/, uint64_t size, char /*last_byte*/) override {
+  void raise_size(uint64_t /*inode_number*/, uint64_t size,
+                  std::optional<char> /*last_byte*/) override {
     raised_size = size;
   }
 

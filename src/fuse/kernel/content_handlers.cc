@@ -33,6 +33,14 @@ Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, o
   }
   Result<size_t> read_size = fills_pages ? file.read_bytes(request, buffer, offset, fills_pages)
                                          : read_uncached_bytes(request, file, buffer, offset);
+  const auto raise_size = [&](uint64_t file_size) {
+    std::future<void> notification = request.start_raising_size(inode_number, file_size);
+    if (!notification.valid()) return false;
+    notifications.push_back(std::move(notification));
+    return true;
+  };
+  if (fills_pages && read_size.get_status().is_ok() && read_size.get_value() > 0)
+    file.pages.cover_read({static_cast<uint64_t>(offset), read_size.get_value()}, raise_size);
   // Some kernels cache these pages for a splice, although stores to a mapping bypass them.
   const bool drops_pages = fills_pages && description.backing_id != 0;
   std::ignore = read_size.get_status().is_ok()

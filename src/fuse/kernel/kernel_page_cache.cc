@@ -1,13 +1,30 @@
 #include "fuse/kernel/kernel_page_cache.h"
 
+#include <fmt/core.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 
 #include "fuse/kernel/kernel_request.h"
 
 namespace canopy::fuse {
+namespace {
+
+constexpr std::chrono::microseconds kThreadPollInterval{50};
+
+// Whether `thread` of this process sleeps uninterruptibly. Also true if /proc cannot be read, as at
+// the descriptor limit, because the caller must not wait for good.
+bool is_blocked_in_notification(pid_t thread) {
+  std::ifstream file(fmt::format("/proc/self/task/{}/stat", thread));
+  std::string line;
+  return !std::getline(file, line) || line.substr(line.rfind(')')).starts_with(") D");
+}
+
+}  // namespace
 
 void KernelPageCache::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
   const KernelNodeId file_node = connection_.nodes.find_file_node(inode_number);
@@ -22,10 +39,39 @@ void KernelPageCache::invalidate_pages(uint64_t inode_number, uint64_t offset, u
   file->writebacks.wait_for_writebacks(offset, length);
 }
 
-void KernelPageCache::raise_size(uint64_t inode_number, uint64_t size, char last_byte) {
-  fuse_bufvec bytes{.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
-  fuse_lowlevel_notify_store(connection_.session, connection_.nodes.find_file_node(inode_number),
-                             size - 1, &bytes, FUSE_BUF_NO_SPLICE);
+// Without a byte, the kernel fails with EFAULT after it has raised the size (fuse_notify_store).
+void KernelPageCache::raise_size(uint64_t inode_number, uint64_t size,
+                                 std::optional<char> last_byte) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out body;
+  } message{
+      .header = {.error = FUSE_NOTIFY_STORE},
+      .body = {
+          .nodeid = connection_.nodes.find_file_node(inode_number), .offset = size - 1, .size = 1}};
+  message.header.len = sizeof message + 1;
+  const std::array buffers{iovec{&message, sizeof message},
+                           iovec{last_byte ? &*last_byte : nullptr, 1}};
+  // Not writev(3), whose interceptor in a sanitizer may read the buffers.
+  syscall(SYS_writev, fuse_session_fd(connection_.session), buffers.data(), buffers.size());
+}
+
+// The notification first waits for the lock of the last page, and it has raised the size by then.
+std::future<void> KernelPageCache::start_raising_size(uint64_t inode_number, uint64_t size) {
+  const auto thread = std::make_shared<std::atomic<pid_t>>(0);
+  std::future<void> notification;
+  try {
+    notification = std::async(std::launch::async, [=, this] {
+      *thread = gettid();
+      raise_size(inode_number, size, std::nullopt);
+    });
+  } catch (const std::system_error&) {
+    return {};
+  }
+  while (notification.wait_for(kThreadPollInterval) != std::future_status::ready) {
+    if (*thread != 0 && is_blocked_in_notification(*thread)) break;
+  }
+  return notification;
 }
 
 // This takes the lock, and then fails with ENOTDIR, which libfuse would print.

@@ -1,0 +1,69 @@
+#include "fuse/page_tokens.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "support/temporary_directory.h"
+
+namespace canopy::fuse {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kInodeNumber = 7;
+
+class PageTokensTest : public testing::Test {
+ protected:
+  PageTokensTest() {
+    tokens.add_file(kInodeNumber);
+    tokens.hold_token(kInodeNumber);
+  }
+
+  std::jthread start_server(PageTokens::DropPages drop_pages) {
+    return std::jthread([this, drop_pages = std::move(drop_pages)](const std::stop_token& stop) {
+      tokens.serve_recalls(stop, drop_pages);
+    });
+  }
+
+  const TemporaryDirectory directory;
+  const DataDirectory data{directory.get_path(), /*cluster_id=*/1};
+  PageTokens tokens{data, /*max_baseline_bytes=*/100};
+  PageLockFile remote{data};
+};
+
+TEST_F(PageTokensTest, OnlyOtherMountsSeeTokenUntilLastRemoval) {
+  EXPECT_THAT(tokens.locks.list_tokens(kInodeNumber), IsEmpty());
+  EXPECT_THAT(remote.list_tokens(kInodeNumber + 1), IsEmpty());
+  tokens.add_file(kInodeNumber);
+  tokens.remove_file(kInodeNumber);
+  EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
+  tokens.remove_file(kInodeNumber);
+  EXPECT_THAT(remote.list_tokens(kInodeNumber), IsEmpty());
+}
+
+TEST_F(PageTokensTest, RecalledTokenIsHeldUntilPagesAreDroppedAndLaterReadTakesAnother) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  const std::jthread server = start_server([&](uint64_t inode_number, bool frees_memory) {
+    EXPECT_FALSE(frees_memory);
+    EXPECT_THAT(remote.list_tokens(inode_number), ElementsAre(token));
+    tokens.hold_token(inode_number);
+    EXPECT_EQ(remote.list_tokens(inode_number).size(), 2);
+  });
+  remote.set_recall(token, true);
+  while (remote.is_token_held(token)) std::this_thread::yield();
+  EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
+}
+
+TEST_F(PageTokensTest, BaselinesAboveLimitAreFreed) {
+  tokens.baseline_bytes = 101;
+  const std::jthread server = start_server([&](uint64_t /*inode_number*/, bool frees_memory) {
+    if (frees_memory) tokens.baseline_bytes = 0;
+  });
+  while (!remote.list_tokens(kInodeNumber).empty()) std::this_thread::yield();
+  EXPECT_EQ(tokens.baseline_bytes, 0);
+}
+
+}  // namespace
+}  // namespace canopy::fuse

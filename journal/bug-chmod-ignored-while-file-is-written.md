@@ -15,6 +15,6 @@ which the mount refuses if `/proc` shows such a call.
 **Cost.** No request to the cluster, except one before a `chmod`, `chown` or `utimes` by root without the capability. A check of a changed node reads `/proc` unless the mode
 decides for any groups. A rootless overlay has no capabilities for a changed node.
 
-**Still open.** The kernel can refuse a call by the old mode, and decides some calls alone (docs/mount.md). Only a setattr reply is always applied, and the mount cannot cause one.
+The kernel could still refuse a call by the old mode, which has [its own fix](bug-written-file-keeps-old-mode.md).
 
 **Tests.** `MountAuthorizationTest.RemoteChmodAppliesWhileTheFileIsWritten`; `CapabilitiesApplyAfterPermissionsHaveChanged` compares the second check with a local file system.

@@ -1,11 +1,11 @@
-# The kernel refuses calls by outdated permissions (open)
+# The kernel refuses a new owner's fchmod (open)
 
-Found by a model that tested the mount. After another mount's `chown`, the new owner's `fchmod` fails with EPERM until the next `stat`. While a file is written,
-an open can fail with EACCES after another mount's `chmod` has permitted it.
+Found by a model that tested the mount. After another mount's `chown`, the new owner's `fchmod` fails with EPERM until the next `stat`.
 
-**Cause.** The kernel checks its cached attributes and sends no further request. It fetches none before an `fchmod`, and discards replies that overlap a write.
+**Cause.** `chmod_common`, `notify_change` and `fuse_setattr` send no request, and `fuse_do_setattr` starts with `setattr_prepare`, which checks the cached owner.
 
-**Fix.** None was found. No notification changes the cached owner, and without `default_permissions` nothing checks FIFOs and sockets ([options](mount-permissions.md#what-the-kernel-decides-alone)).
-Refreshing open files periodically would only shorten the first case.
+**No fix exists in a mount.** It gets no request during the call, and no notification changes the cached owner. The owner would have to change before the other mount's `chown` returns, so that call would wait for every mount, which
+[no server may do](../docs/architecture.md#invariants). `fuse_do_setattr` skips the check only without `default_permissions`, and then nothing checks FIFOs and sockets ([options](mount-permissions.md#what-the-kernel-decides-alone)).
+Refreshing open files periodically would only shorten the error.
 
-**Test.** `DefaultMountAuthorizationTest.NewOwnerCanChangeAnOpenFile` and `RemoteChmodGrantsAccessWhileTheFileIsWritten`, both expected to fail.
+**Test.** `DefaultMountAuthorizationTest.NewOwnerCanChangeAnOpenFile`, which is expected to fail.

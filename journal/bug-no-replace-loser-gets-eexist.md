@@ -8,3 +8,6 @@ Found by a model that [checked the mount](independent-check.md). With `RENAME_NO
 
 **Tests.** `MountRemoteRenameTest.LoserOfIdenticalNoReplaceRenamesFindsNoSource` blocks the loser between its two paths, and failed in 30 of 30 runs without the fix.
 `ConcurrentNoReplaceRenamesNeverFindBothNames` runs the race, which does not always show the bug.
+
+**Open.** A lookup does not carry the rename's flags, and a plain rename onto an absent name would skip the kernel's checks of its victim. So an untraceable caller still gets EEXIST:
+`MountRequestOrderTest.UntraceableLoserOfIdenticalNoReplaceRenamesFindsNoSource` is expected to fail.

@@ -8,3 +8,6 @@ Found by a model that tested the mount's permissions. A caller with the mounter'
 The kernel's own check still precedes this one. A mount without `CAP_SYS_ADMIN` cannot read the stack, and refuses the call.
 
 **Test.** `DefaultMountAuthorizationTest.OverlayCopiesAFileWhoseOwnerHasChanged`.
+
+**Open.** Nor can a mount that may not trace the caller (`proc_pid_stack`). A request carries only the fsuid, the fsgid and the thread id (`fuse_get_req`), and `/proc/TID/status` shows `real_cred`, which `override_creds` leaves unchanged.
+`OverlayOfUntraceableCallerCopiesAFileWhoseOwnerHasChanged` is expected to fail.

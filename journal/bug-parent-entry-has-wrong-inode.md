@@ -4,8 +4,7 @@ Found by a model that tested the clients. It was 1 below the root of a `--subtre
 
 **Cause.** The mount returned its own key for the parent at the last lookup.
 
-**Fix.** It returns the `st_ino` of the dentry's parent.
-
-**Open.** After another mount's rename, the entry is outdated until a lookup of the new path. Asking the cluster [blocked listings](bug-statfs-and-listing-need-ancestor-shard.md).
+**Fix.** A mount's listing has the flag `kWithContents`, for which the server adds the parent's inode number from the directory's own record. A separate request for the parent
+[blocked listings](bug-statfs-and-listing-need-ancestor-shard.md). A server of release 0.2 ignores the flag. For its pages, and for cached ones of a sealed tree, the mount returns the `st_ino` of the dentry's parent.
 
 **Test.** `MountTest.ParentEntryHasTheInodeNumberOfTheParent`.

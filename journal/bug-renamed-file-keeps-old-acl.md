@@ -13,4 +13,5 @@ inode, or a caller that it may not trace and an ACL that has certainly changed; 
 failed the new owner's `chmod` of every directory with a default ACL, although no ACL had changed. So after a `chown`, that caller can read a former mask or default ACL once.
 
 **Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`, `NewOwnerCanChangeARenamedFileWithANewAcl`, `UntraceableNewOwnerCanChangeARenamedDirectory` and
-`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`; `UntraceableCallerReadsCurrentAclAfterChownAndRename` is expected to fail.
+`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`; `UntraceableCallerReadsCurrentAclAfterChownAndRename`, `MountUntraceableCallerTest.NewOwnerCanChangeARenamedFileWithANewAcl`
+and `ParentHasItsCurrentAcl` are expected to fail. In the last, no request names the parent: `follow_dotdot` revalidates nothing, and `vfs_get_acl` returns the cached ACL.

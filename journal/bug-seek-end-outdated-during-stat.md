@@ -21,6 +21,7 @@ lowers a size. So after a truncation the mount opens the caller's descriptor thr
 costs a second `statx` of the object. The first seek to the end, and one after a truncation, reads `/proc`.
 
 **What remains.** If the mount may not trace the caller, a seek just after another mount's truncation still depends on the reply.
+`MountRequestOrderTest.UntraceableSeekSeesRemoteTruncationDuringStat` holds the two replies in that order, and is expected to fail.
 
 **Tests.** `MountSizeTest.SeekSeesRemoteGrowthDuringStatCalls` (14 to 27 wrong of 10,000 before the fix) and `SeekSeesRemoteTruncationDuringStatCalls` (1 to 4 of 900).
 The mount's model test found that a first version failed a seek after `O_TRUNC` with EINVAL: `SeekAfterTruncatingOpenReturnsZero`.

@@ -4,6 +4,8 @@ Found by a model that tested the mount.
 
 **Symptom.** A file from the library or `mknod` was opened read-only and unlinked. `flock`, `read` and `close` failed with EIO.
 
+A `futimens` or `fchmod` of such a descriptor fails with ESTALE.
+
 **Cause.** The servers erase such an inode with its last link, and an open for reading registers only after a few seconds.
 
 **Fix.** A mount registers such an open file before it unlinks or replaces it, for one commit.

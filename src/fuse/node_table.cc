@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMinThreadCleanupSize = 1024;
 constexpr int kMaxMoveDepth = 256;
+// The source of a link, and the symlinks that its destination can traverse.
+constexpr size_t kMaxRecentFileCount = 41;
 
 }  // namespace
 
@@ -99,7 +101,13 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
   }
   // A request that creates a name is not a lookup.
   if (lookups.latest.name == name) lookups.latest = {name, node, attributes.ctime_ns};
-  if (S_ISREG(attributes.mode)) lookups.last_file = lookups.latest;
+  if (!is_directory) {
+    std::vector<Lookup>& files = lookups.recent_files;
+    if (!S_ISLNK(attributes.mode)) files.clear();
+    std::erase_if(files, [&](const Lookup& file) { return file.name == name; });
+    if (files.size() == kMaxRecentFileCount) files.erase(files.begin());
+    files.push_back({name, node});
+  }
   ++nodes_.at(node).reference_count;
   return node;
 }
@@ -170,11 +178,16 @@ bool NodeTable::is_renamed_source(pid_t thread, const Attributes& attributes) co
          source.ctime_ns != attributes.ctime_ns;
 }
 
-std::optional<EntryName> NodeTable::find_looked_up_name(pid_t thread, KernelNodeId node) const {
+KernelNodeId NodeTable::find_lookup_parent(pid_t thread, KernelNodeId node,
+                                           std::string_view name) const {
   const std::lock_guard lock(mutex_);
   const auto lookups = threads_.find(thread);
-  if (lookups == threads_.end() || lookups->second.last_file.node != node) return std::nullopt;
-  return lookups->second.last_file.name;
+  if (lookups == threads_.end()) return 0;
+  const std::vector<Lookup>& files = lookups->second.recent_files;
+  const auto found = std::find_if(files.rbegin(), files.rend(), [&](const Lookup& file) {
+    return file.node == node && file.name.name == name;
+  });
+  return found == files.rend() ? 0 : found->name.parent;
 }
 
 void NodeTable::supersede_node(KernelNodeId node) {
@@ -213,6 +226,12 @@ void NodeTable::report_permissions(KernelNodeId node, const InodePermissions& pe
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end()) entry->second.permissions.add_attribute_report(permissions);
+}
+
+void NodeTable::confirm_permissions(KernelNodeId node, const InodePermissions& permissions) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) entry->second.permissions.confirm_attributes(permissions);
 }
 
 void NodeTable::report_acl(KernelNodeId node, const InodePermissions& permissions) {

@@ -89,8 +89,9 @@ class NodeTable {
   // Whether the last lookup of `thread`, which has found `attributes`, is that of a rename's
   // destination, and the source has got that name since its own lookup.
   bool is_renamed_source(pid_t thread, const Attributes& attributes) const;
-  // The name under which the last lookup of a regular file by `thread` has yielded `node`, if any.
-  std::optional<EntryName> find_looked_up_name(pid_t thread, KernelNodeId node) const;
+  // The directory in which a recent lookup of `name` by `thread` has yielded `node`, or 0. `node`
+  // is no directory, and only directories and symlinks have been looked up since.
+  KernelNodeId find_lookup_parent(pid_t thread, KernelNodeId node, std::string_view name) const;
   // Makes the next lookup of this directory yield a new node.
   void supersede_node(KernelNodeId node);
 
@@ -104,6 +105,7 @@ class NodeTable {
 
   // See ReportedPermissions. A node without references has no reports.
   void report_permissions(KernelNodeId node, const InodePermissions& permissions);
+  void confirm_permissions(KernelNodeId node, const InodePermissions& permissions);
   void report_acl(KernelNodeId node, const InodePermissions& permissions);
   ReportedPermissions get_reported_permissions(KernelNodeId node) const;
 
@@ -153,7 +155,9 @@ class NodeTable {
     Lookup previous;
     Lookup latest;
     std::array<Lookup, 2> rename_lookups;  // The last such pair, until its rename.
-    Lookup last_file;                      // Outlasts other requests.
+    // The last inode that is no directory or symlink, and the symlinks since. Outlasts other
+    // requests.
+    std::vector<Lookup> recent_files;
     std::optional<int64_t> call_number;
     // From the last reply. The thread's next request proves that the kernel has applied them.
     std::vector<Placement> placements;

@@ -4,8 +4,15 @@ namespace canopy::fuse {
 
 void ReportedPermissions::add_attribute_report(InodePermissions permissions) {
   permissions.acl_digest = 0;
-  has_changed_ |= latest_ && latest_ != permissions;
+  if (latest_ && latest_ != permissions) {
+    has_changed_ = true;
+    is_latest_confirmed_ = false;
+  }
   latest_ = permissions;
+}
+
+void ReportedPermissions::confirm_attributes(const InodePermissions& permissions) {
+  is_latest_confirmed_ |= latest_ == permissions;
 }
 
 void ReportedPermissions::add_acl_report(const InodePermissions& permissions) {

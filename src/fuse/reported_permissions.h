@@ -18,6 +18,10 @@ class ReportedPermissions {
   void add_acl_report(const InodePermissions& permissions);
   // Returns std::nullopt unless all reports agree. `acl_digest` is 0 if no ACL was reported.
   std::optional<InodePermissions> find_checked_permissions() const;
+  // The kernel has applied a reply with the mode and owner of `permissions`, or is certain to.
+  void confirm_attributes(const InodePermissions& permissions);
+  // Whether the kernel is known to have the mode and owner of the last add_attribute_report.
+  bool is_latest_confirmed() const { return is_latest_confirmed_; }
   // Of the last add_attribute_report.
   uint32_t get_latest_mode() const { return latest_ ? latest_->mode : 0; }
 
@@ -25,6 +29,7 @@ class ReportedPermissions {
   std::optional<InodePermissions> latest_;
   std::optional<uint64_t> acl_digest_;
   bool has_changed_ = false;
+  bool is_latest_confirmed_ = true;
 };
 
 }  // namespace canopy::fuse

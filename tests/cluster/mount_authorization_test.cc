@@ -449,6 +449,20 @@ TEST_P(DefaultMountAuthorizationTest, ChownRemovesSetIdBitsAsOnALocalFileSystem)
   EXPECT_EQ(change_groups(first), expected);
 }
 
+// With set-user-ID, only a member of both the former and the new group keeps set-group-ID.
+TEST_P(DefaultMountAuthorizationTest, ChownByGroupMemberRemovesSetIdBitsAsOnALocalFileSystem) {
+  const auto change_groups = [&](const fs::path& parent) {
+    return run_script(parent, R"(mkdir -m 777 files; cd files
+      for uid in 0 4002; do for mode in 2644 6644; do for ids in 4002:1 1:4002 4002:4003; do
+        name=$uid-$mode-$ids; touch $name; chown $uid:4002 $name; chmod $mode $name
+        setpriv --reuid $uid --regid ${ids%:*} --groups ${ids#*:} --bounding-set -all,+chown \
+          --inh-caps +chown --ambient-caps +chown chgrp 4003 $name
+      done; done; done
+      stat -c '%n %a %g' *)");
+  };
+  EXPECT_EQ(change_groups(first), change_groups(get_scratch().get_path()));
+}
+
 // Overlayfs uses the credentials of its mounter, which /proc/TID/status does not show.
 TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
   const auto copy_file = [&](const fs::path& parent) {
@@ -462,6 +476,25 @@ TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
   };
   if (copy_file(get_scratch().get_path()).empty()) GTEST_SKIP() << "cannot mount an overlay";
   EXPECT_EQ(copy_file(first), "copied\n");
+}
+
+// The caller has a capability that the mount lacks, so the mount may not read its kernel stack.
+TEST_P(DefaultMountAuthorizationTest, OverlayOfUntraceableCallerCopiesAFileWhoseOwnerHasChanged) {
+  const auto copy_file = [&](const fs::path& parent) {
+    return run_script(get_scratch().get_path(), fmt::format(R"sh(
+      lower=$(mktemp -dp {}); echo text > $lower/file; chown 4001 $lower/file; chmod 600 $lower/file
+      cd "$(mktemp -dp .)"; mkdir upper work merged
+      LC_ALL=C unshare -m sh -ec "
+        mount -t overlay overlay -o userxattr,lowerdir=$lower,upperdir=upper,workdir=work merged
+        setpriv --bounding-set=-all,+chown,+sys_ptrace chown 0 merged/file
+        echo copied" 2>&1 || true)sh",
+                                                            parent.native()));
+  };
+  if (copy_file(get_scratch().get_path()) != "copied\n") GTEST_SKIP() << "cannot mount an overlay";
+  const std::string output =
+      copy_file(add_mount("untraced", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace"}));
+  ASSERT_THAT(output, testing::AnyOf("copied\n", testing::HasSubstr("Permission denied")));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(output, "copied\n"));
 }
 
 // An invalidation of the cached ACL would make the kernel discard the owner in the lookup's reply.
@@ -516,7 +549,7 @@ TEST_P(DefaultMountAuthorizationTest, RemoteChmodGrantsAccessWhileTheFileIsWritt
     check_system_call(chmod((second / "file").c_str(), 0644), "chmod");
     return open_as_user(kOtherUser, first / "file", O_RDONLY) == EACCES;
   };
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_open_refused)));
+  for (int round = 0; round < 50; ++round) ASSERT_FALSE(is_open_refused()) << "round=" << round;
 }
 
 TEST_P(DefaultMountAuthorizationTest, RemoteChmodDeniesAWatchWhileTheFileIsWritten) {

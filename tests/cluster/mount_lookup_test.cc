@@ -120,8 +120,7 @@ TEST_F(MountTest, ParentEntryHasTheInodeNumberOfTheParent) {
   EXPECT_EQ(read_parent_entry(local), expected);
   const FileDescriptor remote = open_file(first / "old/remote", O_RDONLY);
   fs::rename(second / "old/remote", second / "new/remote");
-  const ino_t actual = read_parent_entry(remote);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(actual, expected));
+  EXPECT_EQ(read_parent_entry(remote), expected);
 }
 
 TEST_F(MountTest, ParentIsNotDeniedAfterMoveIntoUnlistableDirectory) {

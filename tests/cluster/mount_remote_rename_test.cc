@@ -59,8 +59,17 @@ TEST_F(MountRemoteRenameTest, DotDotAfterSymlinkFollowsMove) {
   const std::string state =
       run_script(first / "queued/job",
                  fmt::format("mv {0}/queued/job {0}/done; cat link/../state", second.native()));
-  ASSERT_THAT(state, AnyOf("done", "queued"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+  EXPECT_EQ(state, "done");
+}
+
+TEST_F(MountRemoteRenameTest, DotDotInPathThroughProcFollowsMove) {
+  run_script(first, R"(mkdir -p queued/job done; ln -s ../state queued/job/link
+                       printf queued > queued/state; printf done > done/state)");
+  const std::string states = run_script(first / "queued/job", fmt::format(R"(
+      mv {0}/queued/job {0}/done; cat /proc/self/cwd/link
+      mv {0}/done/job {0}/queued; cat /proc/$$/cwd/../state)",
+                                                                          second.native()));
+  EXPECT_EQ(states, "donequeued");
 }
 
 TEST_F(MountRemoteRenameTest, SymlinkLeavesBindMountBelowUnsearchableDirectory) {
@@ -102,17 +111,10 @@ TEST_F(MountRemoteRenameTest, LinkFindsSymlinkThatIsBeingReplaced) {
       fs::rename(second / "next", second / "source");
     }
   });
-  int link_count = 0;
-  int error = 0;
-  std::ignore = wait_until([&] {
-    for (int attempt = 0; attempt < 100 && error == 0; ++attempt) {
-      const fs::path destination = first / std::to_string(link_count++);
-      error = get_errno(link((first / "source").c_str(), destination.c_str()));
-    }
-    return error != 0;
-  });
-  ASSERT_THAT(error, AnyOf(0, ENOENT, ESTALE));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  for (int index = 0; index < 200; ++index) {
+    const fs::path destination = first / std::to_string(index);
+    ASSERT_EQ(get_errno(link((first / "source").c_str(), destination.c_str())), 0);
+  }
 }
 
 TEST_F(MountRemoteRenameTest, LinkOfDescriptorDoesNotFindItsReplacement) {

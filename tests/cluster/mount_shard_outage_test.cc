@@ -1,6 +1,8 @@
 // One unavailable shard must not affect a mount's files on other shards.
+#include <dirent.h>
 #include <sys/file.h>
 
+#include <future>
 #include <list>
 #include <thread>
 
@@ -60,6 +62,20 @@ TEST_F(MountShardOutageTest, SettlesOtherFiles) {
     write_text(files.back(), "text");
     ASSERT_TRUE(wait_until([&] { return fetch_attributes("/up/file").size == size; }));
   }
+}
+
+// A rename leaves the directory on its shard.
+TEST_F(MountShardOutageTest, ListsDirectoryWithoutItsParent) {
+  run_script(second, "mkdir up/child; mv up/child down");
+  files.push_back(open_file(first / "down/child", O_RDONLY));
+  signal_servers(SIGSTOP);
+  auto size = std::async(std::launch::async, [&] {
+    std::array<char, 4096> entries{};
+    return getdents64(files.back().get(), entries.data(), entries.size());
+  });
+  EXPECT_EQ(size.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  signal_servers(SIGCONT);
+  EXPECT_GT(size.get(), 0);
 }
 
 TEST_F(MountShardOutageTest, RegistersOtherWriters) {

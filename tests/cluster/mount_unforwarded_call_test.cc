@@ -38,16 +38,64 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInInotifyWatch) {
   EXPECT_EQ(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)), 0);
 }
 
-// The mount cannot tell where such a path enters it.
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughProc) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
-  run_script(first, "touch file; chmod 600 file");
+  run_script(first, "touch file; mkfifo fifo; mkdir directory; chmod 700 file fifo directory");
   const FileDescriptor root = open_file(
       add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}),
       O_PATH);
-  const std::string path = fmt::format("/proc/self/fd/{}/file", root.get());
+  const FileDescriptor file(openat(root.get(), "file", O_PATH | O_CLOEXEC));
+  const FileDescriptor fifo(openat(root.get(), "fifo", O_PATH | O_CLOEXEC));
   const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
-  const int error = get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY));
+  const auto get_errors = [&] {
+    std::vector<int> errors;
+    for (const std::string& path : {fmt::format("/proc/self/fd/{}/file", root.get()),
+                                    fmt::format("/proc/thread-self/fd/{}/directory", root.get()),
+                                    fmt::format("/proc/{}/fd/{}", getpid(), file.get()),
+                                    fmt::format("/proc/self/fd/{}", fifo.get())}) {
+      errors.push_back(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)));
+      errors.push_back(get_errno(access(path.c_str(), R_OK)));
+      errors.push_back(get_errno(FileDescriptor(open(path.c_str(), O_NONBLOCK | O_CLOEXEC)).get()));
+    }
+    return errors;
+  };
+  EXPECT_THAT(get_errors(), testing::Each(EACCES));
+  run_script(first, "chmod o+r file fifo directory");
+  EXPECT_THAT(get_errors(), testing::Each(0));
+}
+
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootAtMountPointAndDescriptor) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "chmod 755 .; mkdir -m 700 directory");
+  const std::filesystem::path mount =
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  const FileDescriptor directory = open_file(mount / "directory", O_PATH);
+  const auto get_errors = [&] {
+    check_system_call(unshare(CLONE_FS), "unshare");
+    const std::array errors{get_errno(access(mount.c_str(), W_OK)),
+                            get_errno(faccessat(directory.get(), "", R_OK, AT_EMPTY_PATH)),
+                            get_errno(fchdir(directory.get()))};
+    check_system_call(chdir("/"), "chdir");
+    return errors;
+  };
+  EXPECT_THAT(std::async(std::launch::async, get_errors).get(), testing::Each(EACCES));
+  run_script(first, "chmod 777 . directory");
+  EXPECT_THAT(std::async(std::launch::async, get_errors).get(), testing::Each(0));
+}
+
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThatAscendsToTheMount) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "touch file; chmod 600 file");
+  add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  EXPECT_EQ(get_errno(access((get_data_directory() / "../squashing/file").c_str(), R_OK)), EACCES);
+}
+
+// The mount sends no request to another file system, so it cannot tell where this path enters it.
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughAnotherFuseMount) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "touch file; chmod 600 file; ln -s ../squashing/file link");
+  add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  const int error = get_errno(access((first / "link").c_str(), R_OK));
   ASSERT_THAT(error, testing::AnyOf(0, EACCES));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
 }
@@ -66,10 +114,12 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnectAndSendmsg) {
     const msghdr message{.msg_name = &address, .msg_namelen = sizeof address};
     const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    mmsghdr messages{message};
     const std::array errors{
         get_errno(
             connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address)),
-        get_errno(sendmsg(sender.get(), &message, 0))};
+        get_errno(sendmsg(sender.get(), &message, 0)),
+        get_errno(sendmmsg(sender.get(), &messages, 1, 0))};
     check_system_call(chdir("/"), "chdir");
     return errors;
   };

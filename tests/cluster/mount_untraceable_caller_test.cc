@@ -1,5 +1,7 @@
 // Calls that are right only if the mount can read the caller's system call.
+#include <sys/fsuid.h>
 #include <sys/inotify.h>
+#include <sys/xattr.h>
 
 #include <thread>
 
@@ -43,6 +45,32 @@ TEST_F(MountUntraceableCallerTest, DotDotFollowsMove) {
                  fmt::format("mv {0}/queued/job {0}/done; cat ../state", second.native()));
   ASSERT_THAT(state, AnyOf("done", "queued"));
   EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+}
+
+TEST_F(MountUntraceableCallerTest, ParentHasItsCurrentAcl) {
+  run_script(second, "mkdir -p parent/child; setfacl -m u:4002:r parent");
+  const auto read_acl_size = [](const std::string& path) {
+    return check_system_call(getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0), "ACL");
+  };
+  const FileDescriptor child = open_file(add_untracing_mount() / "parent/child", O_PATH);
+  const std::string parent = fmt::format("/proc/self/fd/{}/..", child.get());
+  read_acl_size(parent);
+  run_script(second, "setfacl -m u:4003:r parent");
+  const auto size = read_acl_size(parent);
+  const auto expected_size = read_acl_size(second / "parent");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, expected_size));
+}
+
+TEST_F(MountUntraceableCallerTest, NewOwnerCanChangeARenamedFileWithANewAcl) {
+  const FileDescriptor root = open_file(add_untracing_mount(), O_PATH);
+  ASSERT_EQ(mknodat(root.get(), "old", S_IFREG | 0644, 0), 0);
+  run_script(second, "mv old new; setfacl -m u:4002:- new; chown 4001 new");
+  setfsuid(4001);
+  const std::array errors{get_errno(fchmodat(root.get(), "new", 0640, 0)),
+                          get_errno(fchmodat(root.get(), "new", 0640, 0))};
+  setfsuid(0);
+  ASSERT_THAT(errors, testing::ElementsAre(AnyOf(0, EPERM), 0));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(errors[0], 0));
 }
 
 // The source exists at all times. The set-up is a race, so it is repeated.

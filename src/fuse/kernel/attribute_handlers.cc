@@ -6,6 +6,7 @@
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/description_size.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
 #include "namespace/permissions.h"
 
@@ -57,9 +58,10 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
     RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
       return prefetch.check_predicted_access(request, attributes);
     }));
+    RETURN_IF_ERROR(refresh_kernel_permissions(request, attributes));
     // Otherwise vfs_link fails without a request, although the name may have another file.
     if (attributes.link_count == 0 && is_in_call(request.get_thread(), is_link_of_entry))
-      attributes.link_count = S_ISREG(attributes.mode);
+      attributes.link_count = !S_ISDIR(attributes.mode);
   }
   return request.send_attributes(convert_attributes(attributes));
 }
@@ -141,6 +143,11 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   }
   RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
+  // The kernel never discards the reply to a setattr.
+  const InodePermissions permissions{attributes.st_ino, attributes.st_mode, attributes.st_uid,
+                                     attributes.st_gid};
+  request.nodes.report_permissions(request.node, permissions);
+  request.nodes.confirm_permissions(request.node, permissions);
   return request.send_attributes(attributes);
 }
 

@@ -208,7 +208,7 @@ bool has_set_id_bits(const Attributes& attributes) {
 // The removal of set-ID bits by a chown needs the rights of the owner, and CAP_FSETID keeps a
 // set-group-ID bit that is not executable. The kernel leaves both to the mount. Adjusts `user`,
 // which is otherwise authorized, so that the servers remove the same bits as Linux.
-Status authorize_set_id_removal(KernelRequest& request, Credentials& user) {
+Status authorize_set_id_removal(KernelRequest& request, const Request& change, Credentials& user) {
   Attributes attributes = find_node_attributes(request, request.node);
   if (!has_set_id_bits(attributes)) return {};
   ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
@@ -220,7 +220,12 @@ Status authorize_set_id_removal(KernelRequest& request, Credentials& user) {
   ASSIGN_OR_RETURN(groups, request.read_groups());
   groups.push_back(user.gid);
   ASSIGN_OR_RETURN(keeps_setgid, has_capability(request, CAP_FSETID, attributes));
-  keeps_setgid |= std::ranges::count(groups, attributes.gid) > 0;
+  // The removal of set-user-ID is a change of the mode, which setattr_prepare checks for the new
+  // gid.
+  const bool checks_new_gid = (attributes.mode & S_ISUID) != 0 && (change.flags & kSetGid) != 0 &&
+                              change.gid != kUnchangedId;
+  keeps_setgid |= std::ranges::count(groups, attributes.gid) > 0 &&
+                  (!checks_new_gid || std::ranges::count(groups, change.gid) > 0);
   const Credentials member =
       make_group_member(keeps_setgid ? std::vector{attributes.gid} : std::vector<uint32_t>{});
   if (!acts_as_owner && compute_unprivileged_mode(member, attributes) != attributes.mode)
@@ -234,6 +239,9 @@ Status authorize_set_id_removal(KernelRequest& request, Credentials& user) {
   } else if (keeps_setgid) {
     user.groups.resize(std::min(user.groups.size(), kMaxGroupCount - 1));
     user.groups.push_back(attributes.gid);
+  } else {
+    std::erase(user.groups, attributes.gid);
+    if (user.gid == attributes.gid) user.gid = kUnchangedId;
   }
   return {};
 }
@@ -277,7 +285,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   if (is_root(user)) {
     for (const CheckedNode& checked : nodes)
       RETURN_IF_ERROR(check_root_requirement(request, checked));
-    if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, user));
+    if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
     return user;
   }
   ASSIGN_OR_RETURN(groups, request.read_groups());
@@ -295,7 +303,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
     }
   }
   user.groups = limit_groups(std::move(groups), relevant_gids);
-  if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, user));
+  if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
   return user;
 }
 

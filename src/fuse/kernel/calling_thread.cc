@@ -42,6 +42,7 @@ enum SignatureFlag : uint16_t {
   kReadsXattr = 1 << 6,
   kHasSocketAddress = 1 << 7,  // The path is in a sockaddr_un, whose size is the next argument.
   kHasMessageHeader = 1 << 8,  // The path is in the address of a msghdr.
+  kHasNoPath = 1 << 9,         // Or several, which are not read.
 };
 
 struct Signature {
@@ -62,6 +63,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_faccessat, kLookupAt},
     {SYS_faccessat2, kLookupAt, 0, 3, AT_SYMLINK_NOFOLLOW},
     {SYS_chdir, kFollows | kIsRetriable},
+    {SYS_fchdir, kHasDirectories | kHasNoPath},
     {SYS_readlinkat, kHasDirectories | kIsReadlink | kIsRetriable},
     {SYS_mkdirat, kHasDirectories},
     {SYS_mknodat, kHasDirectories},
@@ -89,6 +91,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_connect, kFollows | kHasSocketAddress, 1},
     {SYS_sendto, kFollows | kHasSocketAddress, 4},
     {SYS_sendmsg, kFollows | kHasMessageHeader, 1},
+    {SYS_sendmmsg, kFollows | kHasNoPath},
 #ifdef SYS_open
     {SYS_stat, kFollows | kIsStat | kIsRetriable},
     {SYS_lstat, kIsStat | kIsRetriable},
@@ -402,8 +405,10 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
     case SYS_connect:
     case SYS_sendto:
     case SYS_sendmsg:
+    case SYS_sendmmsg:
       return S_ISSOCK(mode) ? W_OK : 0;
     case SYS_chdir:
+    case SYS_fchdir:
       return X_OK;
     case SYS_openat:
       return S_ISFIFO(mode) ? convert_open_flags(call.arguments[2]) : 0;
@@ -429,6 +434,12 @@ bool is_mkdir(const SystemCall& call) {
   if (call.number == SYS_mkdir) return true;
 #endif
   return call.number == SYS_mkdirat;
+}
+
+bool checks_descriptor(const SystemCall& call) {
+  return call.number == SYS_fchdir ||
+         (call.number == SYS_faccessat2 && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||
+         (call.number == SYS_fanotify_mark && call.arguments[4] == 0);
 }
 
 bool is_exclusive_rename(const SystemCall& call) {
@@ -525,7 +536,7 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
       argument.path = read_socket_path(thread, address, call.arguments[index]);
     } else if (has_flag(kHasMessageHeader)) {
       argument.path = read_message_path(thread, address);
-    } else {
+    } else if (!has_flag(kHasNoPath)) {
       argument.path = read_path(thread, address);
     }
   }

@@ -54,6 +54,8 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode);
 // Whether the system call of `thread` is known, and `matches`.
 bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&));
 bool is_mkdir(const SystemCall& call);
+// Whether an empty path of `call` stands for its descriptor, for which it needs get_target_access.
+bool checks_descriptor(const SystemCall& call);
 // Whether `call` is a rename with RENAME_NOREPLACE.
 bool is_exclusive_rename(const SystemCall& call);
 // Whether `call` is a link whose source is the entry that the last name of its first path has.

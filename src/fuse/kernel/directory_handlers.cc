@@ -1,6 +1,7 @@
 // Open directories.
 #include <map>
 
+#include "base/codec.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "model/key.h"
@@ -57,6 +58,8 @@ struct DirectoryDescription {
   std::vector<DirectoryEntry> entries;
   std::optional<uint64_t> first_hash;
   uint64_t next_hash = 0;  // 0 for the last page of the directory.
+  // Absent in a page from a server of release 0.2 or from the SealedCache.
+  std::optional<uint64_t> parent_inode_number;
   std::map<Position, off_t> collision_offsets;
   std::vector<const std::pair<const Position, off_t>*> collisions;
 };
@@ -88,13 +91,16 @@ class EntryBuffer {
 
 Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_hash,
                   DirectoryDescription& page) {
-  Result<Response> result =
-      request.execute_at(directory, {.operation = Operation::kReaddir, .cookie = first_hash});
+  Result<Response> result = request.execute_at(
+      directory, {.operation = Operation::kReaddir, .flags = kWithContents, .cookie = first_hash});
   if (result.get_status().error == ESTALE) return {ENOENT};
   RETURN_IF_ERROR(result.get_status());
   page.entries = std::move(result.get_value().entries);
   page.first_hash = first_hash;
   page.next_hash = result.get_value().next_cookie;
+  const std::string& parent = result.get_value().value;
+  page.parent_inode_number =
+      parent.empty() ? std::nullopt : std::optional(decode<uint64_t>(parent));
   return {};
 }
 
@@ -112,7 +118,8 @@ Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, o
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));
     RETURN_IF_ERROR(fetch_page(request, directory, 0, page));
     if (offset == 0) buffer.add_entry({".", inode.attributes.inode_number, S_IFDIR}, 1);
-    buffer.add_entry({"..", get_parent_inode_number(request, inode), S_IFDIR}, kFirstEntryOffset);
+    const uint64_t parent = get_parent_inode_number(request, inode, page.parent_inode_number);
+    buffer.add_entry({"..", parent, S_IFDIR}, kFirstEntryOffset);
     offset = kFirstEntryOffset;
   }
   // An empty reply ends the listing, but an empty page does not.

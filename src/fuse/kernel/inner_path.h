@@ -23,6 +23,11 @@ std::optional<InnerPath> find_inner_path(pid_t thread, const SystemCallPath& arg
                                          bool follows_final_symlink, dev_t device,
                                          std::string_view mount_point);
 
+// The st_ino of the inode on `device` at which `argument` ends without a component below another
+// one: a mount point, the target of a link in /proc, or the descriptor of an empty path.
+std::optional<uint64_t> find_direct_target(pid_t thread, const SystemCallPath& argument,
+                                           bool follows_final_symlink, dev_t device);
+
 // Removes the first component from `path`, and the slashes before it. Returns "" at the end.
 std::string take_component(std::string& path);
 

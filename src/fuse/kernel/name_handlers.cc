@@ -1,9 +1,12 @@
 // Lookups, and changes to the names in a directory.
 #include "fuse/kernel/acl_handlers.h"
+#include "fuse/kernel/authorization.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "model/client_messages.h"
+#include "namespace/permissions.h"
 
 namespace canopy::fuse {
 namespace {
@@ -60,14 +63,17 @@ Status handle_readlink(KernelRequest& request, uint64_t inode_number) {
 }
 
 // Executes `creation` at `base`, or at its own handle if `base` is 0, and replies with the inode
-// that then has `name`.
+// that then has `name`. `linked_target` is the target of a symlink that `creation` links.
 Status add_entry(KernelRequest& request, uint64_t base, const EntryName& name,
-                 const Request& creation) {
+                 const Request& creation, const std::string& linked_target = {}) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, base != 0 ? request.execute_at(base, creation)
                                        : request.execute_as_caller(creation));
-  ASSIGN_OR_RETURN(entry, request.make_entry(name, KnownInode{response.handle, response.attributes,
-                                                              sequence, creation.value}));
+  ASSIGN_OR_RETURN(entry,
+                   request.make_entry(
+                       name, KnownInode{response.handle, response.attributes, sequence,
+                                        creation.operation == Operation::kLink ? linked_target
+                                                                               : creation.value}));
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
@@ -96,26 +102,61 @@ Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId no
   return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
 }
 
-// Follows a `link` that has failed with `status`. While another file replaces the one that the
-// kernel has looked up, repeats the link with that file; the kernel accepts any regular file.
+// The entry that the caller's link names as its source, if the kernel has resolved it to the node
+// of `request`.
+std::optional<EntryName> find_link_source(const KernelRequest& request) {
+  FileDescriptor proc_file;
+  const std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file);
+  if (!call || !is_link_of_entry(*call)) return std::nullopt;
+  const std::string& path = call->paths.front().path;
+  std::string name = path.substr(path.rfind('/') + 1);
+  const KernelNodeId parent =
+      request.nodes.find_lookup_parent(request.get_thread(), request.node, name);
+  return parent == 0 ? std::nullopt : std::optional(EntryName{parent, std::move(name)});
+}
+
+Result<KnownInode> fetch_entry(KernelRequest& request, const EntryName& name) {
+  ASSIGN_OR_RETURN(response,
+                   request.execute_at(request.nodes.get_inode_number(name.parent),
+                                      {Operation::kStat, {{}, name.name}, {}, kEachName}));
+  auto end = decode<LookupEnd>(response.value);
+  if (response.entries.empty()) return Status{end.error};
+  DirectoryEntry& entry = response.entries.front();
+  return KnownInode{std::move(entry.handle), *entry.attributes, 0, std::move(end.symlink_target)};
+}
+
+// Whether the servers refuse the caller's link of an inode with `attributes` if Linux would. They
+// give root every capability, and know a limited number of groups.
+Result<bool> can_servers_check_link(KernelRequest& request, const Attributes& attributes) {
+  if (is_root(request.make_approved_user())) return may_act_as_owner(request, attributes);
+  ASSIGN_OR_RETURN(groups, request.read_groups());
+  return groups.size() <= kMaxGroupCount;
+}
+
+// Follows a `link` that has failed with `status`. While another inode replaces the one that the
+// kernel has looked up, repeats the link with that inode; the kernel accepts any of the same type.
+// After ESTALE, the kernel looks the source up again, and checks its permissions.
 Status link_replacement(KernelRequest& request, const EntryName& name, Request link,
                         Status status) {
   const auto is_source_gone = [&] { return status.error == ENOENT || status.error == ESTALE; };
-  if (!is_source_gone()) return status;
-  const auto source = request.nodes.find_looked_up_name(request.get_thread(), request.node);
-  if (!source || !is_in_call(request.get_thread(), is_link_of_entry)) return status;
+  const std::optional<EntryName> source =
+      is_source_gone() ? find_link_source(request) : std::nullopt;
+  if (!source) return status;
   ASSIGN_OR_RETURN(inode, find_node_inode(request, request.node));
   InodePermissions checked = get_inode_permissions(inode.attributes);
   while (is_source_gone()) {
-    ASSIGN_OR_RETURN(current, request.execute_at(request.nodes.get_inode_number(source->parent),
-                                                 {Operation::kStat, {{}, source->name}}));
+    ASSIGN_OR_RETURN(current, fetch_entry(request, *source));
     const InodePermissions permissions = get_inode_permissions(current.attributes);
     if (std::exchange(checked.inode_number, permissions.inode_number) == permissions.inode_number)
       break;
-    // After ESTALE, the kernel looks the source up again, and checks its permissions.
-    if (permissions != checked) return {ESTALE};
+    if (((permissions.mode ^ checked.mode) & S_IFMT) != 0) return {ESTALE};
+    if (permissions != checked) {
+      ASSIGN_OR_RETURN(can_check, can_servers_check_link(request, current.attributes));
+      if (!can_check) return {ESTALE};
+    }
     link.location.base = std::move(current.handle);
-    status = add_entry(request, /*base=*/0, name, link);
+    status = add_entry(request, /*base=*/0, name, link, current.symlink_target);
+    if (status.error == EPERM) return {ESTALE};  // A capability may permit it.
   }
   return status;
 }

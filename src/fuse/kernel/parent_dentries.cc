@@ -1,16 +1,12 @@
 #include "fuse/kernel/parent_dentries.h"
 
-#include <future>
-#include <thread>
-
+#include "fuse/kernel/own_call.h"
 #include "model/key.h"
 #include "model/record.h"
 
 namespace canopy::fuse {
 namespace {
 
-// The lookup waits for the reply to the current request if its caller has locked a directory.
-constexpr int kMaxLookupPollCount = 100;
 // The directory may move again meanwhile.
 constexpr int kMaxAttemptCount = 4;
 
@@ -64,21 +60,10 @@ Result<std::string> fetch_path(KernelRequest& request, const Handle& directory) 
 }
 
 Status look_up_path(KernelRequest& request, const std::string& path) {
-  std::packaged_task<void()> lookup([path = get_connection(request.native).mount_point + path] {
+  return run_own_call(request, [path = get_connection(request.native).mount_point + path] {
     struct stat attributes {};
     lstat(path.c_str(), &attributes);
   });
-  const std::future<void> result = lookup.get_future();
-  try {
-    std::thread(std::move(lookup)).detach();
-  } catch (const std::system_error&) {
-    return {ENOMEM};
-  }
-  for (int count = 0; count < kMaxLookupPollCount; ++count) {
-    if (result.wait_for(kInterruptPollInterval) == std::future_status::ready) return {};
-    if (request.is_interrupted(/*is_repeatable=*/true)) return {EINTR};
-  }
-  return {ESTALE};
 }
 
 // No getattr or lookup precedes a getxattr of "..", so nothing else drops the kernel's cached ACLs.
@@ -116,9 +101,8 @@ Result<KernelNodeId> update_parent_dentry(KernelRequest& request, KernelNodeId n
   }
 }
 
-Status update_ancestor_dentries(KernelRequest& request, KernelNodeId node, std::string path) {
-  for (int count = count_ascended_levels(std::move(path));
-       count > 0 && node != 0 && node != kRootNode; --count) {
+Status update_ancestor_dentries(KernelRequest& request, KernelNodeId node, int level_count) {
+  for (; level_count > 0 && node != 0 && node != kRootNode; --level_count) {
     ASSIGN_OR_RETURN(parent, update_parent_dentry(request, node));
     node = parent;
   }
@@ -128,24 +112,25 @@ Status update_ancestor_dentries(KernelRequest& request, KernelNodeId node, std::
 }  // namespace
 
 Status update_parent_dentries(KernelRequest& request, std::string path) {
-  return update_ancestor_dentries(request, request.node, std::move(path));
+  return update_ancestor_dentries(request, request.node, count_ascended_levels(std::move(path)));
 }
 
 Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink) {
   const std::string& target = symlink.symlink_target;
-  if (target.starts_with('/') || count_ascended_levels(target) == 0 ||
-      symlink.attributes.sealed_tree != 0)
-    return {};
+  if (target.starts_with('/') || symlink.attributes.sealed_tree != 0) return {};
+  int level_count = count_ascended_levels(target);
   // The lookups of a path from the root have corrected each dentry.
   const uint64_t root = request.file_system.inodes.find_attributes(kRootInodeNumber).inode_number;
   const bool is_needed = request.use_prefetch([&](PathPrefetch& prefetch) {
-    return prefetch.may_follow_symlink(request) &&
+    for (std::string& path : prefetch.list_symlink_paths(symlink.attributes.inode_number))
+      level_count = std::max(level_count, count_ascended_levels(std::move(path)));
+    return level_count > 0 && prefetch.may_follow_symlink(request) &&
            std::ranges::any_of(prefetch.get_paths(),
                                [&](const InnerPath& path) { return path.directory != root; });
   });
   if (!is_needed) return {};
   const Status status =
-      update_ancestor_dentries(request, request.nodes.get_name(request.node).parent, target);
+      update_ancestor_dentries(request, request.nodes.get_name(request.node).parent, level_count);
   // The kernel's walk may still be right: it can leave a bind mount below the failed level, or
   // reach a common ancestor of both parents. It also checks the search permissions itself.
   const bool is_unrepairable =
@@ -153,8 +138,10 @@ Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlin
   return is_unrepairable ? Status{} : status;
 }
 
-uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory) {
+uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory,
+                                 std::optional<uint64_t> listed_parent) {
   if (request.node == kRootNode) return directory.attributes.inode_number;
+  if (listed_parent) return *listed_parent;
   const KernelNodeId parent = request.nodes.list_possible_parents(request.node).back();
   return request.file_system.inodes.find_attributes(request.nodes.get_inode_number(parent))
       .inode_number;

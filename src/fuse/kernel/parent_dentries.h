@@ -10,11 +10,12 @@ namespace canopy::fuse {
 // `request.node`. Fails with ESTALE if the kernel does not move one, and with ENOENT if a directory
 // has left the mounted subtree.
 Status update_parent_dentries(KernelRequest& request, std::string path);
-// The same for the target of `symlink`, which is the node of `request`, if the caller follows it.
-// Succeeds also if a dentry cannot be moved.
+// The same for the target of `symlink`, which is the node of `request`, and the rest of the path,
+// if the caller follows it. Succeeds also if a dentry cannot be moved.
 Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink);
-// The st_ino of the parent of the request's dentry, for the entry ".." of its listing. A request
-// for the current parent would make the listing depend on the shard of that inode.
-uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory);
+// The st_ino for the entry ".." of the request's listing. Without `listed_parent`, that of the
+// parent of its dentry: a request for the current parent would depend on the shard of that inode.
+uint64_t get_parent_inode_number(const KernelRequest& request, const KnownInode& directory,
+                                 std::optional<uint64_t> listed_parent);
 
 }  // namespace canopy::fuse

@@ -65,6 +65,27 @@ bool is_below_node(const KernelRequest& request, const SystemCallPath& argument)
   return false;
 }
 
+// The access that `call`, whose path is not known to have a component in the mount, needs for the
+// request's node, which has `attributes`.
+uint32_t get_unresolved_access(const KernelRequest& request, const SystemCall& call,
+                               const Attributes& attributes) {
+  // find_inner_path cannot reach a mount point below a file system that revalidates its dentries.
+  if (S_ISDIR(attributes.mode) &&
+      std::ranges::any_of(call.paths, [&](const SystemCallPath& argument) {
+        return is_below_node(request, argument);
+      }))
+    return X_OK;
+  const uint32_t access = get_target_access(call, attributes.mode);
+  // No walk checks a FIFO or socket on its way, and an overlay needs the same access as its caller.
+  if (access == 0 || S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) return access;
+  // An unreadable path is empty too.
+  if (call.paths.front().path.empty() && !checks_descriptor(call)) return 0;
+  const std::optional<uint64_t> target =
+      find_direct_target(request.get_thread(), call.paths.front(), call.follows_final_symlink,
+                         get_connection(request.native).device);
+  return target == attributes.inode_number ? access : 0;
+}
+
 }  // namespace
 
 bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_number) {
@@ -91,6 +112,7 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (!is_same_call || is_entry) {
     lookups_.clear();
     attributes_.clear();
+    symlink_paths_.clear();
     target_.reset();
     stat_attributes_ = {};
   }
@@ -130,12 +152,8 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
 Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attributes& attributes) {
   const bool is_directory = S_ISDIR(attributes.mode);
   if (paths_.empty()) {
-    // find_inner_path cannot reach a mount point below a file system that revalidates its dentries.
-    const bool is_searched = is_directory && call_ &&
-                             std::ranges::any_of(call_->paths, [&](const SystemCallPath& argument) {
-                               return is_below_node(request, argument);
-                             });
-    return is_searched ? check_node_access(request, attributes, X_OK) : Status{};
+    const uint32_t access = call_ ? get_unresolved_access(request, *call_, attributes) : 0;
+    return access == 0 ? Status{} : check_node_access(request, attributes, access);
   }
   const auto is_in_directory = [&](const Lookup& lookup) {
     return lookup.directory == attributes.inode_number;
@@ -152,6 +170,14 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
 bool PathPrefetch::may_follow_symlink(const KernelRequest& request) {
   return !paths_.empty() && !call_->is_readlink &&
          call_ == read_system_call(request.get_thread(), proc_file_);
+}
+
+std::vector<std::string> PathPrefetch::list_symlink_paths(uint64_t symlink) const {
+  std::vector<std::string> paths;
+  for (const auto& [inode_number, path] : symlink_paths_) {
+    if (inode_number == symlink) paths.push_back(path);
+  }
+  return paths;
 }
 
 bool PathPrefetch::has_current_attributes(const KernelRequest& request, uint64_t inode_number) {
@@ -239,6 +265,7 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
       std::string path = inode.symlink_target;
       for (const std::string& name : unresolved) path += "/" + name;
       if (needs_directory || !rest.path.empty()) path += "/" + rest.path;
+      symlink_paths_.emplace_back(inode.attributes.inode_number, path);
       rest = {last->directory, std::move(path)};
       if (rest.path.starts_with('/')) {
         std::optional<InnerPath> inner = resolve_path(request, *call_, {AT_FDCWD, rest.path});

@@ -52,6 +52,8 @@ class PathPrefetch {
   bool may_ascend_unseen() const { return may_ascend_unseen_; }
   // Whether the caller is still in the system call of get_paths, and that is no readlink(2).
   bool may_follow_symlink(const KernelRequest& request);
+  // For each predicted traversal of `symlink`: its target, followed by the rest of the path.
+  std::vector<std::string> list_symlink_paths(uint64_t symlink) const;
   // The attributes of `inode`, unless the caller must fetch them. The times of a directory omit
   // changes to its entries only if the system call does not return them.
   Result<std::optional<Attributes>> find_attributes(KernelRequest& request,
@@ -108,6 +110,7 @@ class PathPrefetch {
   std::deque<InnerPath> pending_paths_;
   std::deque<Lookup> lookups_;  // That the kernel has not sent yet.
   absl::flat_hash_map<uint64_t, Attributes> attributes_;
+  std::vector<std::pair<uint64_t, std::string>> symlink_paths_;
   std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
   bool may_ascend_unseen_ = false;
   Attributes stat_attributes_;  // Of the last name of a stat, with all times.

@@ -59,8 +59,11 @@ Status execute_readdir(OperationContext& context) {
   const QueryKind kind = context.has_flag(kWithUsage) ? QueryKind::kPartialPage : QueryKind::kPage;
   ASSIGN_OR_RETURN(scan, context.execution.scan_directory(
                              directory.key, {kind, placement, request.cookie, limit}));
-  if (context.has_flag(kWithUsage))
+  if (context.has_flag(kWithUsage)) {
     context.response.value = encode(extract_usage(scan, request.size));
+  } else if (context.has_flag(kWithContents)) {  // For the entry ".." of a mount's listing.
+    context.response.value = encode(directory.inode.parent.inode_number);
+  }
   context.response.entries.reserve(scan.entries.size());
   for (ScannedEntry& scanned : scan.entries) {
     context.response.entries.push_back(describe_entry(context, placement, scanned));

@@ -1,0 +1,12 @@
+# The kernel kept the old mode of a file that was being written
+
+Found by a model that tested the mount. While a file was written, an open could fail with EACCES after another mount's `chmod` had permitted it. An untraceable caller could watch it after a `chmod` had forbidden that.
+
+**Cause.** Each completed write raises the inode's `attr_version`, so `fuse_change_attributes` discards the replies that it overlaps. `fuse_permission` then checks the cached mode.
+
+**Fix.** The mount tracks whether the kernel is known to have the latest mode and owner of a node. If not, and the file is open for writing, a getattr first opens the file's path with `O_PATH`,
+and calls `statx` until the kernel's cached permissions equal those of a reply. A setattr would need no repetition, but takes the inode lock, which a waiting write or the caller may hold.
+
+**Cost.** One path lookup and some local requests, once per change by another client. The mount gives up after 10,000 discarded replies, or if the file has no known path, as after its removal.
+
+**Test.** `DefaultMountAuthorizationTest.RemoteChmodGrantsAccessWhileTheFileIsWritten`.

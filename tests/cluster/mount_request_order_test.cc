@@ -1,0 +1,163 @@
+// Another mount's change between two FUSE requests of one system call, or just before a reply.
+#include <linux/fuse.h>
+#include <sys/fsuid.h>
+
+#include <future>
+
+#include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AnyOf;
+
+class MountRequestOrderTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "only root's mount can gain and lose CAP_SYS_PTRACE";
+    MountTest::SetUp();
+  }
+
+  // The mount runs `script` in the scratch directory, as request_shim.cc describes. Its function
+  // wait_for_file has a timeout of a minute.
+  fs::path add_hooked_mount(fuse_opcode opcode, const std::string& script, bool can_trace = true,
+                            const Arguments& options = {}) {
+    constexpr const char* kFunctions = R"(wait_for_file() {
+      for attempt in $(seq 6000); do [ -e $1 ] && return; sleep 0.01; done; })";
+    return add_mount(can_trace ? "tracing" : "untracing", options,
+                     {"setpriv", "--bounding-set", can_trace ? "+sys_ptrace" : "-sys_ptrace", "env",
+                      std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
+                      fmt::format("CANOPY_HOOK_OPCODE={}", static_cast<int>(opcode)),
+                      fmt::format("CANOPY_HOOK_SCRIPT=cd {}; {}\n{}",
+                                  get_scratch().get_path().native(), kFunctions, script)});
+  }
+
+  // Each link request is preceded by `command`, which creates second/next, and by its rename.
+  fs::path add_replacing_mount(const std::string& command) {
+    return add_hooked_mount(
+        FUSE_LINK,
+        fmt::format("[ $1 = request ] && {{ {}; mv -T second/next second/source; }}", command));
+  }
+
+  static int link_source(const fs::path& mount) {
+    return get_errno(link((mount / "source").c_str(), (mount / "link").c_str()));
+  }
+
+  fs::path get_marker(const char* name) const { return get_scratch().get_path() / name; }
+};
+
+TEST_F(MountRequestOrderTest, LinkOfReplacedSymlinkHasTheNewTarget) {
+  run_script(second, "ln -s old source; ln -s . alias");
+  const fs::path mount = add_replacing_mount("ln -s new second/next");
+  ASSERT_EQ(get_errno(link((mount / "source").c_str(), (mount / "alias/link").c_str())), 0);
+  EXPECT_EQ(fs::read_symlink(mount / "link"), "new");
+}
+
+TEST_F(MountRequestOrderTest, LinkFindsReplacementWithAnotherOwner) {
+  run_script(second, "mkfifo source");
+  const fs::path mount = add_replacing_mount("mkfifo second/next; chown $$ second/next");
+  ASSERT_EQ(link_source(mount), 0);
+  EXPECT_EQ(read_attributes(second / "link").st_ino, read_attributes(second / "source").st_ino);
+}
+
+TEST_F(MountRequestOrderTest, LinkRefusesReplacementOfAnotherUser) {
+  constexpr uid_t kUser = 4001;
+  run_script(second, "chmod 777 . ..; mkfifo source; chown 4001 source");
+  const fs::path mount = add_replacing_mount("mkfifo second/next");
+  setfsuid(kUser);
+  const int error = link_source(mount);
+  setfsuid(0);
+  EXPECT_EQ(error, EPERM);
+}
+
+TEST_F(MountRequestOrderTest, LinkFindsSourceWhoseTypeChangesTwice) {
+  run_script(second, "mkfifo source");
+  const int error = link_source(add_replacing_mount(
+      "if [ -p second/source ]; then ln -s target second/next; else mkfifo second/next; fi"));
+  ASSERT_THAT(error, AnyOf(0, ESTALE));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountRequestOrderTest, ChmodFindsTargetThatIsReplacedTwice) {
+  run_script(second, "mkfifo target");
+  const fs::path mount = add_hooked_mount(
+      FUSE_SETATTR, "[ $1 = request ] && mkfifo second/next && mv second/next second/target");
+  const int error = get_errno(chmod((mount / "target").c_str(), 0600));
+  ASSERT_THAT(error, AnyOf(0, ESTALE));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(MountRequestOrderTest, UntraceableLoserOfIdenticalNoReplaceRenamesFindsNoSource) {
+  write_text(second / "queued", "");
+  const fs::path mount = add_hooked_mount(
+      FUSE_LOOKUP, "[ $1$2 = requestdone ] && mv second/queued second/done", /*can_trace=*/false);
+  const int error = get_errno(renameat2(AT_FDCWD, (mount / "queued").c_str(), AT_FDCWD,
+                                        (mount / "done").c_str(), RENAME_NOREPLACE));
+  ASSERT_THAT(error, AnyOf(ENOENT, EEXIST));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, ENOENT));
+}
+
+// The kernel applies the reply to a stat from before the truncation, and so discards the seek's.
+TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {
+  const auto seek_after_truncation = [&](bool can_trace) {
+    write_text(second / "file", "contents");
+    const fs::path mount = add_hooked_mount(FUSE_GETATTR, R"(
+      if [ $1 = reply ] && [ -e armed ]; then
+        mv armed replying; wait_for_file seeking
+      elif [ $1 = request ] && [ -e truncated ]; then
+        mv truncated seeking; wait_for_file applied
+      fi)",
+                                            can_trace);
+    const FileDescriptor file = open_file(mount / "file", O_RDONLY);
+    run_script(get_scratch().get_path(), "rm -f replying seeking applied; touch armed");
+    auto stat_call = std::async(std::launch::async, [&] {
+      struct stat attributes {};
+      EXPECT_EQ(fstat(file.get(), &attributes), 0);
+      write_text(get_marker("applied"), "");
+    });
+    EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
+    fs::resize_file(second / "file", 1);
+    write_text(get_marker("truncated"), "");
+    return lseek(file.get(), 0, SEEK_END);
+  };
+  EXPECT_EQ(seek_after_truncation(/*can_trace=*/true), 1);
+  const off_t size = seek_after_truncation(/*can_trace=*/false);
+  ASSERT_THAT(size, AnyOf(1, 8));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, 1));
+}
+
+// The reply that the name is absent has a timeout, which starts when the caller processes it. The
+// set-up is repeated, because a reply without a valid lease has none.
+TEST_F(MountRequestOrderTest, ReplyThatStallsThroughUnsealIsNotCached) {
+  const fs::path mount = add_hooked_mount(
+      FUSE_LOOKUP,
+      "[ $1$2 = replynew ] && [ -e armed ] && mv armed replying && wait_for_file created",
+      /*can_trace=*/true, {"--session-timeout", "4"});
+  int round = 0;
+  const auto is_new_name_absent = [&] {
+    const std::string tree = std::to_string(round++);
+    fs::create_directory(second / tree);
+    check_canopy({"subtree", "seal", "/" + tree});
+    // After these, the mount answers each lookup in `tree` from its cache.
+    run_script(mount, fmt::format("ls {0}; ls {0}; ls {0}; test ! -e {0}/other", tree));
+    run_script(get_scratch().get_path(), "rm -f replying created; touch armed");
+    auto error = std::async(std::launch::async, [path = mount / tree / "new"] {
+      EXPECT_EQ(get_errno(access(path.c_str(), F_OK)), ENOENT);
+      return get_errno(access(path.c_str(), F_OK));
+    });
+    EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
+    signal_mount(mount, SIGSTOP);
+    check_canopy({"subtree", "unseal", "/" + tree});
+    write_text(second / tree / "new", "");
+    write_text(get_marker("created"), "");
+    signal_mount(mount, SIGCONT);
+    return error.get() == ENOENT;
+  };
+  const bool is_outdated = wait_until(is_new_name_absent);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_outdated));
+}
+
+}  // namespace
+}  // namespace canopy

@@ -174,14 +174,27 @@ bool ShardPlanner::allows_early_failover(ServerId server, ServerId reporter) con
          monitor_.get_primary_policy().allows_early_failover(server, reporter);
 }
 
+// A majority has synced each commit, so a seal quorum of intact logs without it includes an old
+// copy. A suspension needs that proof only to begin.
 bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
   const ShardEntry& entry = map_.shards[shard];
-  return entry.committed_index > 0 && absl::c_all_of(entry.members, [&](ServerId member) {
-           const ReplicaReport* replica = monitor_.find_replica(member, shard);
-           if (replica == nullptr) return is_absent_old && !monitor_.is_up(member);
-           return replica->is_intact && !replica->is_eligible && replica->last.index > 0 &&
-                  replica->last < LogPosition{entry.committed_epoch, entry.committed_index};
-         });
+  // This plan may be the first that can record the monitor's position, as after an outage of etcd.
+  const LogPosition committed = std::max(monitor_.get_committed_position(shard),
+                                         {entry.committed_epoch, entry.committed_index});
+  size_t intact_count = 0;
+  for (const ServerId member : entry.members) {
+    if (!monitor_.is_up(member) && !is_absent_old) return false;
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    if (replica == nullptr) continue;
+    // A backup that hears its primary reports no position.
+    if (replica->is_eligible || replica->last >= committed ||
+        (replica->is_intact && replica->last.index == 0)) {
+      return false;
+    }
+    intact_count += replica->is_intact;
+  }
+  return committed.index > 0 && !entry.members.empty() &&
+         (is_absent_old || intact_count >= get_seal_quorum(entry.members.size()));
 }
 
 std::vector<ServerId> ShardPlanner::list_old_disk_servers(ShardId shard, bool is_absent_old) const {
@@ -201,22 +214,29 @@ std::vector<ServerId> ShardPlanner::list_restarted_servers(const ShardEntry& ent
   });
 }
 
-// Such a shard may lack commits after its recorded one, and any new commit would make its current
-// disks old ones. A suspension lasts while the operator stops the servers to replace their disks.
+// Invariant: from the map version in which a shard refuses its servers' disks as old copies until
+// they are replaced, no restarted shard with a member on them gets a primary. It may lack commits
+// after its recorded one, and any new commit would supersede its current replicas.
 bool ShardPlanner::needs_suspension(ShardId shard) const {
   const ShardEntry& entry = map_.shards[shard];
   const bool is_restarting = absl::c_all_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    return replica != nullptr ? !replica->is_eligible : is_suspended(entry);
+    return replica != nullptr ? !replica->is_eligible
+                              : monitor_.is_up(member) || is_suspended(entry);
   });
   // The candidate of a shard with old disks refuses them itself, and names them.
   if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
     return false;
   if (!list_old_disk_servers(shard, /*is_absent_old=*/is_suspended(entry)).empty()) return true;
   // One current disk ends the other shard's refusal, but the members still have their old ones.
-  return is_suspended(entry) && !has_unrepaired_salvage(map_) &&
-         list_restarted_servers(entry).size() <
-             std::min(entry.old_disk_servers.size(), get_seal_quorum(entry.members.size()));
+  if (!is_suspended(entry) || has_unrepaired_salvage(map_)) return false;
+  const std::vector<ServerId> restarted = list_restarted_servers(entry);
+  const size_t intact_count = absl::c_count_if(restarted, [&](ServerId member) {
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    return replica != nullptr && replica->is_intact;
+  });
+  return restarted.size() < entry.old_disk_servers.size() &&
+         intact_count < get_seal_quorum(entry.members.size());
 }
 
 ShardPlanner::Decision ShardPlanner::plan_suspension(ShardId shard) {

@@ -215,6 +215,45 @@ TEST_F(DisasterRecoveryTest, AcceptsCurrentDisksAfterRefusingOldOnes) {
   EXPECT_TRUE(cluster->is_healthy());
 }
 
+TEST_F(DisasterRecoveryTest, EmptyDiskAmongOldOnesDoesNotPreventSuspension) {
+  DiskCopies old_disks = start_and_copy_old_disks();
+  const DiskCopies current_disks = copy_disks();
+  old_disks[2] = {};
+  replace_disks(old_disks);
+  restart_all_servers();
+  ASSERT_TRUE(is_suspended(cluster->get_cluster_map().shards[1]));
+
+  // Server 0 alone may lack a commit that servers 1 and 2 had.
+  for (const ServerId server : {0, 2}) cluster->crash_server(server);
+  restart_with_disk(2, {});
+  restart_with_disk(0, current_disks[0]);
+  cluster->run_for(5 * kSecond);
+  EXPECT_TRUE(is_suspended(cluster->get_cluster_map().shards[1]));
+
+  restart_with_disk(1, current_disks[1]);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+TEST_F(DisasterRecoveryTest, OutageOfEtcdDoesNotDelaySuspension) {
+  const DiskCopies old_disks = start_and_copy_old_disks();
+  const DiskCopies current_disks = copy_disks();
+  set_etcd_down(true);
+  // After a failed request, the controller starts no write, which could still take effect.
+  client->fetch_process_statuses(kSecond);
+  replace_disks(old_disks);
+  restart_all_servers();
+  const Epoch epoch = cluster->get_cluster_map().shards[1].epoch;
+  set_etcd_down(false);
+  wait_until([&] { return cluster->get_cluster_map().shards[1].epoch > epoch; });
+  EXPECT_TRUE(is_suspended(cluster->get_cluster_map().shards[1]));
+
+  cluster->run_for(5 * kSecond);
+  replace_disks(current_disks);
+  restart_all_servers();
+  wait_until_restored();
+}
+
 TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithOldDisks) {
   const DiskCopies old_disks = start_and_copy_old_disks(6);
   const DiskCopies current_disks = copy_disks();

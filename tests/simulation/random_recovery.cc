@@ -54,31 +54,54 @@ class RecoveryRound {
   // No request runs meanwhile, so a shard that serves from old disks shows in the final checks.
   void start_on_old_disks() {
     cluster_.run_for(kSecond);
-    const DiskCopies old_disks = copy_disks();
-    std::vector<uint64_t> old_indexes;
-    for (const ShardEntry& entry : cluster_.get_cluster_map().shards)
-      old_indexes.push_back(
-          cluster_.find_replica_status(entry.primary, old_indexes.size())->committed_index);
+    DiskCopies old_disks = copy_disks();
+    const std::vector<uint64_t> old_indexes = list_committed_indexes();
     const ClusterMap old_map = cluster_.get_cluster_map();
     workload_.start_round(20 * kMillisecond);
     wait_until([&] { return workload_.is_idle(); }, "the requests before the stop");
     wait_until_quiescent(cluster_);
     // The controllers may know none, some or all of the last commits.
     run_for_random_time(2 * kSecond);
+    // Only the controllers' memory then has the last commits. They know those of 2 s ago.
+    const bool is_etcd_down = random_.draw_percent(30);
+    const std::vector<uint64_t> known_indexes = list_committed_indexes();
+    const uint32_t failure_percent = cluster_.get_etcd().get_settings().failure_percent;
+    if (is_etcd_down) {
+      record_fault("", "fault.etcd_outage_during_stop");
+      cluster_.get_etcd().get_settings().failure_percent = 100;
+      // After a failed request, a controller starts no write, which could still take effect.
+      cluster_.get_client().make_blocking_client().fetch_process_statuses(kSecond);
+      cluster_.run_for(2 * kSecond);
+    }
     crash_servers(draw_server_order());
-    const DiskCopies current_disks = copy_disks();
+    DiskCopies current_disks = copy_disks();
     cluster_.run_for(3 * kSecond);
 
-    const std::vector<ServerId> refused = list_refused_servers(old_map, old_indexes);
+    const std::vector<ServerId> refused = list_refused_servers(
+        old_map, old_indexes, is_etcd_down ? known_indexes : list_recorded_indexes());
+    const bool has_empty_disk = random_.draw_percent(40);
     if (!refused.empty()) {
       record_fault(fmt::format("servers {}", fmt::join(refused, ",")), "fault.all_disks_old");
+      if (has_empty_disk) {
+        const ServerId server = random_.draw_element(refused);
+        record_fault(fmt::format("server{}", server), "fault.empty_disk_among_old");
+        old_disks[server] = {};
+        if (random_.draw_percent(50)) current_disks[server] = {};
+      }
       // A shard is suspended only if it starts after the one that refuses its disks.
       start_servers(refused, old_disks);
       cluster_.run_for(3 * kSecond);
       start_servers(draw_server_order(), old_disks);
       cluster_.run_for(3 * kSecond);
+    }
+    cluster_.get_etcd().get_settings().failure_percent = failure_percent;
+    if (!refused.empty()) {
+      if (is_etcd_down) cluster_.run_for(5 * kSecond);
       disturb_suspension(old_disks);
       crash_servers(draw_server_order());
+      // A restart on an empty disk counts only once the reports of the stopped servers have
+      // expired.
+      if (has_empty_disk) cluster_.run_for(3 * kSecond);
     }
     start_servers(draw_server_order(), current_disks);
   }
@@ -170,15 +193,33 @@ class RecoveryRound {
     }
   }
 
-  // The members of one shard whose recorded commit follows `old_indexes`. Empty unless every shard
+  // Indexed by shard, like the next one.
+  std::vector<uint64_t> list_committed_indexes() {
+    std::vector<uint64_t> indexes;
+    for (const ShardEntry& entry : cluster_.get_cluster_map().shards) {
+      const auto status = cluster_.find_replica_status(entry.primary, indexes.size());
+      indexes.push_back(status ? status->committed_index : 0);
+    }
+    return indexes;
+  }
+
+  std::vector<uint64_t> list_recorded_indexes() {
+    std::vector<uint64_t> indexes;
+    for (const ShardEntry& entry : cluster_.get_cluster_map().shards)
+      indexes.push_back(entry.committed_index);
+    return indexes;
+  }
+
+  // The members of one shard whose known commit follows `old_indexes`. Empty unless every shard
   // has its old members and one of those servers, because others could serve from old disks.
   std::vector<ServerId> list_refused_servers(const ClusterMap& old_map,
-                                             const std::vector<uint64_t>& old_indexes) {
+                                             const std::vector<uint64_t>& old_indexes,
+                                             const std::vector<uint64_t>& known_indexes) {
     const std::vector<ShardEntry> shards = cluster_.get_cluster_map().shards;
     std::vector<ServerId> servers;
     for (ShardId shard = 0; shard < shards.size(); ++shard) {
       if (shards[shard].epoch != old_map.shards[shard].epoch) return {};
-      if (shards[shard].committed_index > old_indexes[shard] + 1) servers = shards[shard].members;
+      if (known_indexes[shard] > old_indexes[shard] + 1) servers = shards[shard].members;
     }
     const auto has_refused_member = [&](const ShardEntry& entry) {
       return absl::c_find_first_of(entry.members, servers) != entry.members.end();

@@ -76,6 +76,7 @@ void AdminCallTracker::handle_server_status(Decoder& decoder) {
   const auto call = status_calls_.find(decoder.read<uint64_t>());
   if (call == status_calls_.end()) return;
   auto status = decoder.read<ServerStatus>();
+  subscriber_.report_version(call->second.node, status.map_version);
   status_calls_.extract(call).mapped().callback(std::move(status));
 }
 

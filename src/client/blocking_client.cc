@@ -8,6 +8,8 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxOutstandingCallCount = 1024;
+constexpr Nanoseconds kMapVersionTimeoutNs = kSecond;
+constexpr Nanoseconds kNewerMapTimeoutNs = 10 * kSecond;
 
 // Shared with the callbacks, which outlive a call that ends with an exception.
 template <typename Value>
@@ -16,6 +18,10 @@ struct PendingResults {
   size_t outstanding_count = 0;
   std::optional<std::string> failure;
 };
+
+bool is_absent(const ServerEntry& entry) {
+  return entry.address.empty() || (entry.is_drained() && !entry.is_up);
+}
 
 }  // namespace
 
@@ -29,12 +35,51 @@ void BlockingClient::wait_poll_interval(Nanoseconds start_ns) {
              now_ns + std::clamp((now_ns - start_ns) / 16, kMillisecond, 50 * kMillisecond));
 }
 
+uint64_t BlockingClient::fetch_map_version() {
+  struct Poll {
+    uint64_t max_version = 0;
+    size_t outstanding_count = 0;
+    size_t server_answer_count = 0;
+  };
+  const auto poll = std::make_shared<Poll>();
+  const auto fetch_version = [&](NodeId node) {
+    ++poll->outstanding_count;
+    core_.fetch_process_status(node, kMapVersionTimeoutNs,
+                               [poll, node](const std::optional<ServerStatus>& status) {
+                                 --poll->outstanding_count;
+                                 if (!status) return;
+                                 poll->max_version =
+                                     std::max(poll->max_version, status->map_version);
+                                 poll->server_answer_count += node.kind == NodeKind::kServer;
+                               },
+                               {});
+  };
+  const std::vector<ServerEntry>& servers = core_.get_cluster_map().servers;
+  for (ServerId server = 0; server < servers.size(); ++server) {
+    if (!is_absent(servers[server])) fetch_version(make_server_node(server));
+  }
+  const size_t server_count = poll->outstanding_count;
+  for (uint32_t index = 0; index < core_.get_settings().controller_count; ++index)
+    fetch_version(make_controller_node(index));
+  wait_until(
+      [&] { return poll->outstanding_count == 0 || poll->server_answer_count > server_count / 2; });
+  return poll->max_version;
+}
+
 const ClusterMap& BlockingClient::wait_for_cluster_map() {
   const auto has_map = [&] { return !core_.get_cluster_map().shards.empty(); };
   if (!has_map()) run_until_(has_map, get_monotonic_ns() + kProgressTimeoutNs);
   if (!has_map()) {
     throw UnavailableError(fmt::format("no server or controller sent the cluster map within {} s",
                                        kProgressTimeoutNs / kSecond));
+  }
+  if (!min_map_version_) min_map_version_ = fetch_map_version();
+  const auto is_current = [&] { return core_.get_cluster_map().version >= *min_map_version_; };
+  wait_until(is_current, get_monotonic_ns() + kNewerMapTimeoutNs);
+  if (!is_current()) {
+    throw UnavailableError(fmt::format(
+        "the cluster map has version {}, but this host reaches only sources of version {}",
+        *std::exchange(min_map_version_, std::nullopt), core_.get_cluster_map().version));
   }
   return core_.get_cluster_map();
 }
@@ -123,11 +168,9 @@ ProcessStatuses BlockingClient::fetch_process_statuses(Nanoseconds timeout_ns,
   };
   statuses.servers.resize(servers.empty() ? settings.server_count : servers.size());
   for (ServerId server = 0; server < statuses.servers.size(); ++server) {
-    const bool is_absent = servers.empty()
-                               ? settings.servers_without_address.contains(server)
-                               : servers[server].address.empty() ||
-                                     (servers[server].is_drained() && !servers[server].is_up);
-    if (!is_absent) fetch_status(make_server_node(server), statuses.servers[server]);
+    const bool is_skipped = servers.empty() ? settings.servers_without_address.contains(server)
+                                            : is_absent(servers[server]);
+    if (!is_skipped) fetch_status(make_server_node(server), statuses.servers[server]);
   }
   statuses.controllers.resize(includes_controllers ? settings.controller_count : 0);
   for (uint32_t index = 0; index < statuses.controllers.size(); ++index) {

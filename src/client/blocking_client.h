@@ -58,9 +58,15 @@ class BlockingClient {
   // Sends `request` to every shard. The result is indexed by shard.
   template <typename Reply = ShardStatus>
   std::vector<Reply> call_all_shards(const AdminRequest& request) {
-    std::vector<ShardCall> calls(wait_for_cluster_map().shards.size());
-    for (ShardId shard = 0; shard < calls.size(); ++shard) calls[shard] = {shard, request};
-    return call_shards_for<Reply>(calls);
+    std::vector<Reply> replies;
+    // A shard can be added during the calls.
+    while (replies.size() < wait_for_cluster_map().shards.size()) {
+      std::vector<ShardCall> calls;
+      for (ShardId shard = replies.size(); shard < core_.get_cluster_map().shards.size(); ++shard)
+        calls.push_back({shard, request});
+      for (Reply& reply : call_shards_for<Reply>(calls)) replies.push_back(std::move(reply));
+    }
+    return replies;
   }
   // Sends `request` to every shard that is not `is_skipped`. The result is indexed by shard, with
   // an AdminError for each one that is skipped, fails or does not answer within `timeout_ns`.
@@ -74,6 +80,7 @@ class BlockingClient {
   ProcessStatuses fetch_process_statuses(Nanoseconds timeout_ns, bool includes_controllers = true,
                                          const ServerStatusRequest& request = {});
   // Throws UnavailableError if no map arrives. Any later wait may update the returned map.
+  // The first call compares its version with other processes', as its source may be partitioned.
   const ClusterMap& wait_for_cluster_map();
 
   void wait_until(const std::function<bool()>& is_done, Nanoseconds deadline_ns = INT64_MAX);
@@ -93,11 +100,15 @@ class BlockingClient {
   Nanoseconds get_monotonic_ns() const { return clock_.get_monotonic_ns(); }
 
  private:
+  // The highest version among a majority of the servers, or among the processes that answer.
+  uint64_t fetch_map_version();
+
   ClientCore& core_;
   const Clock& clock_;
   RunUntil run_until_;
   std::shared_ptr<LocationCache> cache_ = make_location_cache();
   std::function<void(std::string_view)> progress_observer_;
+  std::optional<uint64_t> min_map_version_;  // From fetch_map_version.
 };
 
 }  // namespace canopy

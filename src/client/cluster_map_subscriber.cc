@@ -52,7 +52,10 @@ std::vector<ShardId> ClusterMapSubscriber::handle_map(NodeId source, ClusterMap 
     for (ServerId server = 0; server < map.servers.size(); ++server) {
       const std::string& address = map.servers[server].address;
       const bool is_known = server < map_.servers.size() && map_.servers[server].address == address;
-      if (!address.empty() && !is_known) network_.set_address(make_server_node(server), address);
+      if (address.empty() || is_known) continue;
+      const NodeId node = make_server_node(server);
+      network_.set_address(node, address);
+      if (std::ranges::count(candidates_, node) == 0) candidates_.push_back(node);
     }
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
       const Epoch previous_epoch = shard < map_.shards.size() ? map_.shards[shard].epoch : 0;
@@ -86,6 +89,13 @@ void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
   if (node == pending_source_ && unanswered_count_ < candidates_.size()) {
     next_subscription_ns_ = now_ns;
   }
+}
+
+void ClusterMapSubscriber::report_version(NodeId node, uint64_t version) {
+  if (map_.version == 0 || version <= map_.version) return;
+  network_.send(node, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
+  // The link to `node` may be broken, and a relay forwards no map.
+  required_source_count_ = std::min<size_t>(2, candidates_.size());
 }
 
 void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now_ns) {

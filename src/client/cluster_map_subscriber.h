@@ -27,6 +27,8 @@ class ClusterMapSubscriber {
   // Like handle_map. Subscribes again if `update` is based on a version that this client lacks.
   std::vector<ShardId> handle_update(NodeId source, const MapUpdate& update);
   void handle_disconnect(NodeId node, Nanoseconds now_ns);
+  // Subscribes to `node` too, if the `version` of its map is higher.
+  void report_version(NodeId node, uint64_t version);
   // The oldest outstanding request has waited for `duration_ns`.
   void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);
   void run_timers(Nanoseconds now_ns);

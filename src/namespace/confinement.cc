@@ -11,8 +11,11 @@ Result<Node> Confinement::read_handle_node(std::string_view handle, ReadMode mod
     if (named.get_status().error != ESTALE) return named;
   }
   ASSIGN_OR_RETURN(node, read_addressed_node(execution_, *address, mode));
-  if (!node.inode.is_directory() && !node.inode.entry_hint.empty()) {
-    return read_named_node(node.inode.entry_hint.front(), address->inode_number, mode);
+  if (!node.inode.is_directory()) {
+    for (const EntryAddress& hint : node.inode.entry_hint) {
+      Result<Node> named = read_named_node(hint, address->inode_number, mode);
+      if (named.get_status().error != ESTALE) return named;
+    }
   }
   RETURN_IF_ERROR(check_directory(node));
   return std::move(node);

@@ -39,6 +39,7 @@ class PathResolver {
     return resolve_node(request_.location, (request_.flags & kFollowSymlink) != 0);
   }
   bool is_confined() const { return confinement_ != nullptr; }
+  Confinement* find_confinement() const { return confinement_; }
   uint64_t get_root_inode_number() const {
     return is_confined() ? confinement_->get_root_inode_number() : kRootInodeNumber;
   }

@@ -1,5 +1,6 @@
 // The operations that make an inode separate: link and kRetainHandle.
 #include "model/acl.h"
+#include "namespace/entry_hints.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 
@@ -41,8 +42,14 @@ Status execute_link(OperationContext& context) {
   if (node.inode.attributes.link_count == UINT32_MAX) return {EMLINK};
 
   RETURN_IF_ERROR(separate_node(context.execution, node));
+  Confinement* const confinement = context.resolver.find_confinement();
+  if (confinement != nullptr) add_entry_hint(node.inode, confinement->get_target_entry());
   ++node.inode.attributes.link_count;
-  context.update_entry_hint(node.inode, *name.get_value().directory, name.get_value().key);
+  if (confinement != nullptr) {
+    confinement->set_target_entry({name.get_value().directory->get_address(),
+                                   std::string(split_record_key(name.get_value().key).suffix)});
+    add_entry_hint(node.inode, confinement->get_target_entry());
+  }
   update_node(context.execution, node);
   write_entry(context.execution, *name.get_value().directory, name.get_value().key,
               make_reference(node));

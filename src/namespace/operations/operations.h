@@ -21,11 +21,6 @@ struct OperationContext {
   uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
-  // Call before writing `inode` with a new name, so that a confined key's handles follow it.
-  void update_entry_hint(Inode& inode, const Node& directory, std::string_view entry_key) const {
-    if (!resolver.is_confined() || inode.is_directory()) return;
-    inode.entry_hint = {{directory.get_address(), std::string(split_record_key(entry_key).suffix)}};
-  }
 };
 
 Status execute_stat(OperationContext& context);

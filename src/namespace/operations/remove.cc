@@ -1,4 +1,5 @@
 // unlink and rmdir.
+#include "namespace/entry_hints.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/trash.h"
 
@@ -21,6 +22,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
   RETURN_IF_ERROR(apply_trash_policy(context, *parent.directory, entry, node));
   if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
+  erase_entry_hint(node.inode, *parent.directory, parent.name);
   RETURN_IF_ERROR(drop_link(execution, node));
   write_entry(execution, *parent.directory, entry.key, {});
   return {};

@@ -1,3 +1,4 @@
+#include "namespace/entry_hints.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 #include "namespace/operations/trash.h"
@@ -81,19 +82,22 @@ Status invalidate_policy_listing(Execution& execution, Node directory) {
   return {};
 }
 
-// A mount that is writing the file finds its quota through the hint.
+// A confined key's handles follow the hint, and a mount that is writing the file finds its quota.
 void update_moved_entry_hint(const OperationContext& context, Side& source,
                              const Side& destination) {
   Inode& inode = source.node->inode;
   const Node& from = source.get_directory();
   const Node& to = destination.get_directory();
-  context.update_entry_hint(inode, to, destination.entry.key);
+  if (inode.is_directory()) return;
   const bool may_change_quota =
       from.get_inode_number() != to.get_inode_number() &&
       (from.inode.attributes.quota_flags != 0 || to.inode.attributes.quota_flags != 0 ||
        inode.attributes.writer_count > 0);
-  if (S_ISREG(inode.attributes.mode) && (may_change_quota || !inode.entry_hint.empty()))
-    inode.entry_hint = {{to.get_address(), std::string(destination.parent.name)}};
+  if (context.resolver.is_confined() || !inode.entry_hint.empty() ||
+      (S_ISREG(inode.attributes.mode) && may_change_quota)) {
+    replace_entry_hint(inode, from, source.parent.name,
+                       {to.get_address(), std::string(destination.parent.name)});
+  }
 }
 
 // Whether a rename to `entry_key` moves the inline inode of `node`. Otherwise it becomes separate,
@@ -159,6 +163,7 @@ Status replace_destination(OperationContext& context, Side& source, Side& destin
   if (destination.node) {
     if (destination.is_directory())
       RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
+    erase_entry_hint(destination.node->inode, destination.get_directory(), destination.parent.name);
     RETURN_IF_ERROR(drop_link(execution, *destination.node));
   }
   if (source.is_directory()) execution.report_renamed_directory(source.node->inode.placement);

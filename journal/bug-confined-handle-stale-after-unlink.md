@@ -1,0 +1,16 @@
+# A confined key's handle failed although its file had a link inside
+
+Found by a model that tested the core.
+
+**Symptom.** After a rename, a temporary link and its removal, all by one confined key, the file's handle yielded `ESTALE`.
+
+**Cause.** A handle is proven to be inside by its own name or by the inode's entry hint. Each link overwrote the one hint, and an unlink left it dangling. The handle from `link` named the source.
+
+**Fix.** An inode has up to eight hints: a confined link adds both names, a rename replaces one, and an unlink erases one. Each is tried. The handle from `link` names the new entry.
+
+**Cost.** Larger inodes for files that a confined key has linked. The format is unchanged; 0.2 reads only the first hint.
+
+**Still open.** A name that neither the handle nor a hint contains cannot be found: one that only an unconfined key has used, or one beyond the eight. An inode has no index of its names,
+and the position of its record proves nothing, because it stays there when the file is moved outside. A complete fix needs such an index in every create, link and rename, and a scan of existing data.
+
+**Tests.** `ConfinedHandleTest`. `FindsLinkOfUnconfinedKey` and `AcceptsHandleOfUnconfinedKey` show the open cases.

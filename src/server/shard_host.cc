@@ -92,7 +92,10 @@ std::optional<ShardMetrics> ShardHost::get_metrics() const {
 }
 
 void ShardHost::execute_input(const ShardInput& input) {
-  const ClientRoute route{input.sender.node, context_.settings.server};
+  // Other servers may reply through the entry server, so it must be one that reaches the client.
+  const std::optional<ServerId> relay =
+      context_.router.get_client_links().find_relay(input.sender.node);
+  const ClientRoute route{input.sender.node, relay.value_or(context_.settings.server)};
   if (input.type == MessageType::kClientRequest) {
     primary_state_->shard.handle_client_request(route, input.sender, input.payload);
   } else if (input.type == MessageType::kAdminRequest) {

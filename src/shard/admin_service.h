@@ -26,7 +26,8 @@ class AdminService {
         exporter_(exporter),
         balancer_(balancer),
         controls_(controls),
-        sampler_(sampler) {}
+        sampler_(sampler),
+        moves_(context_.store) {}
 
   AdminReply execute_request(const GetShardStatus& request) const;
   AdminReply execute_request(const MoveRange& request);

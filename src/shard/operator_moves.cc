@@ -6,8 +6,27 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxMoveCount = 256;
+constexpr std::string_view kKeyPrefix = "scope:";
+
+std::string make_scope_key(uint64_t move_id) {
+  std::string key(kKeyPrefix);
+  append_big_endian64(key, move_id);
+  return key;
+}
 
 }  // namespace
+
+OperatorMoves::OperatorMoves(LoggedStore& store) : store_(store) {
+  const KeyRange keys = get_prefix_range(kKeyPrefix);
+  store.get_state().scan_range(Table::kAdministration, keys.begin, keys.end,
+                               [&](std::string_view key, std::string_view value) {
+                                 Move& move = moves_[load_big_endian64(&key[kKeyPrefix.size()])];
+                                 Decoder decoder(value);
+                                 move.importer = decoder.read<ShardId>();
+                                 move.scope = decoder.read<KeyRange>();
+                                 return true;
+                               });
+}
 
 bool OperatorMoves::Move::overlaps_range(const KeyRange& range) const {
   const auto first = ranges.upper_bound(range.begin);
@@ -31,7 +50,11 @@ std::optional<ShardId> OperatorMoves::find_later_importer(const MoveRange& reque
 OperatorMoves::Move* OperatorMoves::insert_move(uint64_t move_id, ShardId importer) {
   if (move_id == 0) return nullptr;
   moves_[move_id].importer = importer;
-  if (moves_.size() > kMaxMoveCount) moves_.erase(moves_.begin());
+  if (moves_.size() > kMaxMoveCount) {
+    const auto oldest = moves_.extract(moves_.begin());
+    if (oldest.mapped().scope)
+      store_.erase_record(Table::kAdministration, make_scope_key(oldest.key()));
+  }
   const auto move = moves_.find(move_id);
   return move == moves_.end() ? nullptr : &move->second;
 }
@@ -48,7 +71,10 @@ void OperatorMoves::add_move(const MoveRange& request) {
 }
 
 void OperatorMoves::set_scope(uint64_t move_id, ShardId importer, const KeyRange& scope) {
-  if (Move* const move = insert_move(move_id, importer)) move->scope = scope;
+  Move* const move = insert_move(move_id, importer);
+  if (move == nullptr || move->scope == scope) return;
+  move->scope = scope;
+  store_.put_record(Table::kAdministration, make_scope_key(move_id), encode(importer, scope));
 }
 
 std::vector<uint64_t> OperatorMoves::cancel_moves(const KeyRange& range) {

@@ -5,13 +5,17 @@
 #include <optional>
 #include <vector>
 
+#include "channel/shard_context.h"
 #include "model/admin_messages.h"
 
 namespace canopy {
 
-// Volatile, because a command repeats its MoveRange until it has finished. Ignores the id 0.
+// Logs only the scopes, because a command repeats its MoveRange until it has finished. Ignores the
+// id 0.
 class OperatorMoves {
  public:
+  explicit OperatorMoves(LoggedStore& store);
+
   uint64_t get_highest_id() const { return moves_.empty() ? 0 : moves_.rbegin()->first; }
   bool is_cancelled(uint64_t move_id) const;
   // The importer of a move with a higher id that takes a part of the request's range elsewhere.
@@ -35,6 +39,7 @@ class OperatorMoves {
   // Null for the id 0, and for an id that is too old to keep.
   Move* insert_move(uint64_t move_id, ShardId importer);
 
+  LoggedStore& store_;
   std::map<uint64_t, Move> moves_;  // By id.
 };
 

@@ -47,7 +47,8 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
   }
   if (!retries_.is_in_window(request.logical_time_ms)) {
     mark_trace_point("retry.refused");
-    send_reply(transaction, ReplyStatus::kExpired, {});
+    send_reply(transaction,
+               awaits_logical_time(request) ? ReplyStatus::kOverLimit : ReplyStatus::kExpired, {});
     return Admission::kHandled;
   }
   // Sessions must not expire. Another attempt may still arrive, and this refusal is not logged.
@@ -64,6 +65,14 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     return Admission::kHandled;
   }
   return Admission::kExecute;
+}
+
+// The first peers that a shard hears after an outage may have shared it.
+bool RequestGate::awaits_logical_time(const ClientRequest& request) const {
+  constexpr Nanoseconds kPeerTimeTimeoutNs = 30 * kSecond;
+  return request.id.attempt > 0 &&
+         request.logical_time_ms > transport_.clocks.get_logical_time_ms() &&
+         transport_.context.clock.get_monotonic_ns() - started_ns_ < kPeerTimeTimeoutNs;
 }
 
 void RequestGate::refuse_transaction(const Transaction& transaction) {

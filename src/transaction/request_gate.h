@@ -53,6 +53,9 @@ class RequestGate {
   void handle_completion(std::string_view anchor, const Completion& completion);
 
  private:
+  // Whether `request` is a retransmission from a logical time that this shard may not have heard
+  // yet.
+  bool awaits_logical_time(const ClientRequest& request) const;
   void log_response(const Transaction& transaction, std::string_view response);
   // The result is valid until the next call.
   std::string_view encode_reply(const Transaction& transaction, ReplyStatus status,
@@ -65,6 +68,7 @@ class RequestGate {
   Scheduler& scheduler_;
   RetryTable& retries_;
   ClientLimiter& limiter_;
+  const Nanoseconds started_ns_ = transport_.context.clock.get_monotonic_ns();
   ByteBuffer response_buffer_;
   ByteBuffer reply_buffer_;
 };

@@ -94,6 +94,22 @@ TEST_P(BrokenLinkTest, IdleClientUsesARelay) {
   expect_recovery_after_repair();
 }
 
+// The backup that confirms a read has no connection to the client.
+TEST_P(BrokenLinkTest, BackupAnswersRelayedReadThroughTheRelay) {
+  require_success(make_create("/b/f"));
+  SimulatedClient& client = add_client();
+  const std::vector<ServerId> members = get_cluster_map().shards[kShardB].members;
+  for (const ServerId member : members) break_link(client.get_node(), make_server_node(member));
+  ASSERT_EQ(client.execute_request(make_create("/b/g")).error, 0);
+  run_for(2 * kSecond);
+  client.execute_admin_request(kShardB, GetShardStatus{});  // Makes the client choose a relay.
+  for (int round = 0; round < 40; ++round) {
+    const Nanoseconds start_ns = get_now_ns();
+    ASSERT_EQ(client.execute_request(make_stat("/b/f")).error, 0);
+    ASSERT_LT(get_now_ns() - start_ns, kMaxCallNs) << "round=" << round;
+  }
+}
+
 // The client sends nothing to the server that decides the rename.
 TEST_P(BrokenLinkTest, ServerRelaysRepliesThatItsClientDoesNotAcknowledge) {
   expect_fast_operations("before");

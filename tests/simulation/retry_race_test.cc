@@ -146,5 +146,31 @@ TEST_F(RetryExpiryTest, PendingRecordOutlivesTheRetention) {
   EXPECT_EQ(wait_for_error(rename), 0);
 }
 
+using LaggingShardTest = ScriptedTest;
+
+TEST_F(LaggingShardTest, RetransmissionDoesNotExpireBeforeTheShardHasHeardAPeer) {
+  const std::vector<ServerId> members = get_cluster_map().shards[kShardB].members;
+  for (const ServerId server : members) crash_server(server);
+  // Paused processes cost no simulation time, and their logical time advances.
+  const auto set_others_paused = [&](bool is_paused) {
+    for (const NodeId node : {make_server_node(0), make_server_node(1), make_controller_node(0)})
+      get_host(node).set_paused(is_paused);
+  };
+  set_others_paused(true);
+  run_for(3700 * kSecond);
+  set_others_paused(false);
+  run_for(5 * kSecond);
+  ASSERT_EQ(wait_for_error(start_request(make_create("/f"))), 0);
+  const Future<Response> create = start_request(make_create("/b/f"));
+  run_for(3 * kSecond);
+
+  for (const ShardId shard : {kRootShard, kShardA}) hold_shard_messages(shard, kShardB);
+  for (const ShardId shard : {kShardC, kSpareShard}) hold_shard_messages(shard, kShardB);
+  for (const ServerId server : members) restart_server(server);
+  run_for(5 * kSecond);
+  release_messages();
+  EXPECT_EQ(wait_for_error(create), 0);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -287,6 +287,13 @@ TEST_F(ExportQueueTest, CancellationOfTheScopeStopsAllRanges) {
   EXPECT_THAT(fetch_owners({ranges[64].begin, ranges.back().end}), ElementsAre(kShardA));
 }
 
+TEST_F(ExportQueueTest, CancellationOfTheScopeStopsAllRangesAfterPowerFailure) {
+  cycle_all_power();
+  client.call_all_shards(CancelMoves{scope});
+  finish_exports();
+  EXPECT_THAT(fetch_owners({ranges[64].begin, ranges.back().end}), ElementsAre(kShardA));
+}
+
 TEST_F(ExportQueueTest, CancellationOfAPartKeepsTheOtherRanges) {
   client.call_all_shards(CancelMoves{{ranges[200].begin, ranges[250].begin}});
   finish_exports();

@@ -4,6 +4,6 @@ Found by a model that tested the mount. A mount's session expired while it had a
 
 **Cause.** The mount answered every getattr of a removed inode from its cache.
 
-**Fix.** It fails with EIO if that inode is a lost open file.
+**Fix.** It fails with EIO if that inode is a lost open file. So it does while the inode is still an orphan, because its object is deleted first.
 
 **Test.** `MountRemovedInodeTest.FstatOfReclaimedFileFails`.

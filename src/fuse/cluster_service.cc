@@ -1,6 +1,7 @@
 #include "fuse/cluster_service.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 namespace canopy::fuse {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Nanoseconds kRequestTimeout = kNoDeadline / 4;
 // Longer than most commits on a local network.
 constexpr Nanoseconds kBusyPollTimeoutNs = 1500 * kMicrosecond;
+constexpr Nanoseconds kRejectionLogIntervalNs = 60 * kSecond;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ ClusterService::ClusterService(const ClientConfiguration& configuration,
                                const TlsContext& tls_context, Nanoseconds connect_timeout_ns,
                                bool allows_polling)
     : runtime_(configuration, tls_context, kRequestTimeout),
-      poller_(runtime_.get_clock(), allows_polling ? kBusyPollTimeoutNs : 0) {
+      poller_(runtime_.get_clock(), allows_polling ? kBusyPollTimeoutNs : 0),
+      key_id_(tls_context.get_identity().key_id) {
   runtime_.get_core().set_lock_handler(std::bind_front(&LockWaitTable::notify_wait, &lock_waits));
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });
@@ -91,10 +94,23 @@ void ClusterService::run_background_turns() {
 void ClusterService::run_turn() {
   try {
     next_turn_ns_ = runtime_.poll_once();
-  } catch (const ConfigurationError&) {  // The cluster rejects the key.
+  } catch (const ConfigurationError& error) {  // The cluster rejects the key.
+    record_rejection(error.what());
     runtime_.get_core().abandon_requests();
     next_turn_ns_ = 0;
   }
+}
+
+// A peer sends the cause only as text.
+void ClusterService::record_rejection(std::string_view cause) {
+  const auto has_text = [&](std::string_view text) { return cause.find(text) != cause.npos; };
+  is_rejection_permanent_ = has_text(fmt::format("key {:016x} ", key_id_)) ||
+                            has_text("our key or its CA has expired") ||
+                            has_text("evicted this client");
+  const Nanoseconds now_ns = runtime_.get_clock().get_monotonic_ns();
+  if (now_ns < next_rejection_log_ns_) return;
+  next_rejection_log_ns_ = now_ns + kRejectionLogIntervalNs;
+  spdlog::error("calls of this mount (key {:016x}) fail: {}", key_id_, cause);
 }
 
 void ClusterService::schedule_background_turn() {

@@ -1,6 +1,7 @@
 // The MetadataService of a real mount.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -21,6 +22,9 @@ class ClusterService : public MetadataService {
   ~ClusterService() override;
 
   PendingResponse start_request(Request request) override;
+  // Whether the cause of the last rejection was this process's key or an eviction, and so is
+  // permanent. An expired key of the servers can be renewed.
+  bool is_rejection_permanent() const { return is_rejection_permanent_; }
 
  private:
   bool wait_until_ready(const PendingResponse& pending) override;
@@ -28,18 +32,22 @@ class ClusterService : public MetadataService {
 
   // These require `loop_mutex_`.
   void run_turn();
+  void record_rejection(std::string_view cause);
   bool run_turns_until_ready(const PendingResponse& pending);
   // Makes the background thread wake by `next_turn_ns_`.
   void schedule_background_turn();
 
-  std::mutex loop_mutex_;  // Guards the next six members.
+  std::mutex loop_mutex_;  // Guards the next seven members.
   ClientRuntime runtime_;
   std::shared_ptr<LocationCache> cache_ = make_location_cache();
   BusyPoller poller_;
   Nanoseconds next_turn_ns_ = 0;
   Nanoseconds next_background_turn_ns_ = 0;
+  Nanoseconds next_rejection_log_ns_ = 0;
   bool is_closing_ = false;
 
+  const uint64_t key_id_;
+  std::atomic<bool> is_rejection_permanent_ = false;
   InputWaiter background_waiter_{runtime_.get_loop().get_descriptor()};
   std::thread background_thread_;
 };

@@ -103,11 +103,19 @@ Result<uint64_t> FileObject::seek_extent(uint64_t offset, int whence) const {
   return result;
 }
 
-// The lease ends half of the session timeout before the locks can, and the duplicate expires at
-// most an eighth of that timeout after the lease.
-Status FileObject::run_change(absl::FunctionRef<Status(int)> change) {
+// The lease ends over three renewal intervals before the session can, and the duplicate expires
+// at most one interval after the check. Without locks, a change may begin two intervals after the
+// lease, so that the parts of an append stay together.
+Status FileObject::run_change(absl::FunctionRef<Status(int)> change, bool may_stay_cached) {
   const SessionId locking_session = registration_.get_locking_session();
-  if (locking_session == 0) return change(descriptor_);
+  const auto may_begin_change = [&] {
+    return locking_session != 0
+               ? session_.has_lease(locking_session)
+               : session_.has_lease(writing_session_, 2 * session_.get_renewal_interval_ns());
+  };
+  // The close of a duplicate would flush each write.
+  if (locking_session == 0 && may_stay_cached && data_.get_storage_kind() != StorageKind::kLocal)
+    return may_begin_change() ? change(descriptor_) : Status{ERESTART};
   const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
   RETURN_IF_ERROR(get_call_status(duplicate));
   const auto change_before_expiry = [&]() -> Status {
@@ -115,8 +123,9 @@ Status FileObject::run_change(absl::FunctionRef<Status(int)> change) {
     const bool has_timer = expiry.start_timer(duplicate, session_.get_renewal_interval_ns());
     static std::atomic_flag has_warned;
     if (!has_timer && !has_warned.test_and_set())
-      spdlog::warn("cannot start a timer, so a paused write can outlast its lock; see ulimit -i");
-    if (!session_.has_lease(locking_session)) return {ERESTART};
+      spdlog::warn(
+          "cannot start a timer, so a paused write can outlast its session; see ulimit -i");
+    if (!may_begin_change()) return {ERESTART};
     const Status status = change(duplicate);
     return status.error == EBADF && has_timer && DescriptorExpiry::has_expired() ? Status{ERESTART}
                                                                                  : status;
@@ -127,6 +136,7 @@ Status FileObject::run_change(absl::FunctionRef<Status(int)> change) {
 }
 
 Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uint64_t> offset) {
+  const bool is_append = !offset;
   ssize_t size = -1;
   if (!offset && data_.get_storage_kind() == StorageKind::kNfs) {
     predicted_size_ = kUnknownSize;
@@ -144,10 +154,11 @@ Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uin
     offset = state.size;
   }
   const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
-  const Status result = run_change([&](int descriptor) {
+  const auto write_vector = [&](int descriptor) {
     size = pwritev2(descriptor, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
     return get_call_status(size);
-  });
+  };
+  const Status result = run_change(write_vector, /*may_stay_cached=*/!is_append);
   uint64_t expected_size = offset.value_or(0);
   if (!result.is_ok() || !offset ||
       !predicted_size_.compare_exchange_strong(expected_size, *offset + size)) {

@@ -11,9 +11,9 @@
 namespace canopy::fuse {
 
 // Thread-safe. The calls that change the object require is_writable(), and the others is_open()
-// unless their comment says otherwise. While the file has locks, a change of the contents fails
-// with ERESTART unless it can begin under their lease. Repeat it after
-// FileRegistration::check_locks.
+// unless their comment says otherwise. A change of the contents fails with ERESTART unless it can
+// begin under the lease of the file's locks, or without locks while the writer's session is certain
+// to be open. Repeat it after FileWriter::register_writer and FileRegistration::check_locks.
 class FileObject {
  public:
   FileObject(const MountServices& services, const FileRegistration& registration,
@@ -46,6 +46,8 @@ class FileObject {
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(uint64_t offset, int whence) const;
 
+  // The session under which this mount has last registered as a writer.
+  void set_writing_session(SessionId session) { writing_session_ = session; }
   // Appends without an `offset`, which requires an AppendLock.
   Result<size_t> write_bytes(std::string_view bytes, std::optional<uint64_t> offset);
   // Requires an AppendLock.
@@ -71,8 +73,9 @@ class FileObject {
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
   Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
-  // Calls `change` with a descriptor of the object.
-  Status run_change(absl::FunctionRef<Status(int)> change);
+  // Calls `change` with a descriptor of the object. `may_stay_cached` is set for a write that a
+  // network file system need not flush yet.
+  Status run_change(absl::FunctionRef<Status(int)> change, bool may_stay_cached = false);
 
   const DataDirectory& data_;
   const Session& session_;
@@ -80,6 +83,7 @@ class FileObject {
   const uint64_t inode_number_;
   std::atomic<int> descriptor_ = -1;  // Never changes its number.
   std::atomic<bool> is_writable_ = false;
+  std::atomic<SessionId> writing_session_ = 0;
   std::atomic<uint64_t> predicted_size_ = kUnknownSize;
 
   std::mutex error_mutex_;  // Guards the next two members.

@@ -34,12 +34,21 @@ class CancellableCaller : public Caller {
 
 Result<FileCalls::Lock> FileRegistration::begin_calls(Caller& caller) {
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
-  if (!interrupted_lock_ || is_released_) return std::move(call_lock);
-  const auto [unlock, description] = *interrupted_lock_;
-  if (set_lock(call_lock, caller, unlock, description, nullptr).get_status().error == EINTR)
-    return Status{EINTR};
-  interrupted_lock_.reset();
+  if (const Status status = run_pending_unlocks(call_lock, caller); needs_retry(status))
+    return status;
   return std::move(call_lock);
+}
+
+Status FileRegistration::run_pending_unlocks(const FileCalls::Lock& call_lock, Caller& caller) {
+  Status status;
+  while (!pending_unlocks_.empty() && !is_released_) {
+    const auto [unlock, description] = pending_unlocks_.front();
+    status = unlock ? set_lock(call_lock, caller, *unlock, description, nullptr).get_status()
+                    : unlock_ranges(call_lock, caller, description);
+    if (needs_retry(status)) break;
+    pending_unlocks_.erase(pending_unlocks_.begin());
+  }
+  return status;
 }
 
 Status FileRegistration::register_if_older(Caller& caller, uint64_t sequence) {
@@ -134,6 +143,15 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
                                                            Description description,
                                                            LockWait* wait) {
   CancellableCaller cancellable(caller, wait);
+  if (lock.type == LockType::kUnlocked) {
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(cancellable));
+    Status status = run_pending_unlocks(call_lock, cancellable);
+    if (!needs_retry(status))
+      status = set_lock(call_lock, caller, lock, description, wait).get_status();
+    if (status.error == EIO && needs_retry(status)) pending_unlocks_.push_back({lock, description});
+    if (!status.is_ok()) return status;
+    return std::optional<FileLock>();
+  }
   ASSIGN_OR_RETURN(call_lock, begin_calls(cancellable));
   // An unlock cannot undo a conversion.
   if (wait == nullptr || may_overlap_own_lock(lock))
@@ -142,7 +160,7 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
   auto result = set_lock(call_lock, cancellable, lock, description, wait);
   if (result.get_status().error == EINTR) {
     lock.type = LockType::kUnlocked;
-    interrupted_lock_.emplace(lock, description);
+    pending_unlocks_.push_back({lock, description});
   }
   return result;
 }
@@ -202,7 +220,13 @@ Result<std::optional<FileLock>> FileRegistration::test_lock(Caller& caller, File
 }
 
 Status FileRegistration::unlock_description(Caller& caller, Description description) {
-  ASSIGN_OR_RETURN(call_lock, begin_calls(caller));
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  pending_unlocks_.push_back({.description = description});
+  return run_pending_unlocks(call_lock, caller);
+}
+
+Status FileRegistration::unlock_ranges(const FileCalls::Lock& call_lock, Caller& caller,
+                                       Description description) {
   Status result;
   for (const LockOwner& owner : list_lock_owners(description)) {
     std::unique_lock owner_lock(owner_mutex_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "fuse/file_calls.h"
 
@@ -25,7 +26,8 @@ class FileRegistration {
 
   // Returns the conflicting lock, if any, and does not wait for it; `wait` then tells when to
   // repeat the call. Sets `lock.registration`. After EINTR with a `wait`, the next lock call or
-  // register_if_older removes the lock, unless it was a conversion.
+  // register_if_older removes the lock, unless it was a conversion. They also repeat an unlock that
+  // has failed with EIO, and a failed unlock_description.
   Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
                                            LockWait* wait = nullptr);
   Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
@@ -36,6 +38,10 @@ class FileRegistration {
   bool may_have_locks(Description description) { return !list_lock_owners(description).empty(); }
   // Whether `owner` has requested an exclusive lock since it last had no lock.
   bool may_have_exclusive_lock(const LockOwner& owner);
+  // Whether a release that has ended with `status` may have left something in the cluster.
+  bool needs_retry(Status status) const {
+    return status.error == EINTR || (status.error == EIO && !calls_.is_lost());
+  }
   // The session of the file's locks, or 0 if it has none.
   SessionId get_locking_session() const { return locking_session_; }
   // Waits while the file has locks that may have expired. Fails with EIO if it is lost.
@@ -54,8 +60,16 @@ class FileRegistration {
     void record_range(const FileLock& lock, Description description, bool is_applied);
   };
 
-  // FileCalls::lock_calls, and then undoes `interrupted_lock_`.
+  struct PendingUnlock {
+    std::optional<FileLock> unlock;  // std::nullopt for unlock_description.
+    Description description = nullptr;
+  };
+
+  // FileCalls::lock_calls, and then run_pending_unlocks.
   Result<FileCalls::Lock> begin_calls(Caller& caller);
+  // Stops at the first one that needs a retry. Otherwise returns the status of the last one.
+  Status run_pending_unlocks(const FileCalls::Lock& call_lock, Caller& caller);
+  Status unlock_ranges(const FileCalls::Lock& call_lock, Caller& caller, Description description);
   bool may_overlap_own_lock(const FileLock& lock);
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
@@ -92,8 +106,9 @@ class FileRegistration {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
-  // The unlock for a request that may have been granted although its call has failed.
-  std::optional<std::pair<FileLock, Description>> interrupted_lock_;
+  // Failed unlocks, and that of a request that may have been granted although its call has failed.
+  // They precede any other lock call.
+  std::vector<PendingUnlock> pending_unlocks_;
   // The owners of shared flocks have one lock in the cluster, so that each mount counts only once.
   uint64_t shared_flock_id_ = 0;  // 0 if there is none.
   std::pair<uint64_t, uint64_t> shared_flock_range_;

@@ -22,6 +22,7 @@ void FileWriter::adopt_registration(const Registration& registration, const Cred
   // Another thread may have found the file and written it already.
   if (possible_registrations_.empty() && change_count_ == 0) {
     registration_ = registration;
+    object_.set_writing_session(registration.session);
     if (is_creator_registered(mode)) registered_users_ = {user};
     is_file_new_ = true;
   }
@@ -46,6 +47,7 @@ Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
     lock.lock();
     is_object_mtime_unknown_ = !response.value.empty();
     registration_ = registration;
+    object_.set_writing_session(session);
     if (!is_renewal) registered_users_.clear();
     if (user != nullptr && std::ranges::count(registered_users_, *user) == 0)
       registered_users_.push_back(*user);
@@ -85,9 +87,14 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user,
   const bool has_registration = !part.is_first && registration_;
   lock.unlock();
   Status status = has_registration ? Status{} : prepare_change(caller, user);
-  const uint64_t content_version = get_attributes().content_version;
+  uint64_t content_version = 0;
   const bool is_registered = status.is_ok();
-  if (is_registered) status = change();
+  while (status.is_ok()) {
+    content_version = get_attributes().content_version;
+    status = change();
+    if (status.error != ERESTART) break;
+    status = prepare_change(caller, user);
+  }
   if (status.is_ok()) {
     record_write(user, content_version);
     // If the session has expired during the change, the file may have been settled without it.

@@ -19,7 +19,7 @@ enum class WriterRelease : uint8_t {
 };
 
 // The position of a change in its system call. The AppendLock is held between the parts, so they
-// must not wait for the cluster.
+// wait for the cluster only if the session may be about to expire.
 struct CallPart {
   bool is_first = true;
   bool is_last = true;  // Also if that is unknown.
@@ -37,6 +37,7 @@ class FileWriter {
   // `user`, also removes the privileges that a write by that user removes.
   Status register_writer(Caller& caller, const Credentials* user);
   // Runs `change` on the object while registered. `user` is nullptr for stores to a mapping.
+  // After ERESTART, waits for the lease, registers again if necessary, and repeats it.
   Status change_object(Caller& caller, const Credentials* user, absl::FunctionRef<Status()> change,
                        CallPart part = {});
   // Registers until release_writer, because the kernel can change the object without a request.

@@ -74,9 +74,11 @@ void open_session(Session& session, const DataDirectory& data, const MountOption
   check_start_status({error}, "open a session");
 }
 
-Status renew_session(Session& session, Caller& caller) {
+Status renew_session(Session& session, const ClusterService& metadata, Caller& caller) {
   const SessionId previous = session.get_status().session;
-  RETURN_IF_ERROR(session.renew_session(caller));
+  const Status status = session.renew_session(caller);
+  session.set_rejected(!status.is_ok() && metadata.is_rejection_permanent());
+  if (!status.is_ok()) return status;
   if (session.get_status().session != previous)
     spdlog::warn("session {} expired; open files that had locks or no link now fail", previous);
   return {};
@@ -131,8 +133,9 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
 
   // Separate threads, because a task that waits for an unavailable shard must not delay the others.
   const Nanoseconds interval_ns = session.get_renewal_interval_ns();
-  const PeriodicTask renewal("session renewal", interval_ns,
-                             std::bind_front(renew_session, std::ref(session)));
+  const PeriodicTask renewal(
+      "session renewal", interval_ns,
+      std::bind_front(renew_session, std::ref(session), std::cref(metadata)));
   // Lags by one interval, so that a file that is open for less than that is rarely registered.
   uint64_t sequence = 0;
   const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {

@@ -249,7 +249,8 @@ ReportedPermissions NodeTable::get_reported_permissions(KernelNodeId node) const
 Status NodeTable::add_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   InodeNodes& inode = inodes_.at(nodes_.at(node).inode_number);
-  if (inode.open_count > 0 && inode.opened_node != node) return {ESTALE};
+  if (nodes_.at(node).is_retired || (inode.open_count > 0 && inode.opened_node != node))
+    return {ESTALE};
   inode.opened_node = node;
   ++inode.open_count;
   return {};
@@ -258,7 +259,18 @@ Status NodeTable::add_open(KernelNodeId node) {
 void NodeTable::remove_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
-  if (entry != nodes_.end()) --inodes_.at(entry->second.inode_number).open_count;
+  if (entry != nodes_.end() && !entry->second.is_retired)
+    --inodes_.at(entry->second.inode_number).open_count;
+}
+
+void NodeTable::retire_node(KernelNodeId node) {
+  if (node == 0) return;
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return;
+  entry->second.is_retired = true;
+  InodeNodes& inode = inodes_.at(entry->second.inode_number);
+  if (inode.opened_node == node) inode.opened_node = inode.open_count = 0;
 }
 
 KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
@@ -267,9 +279,11 @@ KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
   return entry == inodes_.end() ? 0 : select_file_node(entry->second);
 }
 
-KernelNodeId NodeTable::select_file_node(const InodeNodes& inode) {
-  if (inode.nodes.empty()) return 0;
-  return inode.opened_node != 0 ? inode.opened_node : inode.nodes.front();
+KernelNodeId NodeTable::select_file_node(const InodeNodes& inode) const {
+  if (inode.opened_node != 0) return inode.opened_node;
+  const auto usable =
+      absl::c_find_if(inode.nodes, [&](KernelNodeId node) { return !nodes_.at(node).is_retired; });
+  return usable == inode.nodes.end() ? 0 : *usable;
 }
 
 KernelNodeId NodeTable::select_directory_node(const InodeNodes& inode, const EntryName& name,

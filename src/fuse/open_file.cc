@@ -114,10 +114,8 @@ Status OpenFile::change_contents(Caller& caller, const Credentials* user,
   RETURN_IF_ERROR(registration.check_locks(caller));
   const auto open_and_change = [&] {
     RETURN_IF_ERROR(open_writable_object(caller, replaces_contents));
-    while (true) {
-      RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
-      if (const Status status = change(); status.error != ERESTART) return status;
-    }
+    RETURN_IF_ERROR(registration.check_locks(caller));  // The previous calls may have waited.
+    return change();
   };
   const auto writable_use = retain_writable_object();
   return writer.change_object(caller, user, open_and_change, part);
@@ -289,7 +287,7 @@ Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLoc
   if (lock.type != LockType::kExclusive)
     RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kNever));
   auto result = registration.set_lock(caller, lock, description, wait);
-  if (result.get_status().error == EINTR) was_lock_interrupted = true;
+  if (registration.needs_retry(result.get_status())) was_lock_interrupted = true;
   return result;
 }
 
@@ -298,15 +296,17 @@ Status OpenFile::unlock_owner(Caller& caller, const LockOwner& owner,
                               FileRegistration::Description description) {
   if (!registration.may_have_locks(owner)) return {};
   const Status settlement = writer.settle_writes(caller, WriterRelease::kNever);
-  RETURN_IF_ERROR(registration.set_lock(caller, {.owner = owner}, description).get_status());
-  return settlement;
+  const Status status = registration.set_lock(caller, {.owner = owner}, description).get_status();
+  if (registration.needs_retry(status)) was_lock_interrupted = true;
+  return status.is_ok() ? settlement : status;
 }
 
 Status OpenFile::unlock_description(Caller& caller, FileRegistration::Description description) {
   if (!registration.may_have_locks(description)) return {};
   const Status settlement = writer.settle_writes(caller, WriterRelease::kNever);
-  RETURN_IF_ERROR(registration.unlock_description(caller, description));
-  return settlement;
+  const Status status = registration.unlock_description(caller, description);
+  if (registration.needs_retry(status)) was_lock_interrupted = true;
+  return status.is_ok() ? settlement : status;
 }
 
 Status OpenFile::revalidate_cache(PageCache& cache, uint64_t node) {

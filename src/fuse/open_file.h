@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/append_lock.h"
+#include "fuse/failed_writes.h"
 #include "fuse/file_registration.h"
 #include "fuse/file_writer.h"
 #include "fuse/quota_guard.h"
@@ -115,9 +116,12 @@ class OpenFile {
   FileWriter writer;
   QuotaGuard quota;
   WritebackTracker writebacks;
+  FailedWrites failed_writes;
+  // The kernel's node of the last description that can dirty pages, or 0.
+  std::atomic<uint64_t> mappable_node = 0;
   std::atomic<size_t> writable_description_count = 0;
   std::atomic<size_t> description_count = 0;  // Of those whose RELEASE has not been received.
-  // Once set, the file needs the periodic register_if_older, which undoes an interrupted lock call.
+  // Once set, the file needs the periodic register_if_older, which repeats a failed unlock.
   std::atomic<bool> was_lock_interrupted = false;
 
  private:

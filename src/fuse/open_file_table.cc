@@ -112,7 +112,7 @@ Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFil
     if (mapped_files_.try_emplace(file->get_inode_number(), file).second) return {};
   }
   const Status status = end_registrations(caller, *file);
-  if (status.error == EINTR) {
+  if (file->registration.needs_retry(status)) {
     const std::lock_guard lock(mutex_);
     unreleased_files_.insert(file);
   }
@@ -178,7 +178,8 @@ Status OpenFileTable::resume_releases(Caller& caller) {
       return close_file(worker, file);
     }
     const Status status = end_registrations(worker, *file);
-    if (const std::lock_guard guard(mutex_); status.error != EINTR) unreleased_files_.erase(file);
+    if (const std::lock_guard guard(mutex_); !file->registration.needs_retry(status))
+      unreleased_files_.erase(file);
     return status;
   });
 }
@@ -192,6 +193,17 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(uint64_t inode_number) const 
 bool OpenFileTable::is_file_lost(uint64_t inode_number) const {
   const std::lock_guard lock(mutex_);
   return entries_.contains(inode_number) && find_usable_entry(entries_, inode_number) == nullptr;
+}
+
+uint64_t OpenFileTable::find_lost_mappable_node(uint64_t inode_number) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t node = 0;  // Those of older entries have been retired already.
+  for (auto [entry, end] = entries_.equal_range(inode_number); entry != end; ++entry) {
+    const OpenFile& file = *entry->second.file;
+    if (file.is_lost() && file.writable_description_count > 0 && file.mappable_node != 0)
+      node = file.mappable_node;
+  }
+  return node;
 }
 
 Result<Attributes> OpenFileTable::read_attributes(

@@ -23,8 +23,8 @@ class OpenFileTable {
   Registration make_writer_registration();
   // Requires an inode that is in the InodeTable. Fails with ESTALE if it may have been reclaimed.
   Result<std::shared_ptr<OpenFile>> open_file(Caller& caller, uint64_t inode_number);
-  // Undoes one open_file, also if it fails to settle the writes. After EINTR, resume_releases
-  // finishes a last close.
+  // Undoes one open_file, also if it fails to settle the writes. After EINTR or EIO,
+  // resume_releases finishes a last close.
   Status close_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
   // Makes resume_releases end `writer`, which the kCreate of `inode` has registered and which no
   // open file has adopted.
@@ -38,6 +38,9 @@ class OpenFileTable {
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
   // Whether the inode is open, but only as a lost file.
   bool is_file_lost(uint64_t inode_number) const;
+  // The kernel's node whose pages a mapping of a lost file can dirty, or 0. No new description may
+  // share it, because the kernel writes pages back through any description of their node.
+  uint64_t find_lost_mappable_node(uint64_t inode_number) const;
 
   // The next four are for any regular file in the InodeTable.
 

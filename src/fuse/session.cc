@@ -61,15 +61,16 @@ void Session::acknowledge_sequence(uint64_t sequence) {
 Result<SessionId> Session::wait_for_lease(Caller& caller) {
   std::unique_lock lock(mutex_);
   while (clock_.get_monotonic_ns() >= lease_end_ns_) {
+    if (is_rejected_) return Status{EIO};
     if (caller.is_interrupted(/*is_repeatable=*/true)) return Status{EINTR};
     renewed_.wait_for(lock, kInterruptPollInterval);
   }
   return status_.session;
 }
 
-bool Session::has_lease(SessionId session) const {
+bool Session::has_lease(SessionId session, Nanoseconds extension_ns) const {
   const std::lock_guard lock(mutex_);
-  return status_.session == session && clock_.get_monotonic_ns() < lease_end_ns_;
+  return status_.session == session && clock_.get_monotonic_ns() < lease_end_ns_ + extension_ns;
 }
 
 }  // namespace canopy::fuse

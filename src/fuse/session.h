@@ -34,11 +34,14 @@ class Session {
   void acknowledge_sequence(uint64_t sequence);
   // Sets RenewSession::declines_reclamation, and returns its previous value.
   bool set_declines_reclamation(bool declines) { return declines_reclamation_.exchange(declines); }
+  // Whether the cluster refuses this process in a way that no later renewal can overcome.
+  void set_rejected(bool is_rejected) { is_rejected_ = is_rejected; }
   // Waits until the last successful renewal was sent less than half of the timeout ago, and less
-  // than 15 s ago.
+  // than 15 s ago. Fails with EIO instead of waiting while the mount is rejected.
   Result<SessionId> wait_for_lease(Caller& caller);
-  // Whether wait_for_lease would return `session` at once.
-  bool has_lease(SessionId session) const;
+  // Whether wait_for_lease would return `session` at once, if the lease were longer by
+  // `extension_ns`.
+  bool has_lease(SessionId session, Nanoseconds extension_ns = 0) const;
   // The number of renewals that have followed the end of a lease.
   uint64_t get_lapse_count() const { return lapse_count_; }
 
@@ -50,6 +53,7 @@ class Session {
   std::atomic<Nanoseconds> clock_offset_ns_ = 0;
   std::atomic<uint64_t> lapse_count_ = 0;
   std::atomic<bool> declines_reclamation_ = false;
+  std::atomic<bool> is_rejected_ = false;
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable renewed_;

@@ -1,15 +1,20 @@
 // Writes from io_uring, whose threads show no arguments in /proc.
+#include <grp.h>
 #include <linux/io_uring.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <atomic>
 
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
+
+constexpr int kNoAppend = 0x20;  // RWF_NOAPPEND.
 
 class MountIoUringTest : public MountTest {
  protected:
@@ -69,6 +74,31 @@ class MountIoUringTest : public MountTest {
     write_text(open_file(second / "log", O_WRONLY | O_APPEND), text);
   }
 
+  io_uring_sqe make_read(std::string& buffer, uint64_t offset) const {
+    io_uring_sqe entry = make_write(buffer, 0, offset);
+    entry.opcode = IORING_OP_READ;
+    return entry;
+  }
+
+  // Reopens `file` on a mount that cannot trace its callers, and fails appends beyond 1 MiB.
+  void reopen_on_limited_mount() {
+    const std::filesystem::path limited =
+        add_mount("limited", {},
+                  {"setpriv", "--bounding-set", "-sys_ptrace", "prlimit", "--fsize=1048576", "env",
+                   "--ignore-signal=XFSZ"});
+    file = open_file(limited / "log", O_WRONLY | O_APPEND);
+    append_remotely(std::string(1 << 20, 'b'));
+  }
+
+  // Returns the result of a write whose buffer is not readable.
+  int write_unreadable_buffer() {
+    io_uring_sqe entry = make_write("a;", 0, 7);
+    entry.addr = 1;
+    return execute_entry(entry);
+  }
+
+  off_t read_remote_size() const { return read_attributes(second / "log").st_size; }
+
   FileDescriptor file;
 
  private:
@@ -125,6 +155,106 @@ TEST_F(MountIoUringTest, WriteOfAppendedBufferKeepsItsOffset) {
   EXPECT_EQ(execute_entry(make_write(text, 0, 9)), 2);
   EXPECT_EQ(execute_entry(make_write(text, 0, 0)), 2);
   EXPECT_EQ(read_small_file(second / "log"), "a;ader;a;a;b;");
+}
+
+TEST_F(MountIoUringTest, FailedAppendKeepsRemoteAppend) {
+  reopen_on_limited_mount();
+  EXPECT_EQ(execute_entry(make_write("a;", 0)), -EFBIG);
+  EXPECT_EQ(read_remote_size(), 7 + (1 << 20));
+}
+
+TEST_F(MountIoUringTest, TruncationAfterFailedWriteIsExecuted) {
+  reopen_on_limited_mount();
+  ASSERT_EQ(get_errno(write(file.get(), "a;", 2)), EFBIG);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), 7)), 0);
+  EXPECT_EQ(read_remote_size(), 7);
+}
+
+TEST_F(MountIoUringTest, WriteOfUnreadableBufferKeepsRemoteAppend) {
+  append_remotely("b;");
+  EXPECT_EQ(write_unreadable_buffer(), -EFAULT);
+  EXPECT_EQ(read_small_file(second / "log"), "header;b;");
+}
+
+TEST_F(MountIoUringTest, UntraceableWriteOfUnreadableBufferKeepsRemoteAppend) {
+  if (!has_kernel_version("7.3")) GTEST_SKIP() << "an older kernel may not truncate the file";
+  reopen_on_limited_mount();
+  ASSERT_EQ(write_unreadable_buffer(), -EFAULT);
+  EXPECT_KNOWN_BUG(EXPECT_NE(read_remote_size(), 7));
+}
+
+TEST_F(MountIoUringTest, TruncationIsExecuted) {
+  if (!has_kernel_version("6.9")) GTEST_SKIP() << "IORING_OP_FTRUNCATE requires Linux 6.9";
+  append_remotely("b;");
+  io_uring_sqe entry{};
+  entry.opcode = 55;  // IORING_OP_FTRUNCATE.
+  entry.fd = file.get();
+  entry.off = 7;
+  EXPECT_EQ(execute_entry(entry), 0);
+  EXPECT_EQ(read_small_file(second / "log"), "header;");
+}
+
+TEST_F(MountIoUringTest, WriteWithNoAppendFlagKeepsItsOffset) {
+  if (!has_kernel_version("6.9")) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
+  file = open_file(first / "log", O_WRONLY | O_APPEND);
+  EXPECT_EQ(execute_entry(make_write("H", kNoAppend)), 1);
+  EXPECT_EQ(read_small_file(second / "log"), "Header;");
+  // The earlier entry has the offset and the bytes of this append.
+  ASSERT_EQ(ftruncate(file.get(), 0), 0);
+  append_remotely("b;");
+  EXPECT_EQ(execute_entry(make_write("H", 0)), 1);
+  EXPECT_EQ(read_small_file(second / "log"), "b;H");
+}
+
+TEST_F(MountIoUringTest, WriteWithNoAppendFlagKeepsTheFilePosition) {
+  if (!has_kernel_version("6.9")) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
+  file = open_file(first / "log", O_WRONLY | O_APPEND);
+  ASSERT_EQ(execute_entry(make_write("H", kNoAppend, UINT64_MAX)), 1);
+  const std::string contents = read_small_file(second / "log");
+  ASSERT_THAT(contents, testing::AnyOf("Header;", "header;H"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "Header;"));
+}
+
+TEST_F(MountIoUringTest, ReadShowsOwnAppendAfterRemoteAppend) {
+  file = open_file(first / "log", O_RDWR | O_APPEND);
+  append_remotely("bbb;");
+  write_text(file, "a;");
+  std::string buffer = "..";
+  EXPECT_EQ(execute_entry(make_read(buffer, 11)), 2);
+  EXPECT_EQ(buffer, "a;");
+}
+
+TEST_F(MountIoUringTest, ReadShowsRemoteAppend) {
+  if (!has_kernel_version("7.3")) GTEST_SKIP() << "an older kernel may send the request";
+  file = open_file(first / "log", O_RDWR);
+  append_remotely("b;");
+  std::string buffer = "..";
+  const int size = execute_entry(make_read(buffer, 7));
+  ASSERT_THAT(size, testing::AnyOf(0, 2));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, 2));
+}
+
+TEST_F(MountIoUringTest, WorkerHasCurrentGroupsOfItsSubmitter) {
+  constexpr gid_t kGroup = 2000;
+  run_script(first, "mkdir shared; chgrp 2000 shared; chmod 770 shared");
+  const FileDescriptor directory = open_file(first / "shared", O_RDONLY);
+  const auto make_directory = [&](const char* name) {
+    io_uring_sqe entry{};
+    entry.opcode = IORING_OP_MKDIRAT;
+    entry.fd = directory.get();
+    entry.addr = reinterpret_cast<uintptr_t>(name);
+    entry.len = 0755;
+    return execute_entry(entry);
+  };
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool is_prepared = make_directory("by_root") == 0 && setgroups(1, &kGroup) == 0 &&
+                             setgid(1000) == 0 && setuid(1000) == 0;
+    _exit(is_prepared ? -make_directory("by_user") : 255);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace

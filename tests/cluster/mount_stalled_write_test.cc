@@ -62,6 +62,33 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
 }
 
+TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
+  remove_mount(first);  // The oldest mount removes expired writers, at the pace of its renewals.
+  remove_mount(second);
+  const fs::path other = add_mount("other", {"--session-timeout", "2"});
+  const fs::path stalling = add_stalling_mount({});
+  run_script(other, "mkdir tree; printf old > tree/file");
+  // Starts first, because the exec of a child would wait for the flush of `file`.
+  Subprocess sealer({"bash", "-c",
+                     R"(until [ -s "$1" ]; do sleep 0.01; done; shift; kill -STOP $0
+                        timeout 100 bash -c 'until "$@"; do sleep 0.1; done' - "$@"
+                        status=$?; kill -CONT $0; exit $status)",
+                     std::to_string(get_mount_pid(stalling)), get_scratch().get_path() / "pause",
+                     CANOPY_PROGRAM, "--config", get_client_configuration(), "subtree", "seal",
+                     "/tree"});
+  const FileDescriptor file = open_file(stalling / "tree/file", O_WRONLY | O_APPEND);
+  int error = 0;
+  {
+    std::jthread writer;
+    const FileDescriptor stall = begin_stall();
+    writer = std::jthread([&] { error = get_errno(write(file.get(), "new", 3)); });
+    ASSERT_TRUE(wait_for_stalled_write());
+    EXPECT_EQ(sealer.wait_for_exit().exit_code, 0);
+  }
+  EXPECT_EQ(error, EROFS);
+  EXPECT_EQ(read_small_file(find_object(other / "tree/file")), "old");
+}
+
 TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
   const fs::path stalling = add_stalling_mount({"prlimit", "--sigpending=0"});
   write_text(first / "log", "a");

@@ -141,10 +141,22 @@ TEST_F(SettlementTest, WriteThatOutlastsItsSessionRegistersBeforeItReturns) {
     second.run_periodic_tasks();
     expect_settled_size("/a/f", 4);
     RETURN_IF_ERROR(first.session.renew_session(first));
-    return file->object.write_bytes("late", 4).get_status();
+    // Like a write that has stalled inside the kernel, this passes no check of the session.
+    return fuse::get_call_status(pwrite(file->object.get_descriptor(), "late", 4, 4));
   };
   ASSERT_EQ(file->writer.change_object(first, nullptr, write_after_pause).error, 0);
   EXPECT_EQ(require_value(second.stat_file("/a/f")).size, 8);
+}
+
+TEST_F(SettlementTest, LaterPartOfAnAppendWaitsIfItsSessionMayHaveEnded) {
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  fuse::KernelWrite write{
+      .bytes = "x", .is_append = true, .is_continued = true, .part = {.is_last = false}};
+  require_value(file->write_bytes(first, {}, write));
+  run_mounts({&second});
+  write.part.is_first = false;
+  EXPECT_EQ(file->write_bytes(first, {}, write).get_status().error, EINTR);
+  EXPECT_EQ(require_value(file->object.read_state())->size, 1);
 }
 
 TEST_F(SettlementTest, OutdatedObjectStateCannotUndoATruncation) {

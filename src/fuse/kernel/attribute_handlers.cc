@@ -34,9 +34,12 @@ Result<Attributes> fetch_settled_attributes(KernelRequest& request, uint64_t ino
 
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
   Result<Attributes> attributes = fetch_settled_attributes(request, inode_number);
-  if (attributes.get_status().error != ESTALE) return attributes;
-  // The size of its last writes is unknown.
-  if (request.file_system.files.is_file_lost(inode_number)) return Status{EIO};
+  const bool is_erased = attributes.get_status().error == ESTALE;
+  const bool is_orphan = attributes.get_status().is_ok() && attributes.get_value().link_count == 0;
+  // The size of its last writes is unknown. The object of an orphan is deleted before its inode.
+  if ((is_erased || is_orphan) && request.file_system.files.is_file_lost(inode_number))
+    return Status{EIO};
+  if (!is_erased) return attributes;
   ASSIGN_OR_RETURN(removed, request.file_system.files.report_size(request, inode_number));
   removed.link_count = 0;
   return removed;
@@ -97,8 +100,20 @@ Request make_setattr(const struct stat& values, int fields) {
           .mtime_ns = convert_time(values.st_mtim)};
 }
 
+// After a failed direct write beyond its cached size, the kernel truncates the file to that size.
+// The request equals that of ftruncate(2), which however follows a query of kCapabilityXattr.
+bool is_write_rollback(KernelRequest& request, const FileDescription& description) {
+  if (!description.is_writable) return false;
+  const bool follows_failed_write =
+      description.file->failed_writes.remove_thread(request.get_thread());
+  // A write can also fail without a request, as with EFAULT.
+  return is_in_write_call(request.get_thread()).value_or(follows_failed_write);
+}
+
 Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t size,
                          fuse_file_info* info) {
+  // It would remove other mounts' appends. The kernel ignores the error.
+  if (info != nullptr && is_write_rollback(request, get_file_description(info))) return {ECANCELED};
   const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
   const auto truncation = file ? file->pages.begin_truncation(size) : std::nullopt;
   const absl::Cleanup end_truncation = [&] {
@@ -166,7 +181,11 @@ Status send_xattr_value(const KernelRequest& request, std::string_view value, si
 
 Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        size_t buffer_size) {
-  if (name == kCapabilityXattr) return {ENODATA};
+  if (name == kCapabilityXattr) {
+    if (const auto file = request.file_system.files.find_file(inode_number))
+      file->failed_writes.remove_thread(request.get_thread());
+    return {ENODATA};
+  }
   if (is_acl_xattr(name)) {
     ASSIGN_OR_RETURN(value, read_acl_xattr(request, inode_number, name));
     return send_xattr_value(request, value, buffer_size);

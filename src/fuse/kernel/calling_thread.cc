@@ -392,6 +392,33 @@ uint64_t find_ring_append_size(pid_t thread, const WriteRequest& request) {
   return is_at_cached_size || !has_offset_write ? append_size : 0;
 }
 
+// Whether an io_uring write with RWF_NOAPPEND has the offset and the bytes of `request`, whose
+// description has O_APPEND, and no append has them.
+bool is_ring_overwrite(pid_t thread, const WriteRequest& request) {
+  const std::vector<io_uring_sqe> writes = read_ring_writes(thread);
+  const auto is_overwrite = [](const io_uring_sqe& write) {
+    return (write.rw_flags & kNoAppendFlag) != 0;
+  };
+  if (std::ranges::none_of(writes, is_overwrite)) return false;
+  bool has_overwrite = false;
+  for (const io_uring_sqe& write : writes) {
+    const uint64_t offset = is_overwrite(write) ? write.off : request.offset;
+    if (offset > request.offset ||
+        !has_bytes(thread, read_buffers(thread, write), request.offset - offset, request.bytes))
+      continue;
+    const std::optional<uint64_t> cached_size =
+        (write.flags & IOSQE_FIXED_FILE) != 0 ? UINT64_MAX
+                                              : find_cached_size(thread, write.fd, request.file);
+    if (!cached_size) continue;
+    if (is_overwrite(write)) {
+      has_overwrite = true;
+    } else if (cached_size == request.offset || cached_size == UINT64_MAX) {
+      return false;
+    }
+  }
+  return has_overwrite;
+}
+
 }  // namespace
 
 uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
@@ -566,7 +593,11 @@ std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& reque
   const std::optional<SystemCall> call = read_arguments(thread, file);
   if (!call || call->number == SYS_io_uring_enter) {
     // A thread of io_uring has no arguments.
-    if (request.has_append_mode || (!call && !is_ring_thread(thread))) return std::nullopt;
+    if (!call && !is_ring_thread(thread)) return std::nullopt;
+    if (request.has_append_mode) {
+      if (!is_ring_overwrite(thread, request)) return std::nullopt;
+      return WriteCall{.flags = kNoAppendFlag, .thread = thread};
+    }
     const uint64_t size = find_ring_append_size(thread, request);
     if (size == 0) return std::nullopt;
     return WriteCall{.flags = RWF_APPEND, .max_size = size, .thread = thread};
@@ -585,6 +616,23 @@ std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& reque
     return std::nullopt;
   }
   return write;
+}
+
+std::optional<bool> is_in_write_call(pid_t thread) {
+  constexpr auto kWriteCalls = std::to_array<int64_t>(
+      {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_io_submit});
+  FileDescriptor file;
+  if (const std::optional<SystemCall> call = read_arguments(thread, file, kMaxPathAttemptCount)) {
+    if (call->number == SYS_ftruncate) return false;
+    if (std::ranges::count(kWriteCalls, call->number) > 0) return true;
+  }
+  // Only the kernel stack shows the operation of io_uring. Reading it requires CAP_SYS_ADMIN.
+  std::ifstream stack(fmt::format("/proc/{}/stack", thread));
+  for (std::string frame; stack >> frame;) {
+    if (frame.find("fuse_direct_IO") != std::string::npos) return true;
+    if (frame.starts_with("notify_change")) return false;
+  }
+  return std::nullopt;
 }
 
 std::optional<int> read_seek_descriptor(pid_t thread) {

@@ -92,8 +92,11 @@ struct WriteCall {
 };
 
 // The call that has sent `request`. Returns std::nullopt if `thread` cannot be read, or is neither
-// in a variant of write(2), nor in io_submit(2), nor in an io_uring write with RWF_APPEND.
+// in a variant of write(2), nor in io_submit(2), nor in an io_uring write whose flags
+// override the mode of its description.
 std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request);
+// Whether `thread`, which has sent a truncation, is in a write. Returns std::nullopt if unknown.
+std::optional<bool> is_in_write_call(pid_t thread);
 // Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
 std::optional<int> read_seek_descriptor(pid_t thread);
 

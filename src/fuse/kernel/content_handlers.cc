@@ -60,6 +60,14 @@ void correct_cached_append(KernelRequest& request, OpenFile& file, uint64_t end_
   std::ignore = file.pages.raise_size(request);
 }
 
+// After another mount's append, the reply leaves the kernel's size below the appended bytes. An
+// asynchronous read ends at that size without a request.
+void report_appended_size(KernelRequest& request, OpenFile& file, uint64_t end_offset) {
+  Result<uint64_t> size = file.object.read_cached_size();
+  if (size.get_status().is_ok() && size.get_value() > end_offset)
+    std::ignore = file.pages.raise_size(request, size.get_value());
+}
+
 // Follows the reply to a part of an append. Also returns once the system call has ended, unless
 // `check_delay` is std::nullopt.
 void wait_for_next_part(const KernelPageCache& cache, KernelNodeId node, AppendLock& lock,
@@ -109,6 +117,7 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
   if (const Status refusal = write.part.is_first ? check_byte_quota(request, *file) : Status{};
       !refusal.is_ok()) {
     description.appends->abort_call();
+    file->failed_writes.add_thread(request.get_thread());
     return refusal;
   }
   Result<WriteOutcome> result =
@@ -128,6 +137,9 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
       status = locks;
   }
   if (!status.is_ok() || outcome.size < size) description.appends->abort_call();
+  if (!status.is_ok()) file->failed_writes.add_thread(request.get_thread());
+  if (status.is_ok() && write.is_append && write.path == WritePath::kUncached && write.part.is_last)
+    report_appended_size(request, *file, write.offset + outcome.size);
 
   std::ignore = status.is_ok() ? send_reply(request, fuse_reply_write, outcome.size)
                                : send_status(request, status);

@@ -46,6 +46,7 @@ Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint6
                                                    absl::FunctionRef<Status(OpenFile&)> prepare) {
   OpenFileTable& files = request.file_system.files;
   ASSIGN_OR_RETURN(file, files.open_file(request, inode_number));
+  request.nodes.retire_node(files.find_lost_mappable_node(inode_number));
   if (const Status status = request.nodes.add_open(request.node); !status.is_ok()) {
     std::ignore = files.close_file(request, file);
     return status;
@@ -98,6 +99,7 @@ Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool 
   description.bypasses_cache = (connection.features & kDirectIoAllowMmap) != 0 ||
                                (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
   description.can_dirty_pages = is_mappable;
+  if (is_mappable) file.mappable_node = request.node;
   if (is_mappable) file.pages.add_mappable_description(request);
   if (is_mappable || !description.bypasses_cache) file.pages.expect_pages();
   if (!is_new) std::ignore = file.revalidate_cache(request, request.node);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <random>
 
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
@@ -264,6 +265,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
     file_system.inodes.remove_references(inode.attributes.inode_number, 1);
     return attributes.get_status();
   }
+  nodes.retire_node(file_system.files.find_lost_mappable_node(inode.attributes.inode_number));
   const LookupContext context{get_thread(), found.node_version, found.is_retriable};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
@@ -272,7 +274,9 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   if (has_acl_changed && added != named_node && does_kernel_check_acls(*this) &&
       !needs_new_owner(*this, previous, inode.attributes))
     fuse_lowlevel_notify_inval_inode(session_, added, -1, 0);
-  return fuse_entry_param{.ino = added, .attr = attributes.get_value()};
+  // Node ids restart in each process, and a handle of name_to_handle_at(2) can outlive this one.
+  static const uint32_t generation = std::random_device{}();
+  return fuse_entry_param{.ino = added, .generation = generation, .attr = attributes.get_value()};
 }
 
 void KernelRequest::remove_references(KernelNodeId referenced, uint64_t count) const {

@@ -56,11 +56,38 @@ bool is_checking_real_ids(pid_t thread) {
          (call->number == SYS_faccessat2 && (call->arguments[3] & AT_EACCESS) == 0);
 }
 
+// The file system uid is the last one of its line.
+bool has_file_system_uid(const std::string& status, uid_t uid) {
+  Result<std::istringstream> uids = find_status_field(status, "Uid:");
+  return uids.get_status().is_ok() && uids.get_value().str().ends_with(fmt::format("\t{}", uid));
+}
+
+// A worker of io_uring acts with the credentials of the submitting thread, but shows those from its
+// own start. Its name has the id of that thread, though only in the initial PID namespace.
+Result<std::string> read_acting_status(pid_t thread, uid_t uid) {
+  constexpr std::string_view kWorkerPrefix = "Name:\tiou-wrk-";
+  ASSIGN_OR_RETURN(status, read_proc_file(thread, "status"));
+  if (!status.starts_with(kWorkerPrefix)) return std::move(status);
+  ASSIGN_OR_RETURN(process_field, find_status_field(status, "Tgid:"));
+  int64_t process = 0;
+  process_field >> process;
+  const int64_t submitter = std::strtoll(&status[kWorkerPrefix.size()], nullptr, 10);
+  for (const int64_t candidate : {submitter, has_file_system_uid(status, uid) ? thread : process}) {
+    try {
+      std::string text =
+          read_small_file(fmt::format("/proc/{}/task/{}/status", process, candidate));
+      if (has_file_system_uid(text, uid)) return text;
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
+  return std::move(status);
+}
+
 }  // namespace
 
 Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid) {
-  ASSIGN_OR_RETURN(text, read_proc_file(thread, "status"));
-  ASSIGN_OR_RETURN(uids, find_status_field(text, "Uid:"));
+  ASSIGN_OR_RETURN(text, read_acting_status(thread, uid));
   ASSIGN_OR_RETURN(groups, find_status_field(text, "Groups:"));
   ASSIGN_OR_RETURN(capabilities, find_status_field(text, "CapEff:"));
   ThreadCredentials credentials;
@@ -75,8 +102,7 @@ Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid) {
     if (permitted != credentials.capabilities && is_checking_real_ids(thread))
       credentials.capabilities = permitted;
   }
-  // The file system uid is the last one.
-  credentials.is_overridden = !uids.str().ends_with(fmt::format("\t{}", uid));
+  credentials.is_overridden = !has_file_system_uid(text, uid);
   if (credentials.is_overridden) credentials.capabilities = uid == 0 ? UINT64_MAX : 0;
   return credentials;
 }

@@ -34,6 +34,9 @@ struct Header {
   std::vector<TimeoutGroup> timeout_groups;
   std::vector<SessionId> declining_sessions;  // See RenewSession::declines_reclamation.
   uint64_t expiry_count = 0;
+  // The reclaiming session, if it has a client key, and so cannot settle the files of root.
+  SessionId squashed_session = 0;
+  SessionId substitute_session = 0;  // Scans in its place. It has an administrator key.
 
   // An outage of the partition, during which no session could be renewed, counts only this much.
   uint64_t get_max_time_step_ms() const {
@@ -46,7 +49,7 @@ struct Header {
 };
 CANOPY_RECORD_FIELDS(Header, data_directory_id, sequence, time_ms, logical_time_ms, timeout_ms,
                      has_other_partitions, start_sequence, timeout_groups, declining_sessions,
-                     expiry_count)
+                     expiry_count, squashed_session, substitute_session)
 
 struct Session {
   SessionId id = 0;
@@ -172,8 +175,26 @@ SessionId find_reclaiming_session(const Header& header, const std::vector<Sessio
   return oldest;
 }
 
+// Follows each renewal, and precedes find_scanning_session.
+void update_substitute(Header& header, std::vector<Session>& sessions, SessionId renewed,
+                       bool is_squashed) {
+  const auto can_reclaim = [&](SessionId id) {
+    return find_session(sessions, id) != sessions.end() &&
+           std::ranges::count(header.declining_sessions, id) == 0;
+  };
+  const SessionId reclaiming = find_reclaiming_session(header, sessions);
+  if (reclaiming == renewed || reclaiming != header.squashed_session)
+    header.squashed_session = reclaiming == renewed && is_squashed ? renewed : 0;
+  if (header.squashed_session == 0 || !can_reclaim(header.substitute_session))
+    header.substitute_session = 0;
+  if (header.squashed_session != 0 && header.substitute_session == 0 && !is_squashed &&
+      can_reclaim(renewed))
+    header.substitute_session = renewed;
+}
+
 // A session that declines reclamation can still evict writers. `sessions` is not empty.
 SessionId find_scanning_session(const Header& header, const std::vector<Session>& sessions) {
+  if (header.substitute_session != 0) return header.substitute_session;
   const SessionId reclaiming = find_reclaiming_session(header, sessions);
   return reclaiming != 0 ? reclaiming : std::ranges::min(sessions, {}, &Session::id).id;
 }
@@ -334,6 +355,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
     return id == renewed.id || find_session(sessions, id) == sessions.end();
   });
   if (call.declines_reclamation) header.declining_sessions.push_back(renewed.id);
+  update_substitute(header, sessions, renewed.id, context.has_flag(kIsRootSquashed));
   partition.write_record(kHeaderIndex, header);
   context.response.value =
       encode(SessionStatus{.session = renewed.id,

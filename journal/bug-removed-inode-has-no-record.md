@@ -1,6 +1,6 @@
 # A removed directory, FIFO or O_PATH file has no record (open)
 
-Found by a model that tested the mount. Through a remaining descriptor, `fchmod` fails with ESTALE, `fstat` of a directory misses another mount's last change, and an `O_PATH` file cannot be reopened
+Found by a model that tested the mount. Through a remaining descriptor or working directory, a change of attributes fails with ESTALE, `fstat` of a directory misses another mount's last change, and an `O_PATH` file cannot be reopened
 after another client's removal. [That is fixed for the mount's own](bug-path-descriptor-loses-contents.md).
 
 **Cause.** Only a registered regular file outlives its last name. The kernel sends no request for an `O_PATH` open (`do_dentry_open`) or a FIFO's (`init_special_inode`), so the mount cannot register those.
@@ -11,6 +11,7 @@ after another client's removal. [That is fixed for the mount's own](bug-path-des
 | --- | --- |
 | Register every inode that the kernel has looked up | The kernel forgets a name that another mount has removed only under memory pressure, so contents would stay indefinitely. |
 | Apply an `fchmod` to the mount's own copy | ESTALE also means a handle that has expired after a rename, and a directory can return from the trash. In both cases a change that succeeded would be lost, which is worse than the error. |
+| The same, but only after this mount's own removal | The response to a removal does not identify the inode, so another mount may have renamed it just before. The mount would also need a second implementation of `setattr`. |
 | Fail the `fstat` | Programs such as `rm -r` and shells call it on a removed directory. |
 | Keep a record of each removed directory | It changes the format and the reclamation, for attributes that no longer grant anything. |
 

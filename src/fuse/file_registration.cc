@@ -1,5 +1,6 @@
 #include "fuse/file_registration.h"
 
+#include "fuse/lock_undo.h"
 #include "namespace/file_locks.h"
 
 namespace canopy::fuse {
@@ -153,28 +154,24 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
     return std::optional<FileLock>();
   }
   ASSIGN_OR_RETURN(call_lock, begin_calls(cancellable));
-  // An unlock cannot undo a conversion.
-  if (wait == nullptr || may_overlap_own_lock(lock))
-    return set_lock(call_lock, caller, lock, description, wait);
+  const auto undo = wait == nullptr ? std::nullopt : plan_lock_undo(list_ranges(lock.owner), lock);
+  if (!undo) return set_lock(call_lock, caller, lock, description, wait);
   RETURN_IF_ERROR(join_session(call_lock, cancellable));
   auto result = set_lock(call_lock, cancellable, lock, description, wait);
   if (result.get_status().error == EINTR) {
-    lock.type = LockType::kUnlocked;
-    pending_unlocks_.push_back({lock, description});
+    for (const FileLock& step : *undo) pending_unlocks_.push_back({step, description});
   }
   return result;
 }
 
-bool FileRegistration::may_overlap_own_lock(const FileLock& lock) {
+std::vector<FileLock> FileRegistration::list_ranges(const LockOwner& owner) {
   const std::lock_guard owner_lock(owner_mutex_);
-  const auto owner = lock_owners_.find(lock.owner);
-  if (owner == lock_owners_.end()) return false;
-  const auto overlaps_lock = [&](const FileLock& range) {
-    return range.first_offset <= lock.last_offset && lock.first_offset <= range.last_offset;
-  };
-  return std::ranges::any_of(owner->second.ranges, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second, overlaps_lock);
-  });
+  std::vector<FileLock> result;
+  if (const auto state = lock_owners_.find(owner); state != lock_owners_.end()) {
+    for (const auto& [description, ranges] : state->second.ranges)
+      result.insert(result.end(), ranges.begin(), ranges.end());
+  }
+  return result;
 }
 
 Result<std::optional<FileLock>> FileRegistration::set_lock(const FileCalls::Lock& call_lock,

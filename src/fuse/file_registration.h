@@ -26,7 +26,7 @@ class FileRegistration {
 
   // Returns the conflicting lock, if any, and does not wait for it; `wait` then tells when to
   // repeat the call. Sets `lock.registration`. After EINTR with a `wait`, the next lock call or
-  // register_if_older removes the lock, unless it was a conversion. They also repeat an unlock that
+  // register_if_older runs plan_lock_undo's steps, if it has any. They also repeat an unlock that
   // has failed with EIO, and a failed unlock_description.
   Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
                                            LockWait* wait = nullptr);
@@ -61,7 +61,7 @@ class FileRegistration {
   };
 
   struct PendingUnlock {
-    std::optional<FileLock> unlock;  // std::nullopt for unlock_description.
+    std::optional<FileLock> unlock;  // Or a downgrade; std::nullopt for unlock_description.
     Description description = nullptr;
   };
 
@@ -70,7 +70,7 @@ class FileRegistration {
   // Stops at the first one that needs a retry. Otherwise returns the status of the last one.
   Status run_pending_unlocks(const FileCalls::Lock& call_lock, Caller& caller);
   Status unlock_ranges(const FileCalls::Lock& call_lock, Caller& caller, Description description);
-  bool may_overlap_own_lock(const FileLock& lock);
+  std::vector<FileLock> list_ranges(const LockOwner& owner);
   // Ensures that a session with a valid lease protects the file.
   Status join_session(const FileCalls::Lock& call_lock, Caller& caller,
                       uint64_t min_linked_sequence = 0);
@@ -106,8 +106,8 @@ class FileRegistration {
   bool is_registered_ = false;
   bool may_be_registered_ = false;
   bool is_released_ = false;
-  // Failed unlocks, and that of a request that may have been granted although its call has failed.
-  // They precede any other lock call.
+  // Failed unlocks, and the undo of a request that may have been granted although its call has
+  // failed. They precede any other lock call.
   std::vector<PendingUnlock> pending_unlocks_;
   // The owners of shared flocks have one lock in the cluster, so that each mount counts only once.
   uint64_t shared_flock_id_ = 0;  // 0 if there is none.

@@ -12,6 +12,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
+int set_range_lock(const FileDescriptor& file, int16_t type, off_t offset, off_t size) {
+  struct flock lock {
+    .l_type = type, .l_start = offset, .l_len = size
+  };
+  return fcntl(file.get(), F_OFD_SETLKW, &lock);
+}
+
+// The type of another description's lock on the byte at `offset`.
+int find_lock_type(const FileDescriptor& file, off_t offset) {
+  struct flock lock {
+    .l_type = F_WRLCK, .l_start = offset, .l_len = 1
+  };
+  check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
+  return lock.l_type;
+}
+
 class MountSignalTest : public MountTest {
  protected:
   CommandResult run_signalled_mkdir_during_outage(const std::filesystem::path& mount_point) {
@@ -35,13 +51,19 @@ finally:  # The interpreter's exit removes the handler.
   // Returns whether signals end a flock with `operation` within an outage of `timeout`.
   bool interrupt_flock_during_outage(const FileDescriptor& file, std::chrono::seconds timeout,
                                      int operation = LOCK_EX) {
+    return interrupt_call_during_outage([&] { return flock(file.get(), operation); }, timeout,
+                                        operation == LOCK_UN ? 0 : EINTR);
+  }
+
+  bool interrupt_call_during_outage(const std::function<int()>& call, std::chrono::seconds timeout,
+                                    int expected_error = EINTR) {
     stop_cluster();
     struct sigaction action {};  // Without SA_RESTART.
     action.sa_handler = [](int /*signal*/) {};
     struct sigaction previous_action {};
     check_system_call(sigaction(SIGUSR1, &action, &previous_action), "sigaction");
     std::atomic<int> error = -1;
-    std::jthread waiter([&] { error = get_errno(flock(file.get(), operation)); });
+    std::jthread waiter([&] { error = get_errno(call()); });
     const auto interrupt_waiter = [&] {
       pthread_kill(waiter.native_handle(), SIGUSR1);
       return error != -1;
@@ -52,7 +74,7 @@ finally:  # The interpreter's exit removes the handler.
     start_cluster(server_count);
     EXPECT_TRUE(wait_until(interrupt_waiter));
     waiter.join();
-    EXPECT_EQ(error, operation == LOCK_UN ? 0 : EINTR);
+    EXPECT_EQ(error, expected_error);
     check_system_call(sigaction(SIGUSR1, &previous_action, nullptr), "sigaction");
     return is_interrupted;
   }
@@ -141,7 +163,33 @@ TEST_F(MountSignalTest, SignalEndsLockConversionDuringOutage) {
   const FileDescriptor contender = open_file(first / "file", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_SH), 0);
   ASSERT_EQ(flock(contender.get(), LOCK_SH), 0);
-  const bool is_interrupted = interrupt_flock_during_outage(contender, 3s);
+  EXPECT_TRUE(interrupt_flock_during_outage(contender, 60s));
+  // As on Linux, the interrupted conversion has removed the shared lock.
+  EXPECT_TRUE(wait_until([&] { return flock(holder.get(), LOCK_EX | LOCK_NB) == 0; }));
+}
+
+TEST_F(MountSignalTest, InterruptedUpgradeRestoresTheFormerRanges) {
+  const FileDescriptor other = open_file(second / "file", O_RDWR | O_CREAT);
+  const FileDescriptor file = open_file(first / "file", O_RDWR);
+  ASSERT_EQ(set_range_lock(file, F_RDLCK, 1, 1), 0);
+  ASSERT_EQ(set_range_lock(file, F_WRLCK, 3, 1), 0);
+  ASSERT_TRUE(
+      interrupt_call_during_outage([&] { return set_range_lock(file, F_WRLCK, 0, 5); }, 60s));
+  find_lock_type(file, 0);  // This follows the interrupted request, which is granted, and its undo.
+  std::vector<int> types(5);
+  for (size_t offset = 0; offset < types.size(); ++offset)
+    types[offset] = find_lock_type(other, offset);
+  EXPECT_THAT(types, testing::ElementsAre(F_UNLCK, F_RDLCK, F_UNLCK, F_WRLCK, F_UNLCK));
+}
+
+// A granted downgrade cannot be undone.
+TEST_F(MountSignalTest, SignalEndsPartialDowngradeDuringOutage) {
+  const FileDescriptor holder = open_file(second / "file", O_RDWR | O_CREAT);
+  const FileDescriptor file = open_file(first / "file", O_RDWR);
+  ASSERT_EQ(set_range_lock(file, F_WRLCK, 0, 1), 0);
+  ASSERT_EQ(set_range_lock(holder, F_WRLCK, 1, 1), 0);
+  const bool is_interrupted =
+      interrupt_call_during_outage([&] { return set_range_lock(file, F_RDLCK, 0, 2); }, 3s);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted));
 }
 

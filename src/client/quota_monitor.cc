@@ -26,6 +26,8 @@ void QuotaMonitor::run_step() {
   for (auto& [inode_number, root] : roots_) {
     if (root.start_ns > now_ns) continue;
     ++due_count;
+    if (root.has_responses() && now_ns - root.progress_ns >= kStallTimeoutNs)
+      root.stalled_ns += now_ns - root.progress_ns;
     if (root.phase == Phase::kPaused || root.has_responses()) root.progress_ns = now_ns;
     if (now_ns - root.progress_ns < kStallTimeoutNs) active_roots.push_back(&root);
   }
@@ -132,8 +134,9 @@ void QuotaMonitor::report_usage(Root& root) {
 void QuotaMonitor::pause_root(Root& root) {
   const Nanoseconds now_ns = client_.get_monotonic_ns();
   root.phase = Phase::kPaused;
-  const Nanoseconds pause_ns =
-      std::clamp(kPauseFactor * (now_ns - root.start_ns), kMinPauseNs, kMaxPauseNs);
+  // The wait for an unavailable shard is no load that a pause would have to offset.
+  const Nanoseconds duration_ns = now_ns - root.start_ns - std::exchange(root.stalled_ns, 0);
+  const Nanoseconds pause_ns = std::clamp(kPauseFactor * duration_ns, kMinPauseNs, kMaxPauseNs);
   // The scan may have missed a tree that was renamed in, whose subdirectories lack their flags.
   // From now on no tree can enter, so one more scan finds them all.
   root.start_ns = std::exchange(root.has_reached_limit, false) ? now_ns : now_ns + pause_ns;

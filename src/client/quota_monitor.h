@@ -12,7 +12,7 @@ namespace canopy {
 // interleaved, so that a large or unavailable tree does not delay the others.
 class QuotaMonitor {
  public:
-  // The pause after a scan is kPauseFactor times its duration, within these bounds.
+  // The pause after a scan is kPauseFactor times its duration without stalls, within these bounds.
   static constexpr Nanoseconds kMinPauseNs = kSecond;
   static constexpr Nanoseconds kMaxPauseNs = 60 * kSecond;
   static constexpr int kPauseFactor = 4;
@@ -33,6 +33,7 @@ class QuotaMonitor {
     Phase phase = Phase::kPaused;
     Nanoseconds start_ns = 0;  // Of the current scan or, in kPaused, of the next one.
     Nanoseconds report_ns = 0;
+    Nanoseconds stalled_ns = 0;   // The current scan's waits of at least kStallTimeoutNs.
     Nanoseconds progress_ns = 0;  // Of the start of the scan, or of its last response.
     UsageMeasurement stored;      // Before the scan.
     Quota quota;                  // The same.

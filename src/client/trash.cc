@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "client/path.h"
 #include "client/trash_requests.h"
@@ -121,12 +122,22 @@ class TrashScanner {
            (item.depth != 0 || !filter_.id || filter_.id == get_trash_id(item.key));
   }
 
+  // Only after a salvage, until the repair.
+  bool is_own_ancestor(const ScannedItem& item) const {
+    for (auto index = item.parent_index; index; index = items_[*index].parent_index) {
+      if (items_[*index].entry.address.inode_number == item.entry.address.inode_number) return true;
+    }
+    return false;
+  }
+
   void add_item(const Directory& directory, ListedTrashEntry listed) {
     SharedPath path(directory.path, listed.entry.name);
     ScannedItem item{std::move(path),  std::move(listed.entry), std::move(listed.key),
                      directory.handle, directory.item_index,    directory.depth + 1};
     if (!is_selected(item)) return record_omitted_child(directory);
     if (const TrashEntry& entry = item.entry; S_ISDIR(entry.mode)) {
+      if (!directory_numbers_.insert(entry.address.inode_number).second && is_own_ancestor(item))
+        return;
       const InodeAddressView address{entry.address.inode_number, entry.address.key};
       list_entries({item.path, encode_directory_handle(address, entry.placement), item.depth,
                     items_.size()});
@@ -138,7 +149,26 @@ class TrashScanner {
   const TrashFilter filter_;
   const std::vector<std::string> names_;
   std::vector<ScannedItem> items_;
+  std::set<uint64_t> directory_numbers_;  // Of the removed directories in `items_`.
 };
+
+// Erases the items whose inode has been evicted without their entry.
+void erase_items_without_inode(const TrashContext& context, std::vector<TrashItem>& items) {
+  constexpr size_t kMaxQueuedCount = 4096;
+  RequestQueue queue(context, "checking");
+  size_t queued_count = 0;
+  for (TrashItem& item : items) {
+    // The only read that finds a removed inode. It fails with another error if that exists.
+    const InodeAddress& address = item.entry.address;
+    queue.add_request(make_mount_request(encode_handle({0, address.key}), ListTrash{address, "."}),
+                      [&item](const Response& response) {
+                        if (response.error == ESTALE) item.key.clear();
+                      });
+    if (++queued_count % kMaxQueuedCount == 0) queue.run_requests();
+  }
+  queue.run_requests();
+  std::erase_if(items, [](const TrashItem& item) { return item.key.empty(); });
+}
 
 // Whether the existing inode with `attributes` may receive the entries of the directory `removed`.
 bool may_merge_into(const ScannedItem& removed, const Attributes& attributes) {
@@ -324,6 +354,7 @@ std::vector<TrashItem> list_trash(const TrashContext& context, const std::string
     if (item.depth >= 0 && item.is_visible() && item.entry.removal.time_ns <= filter.max_time_ns)
       items.push_back({item.path.build_string(), std::move(item.entry), std::move(item.key)});
   }
+  erase_items_without_inode(context, items);
   std::ranges::sort(items, {}, [](const TrashItem& item) {
     return std::tie(item.path, item.entry.removal.time_ns);
   });

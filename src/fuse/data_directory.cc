@@ -264,6 +264,7 @@ Status DataDirectory::check_writable() const {
 }
 
 Status DataDirectory::remove_object(uint64_t inode_number) const {
+  remove_staged_object(inode_number);  // Of an abandoned import.
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
     RETURN_IF_ERROR(get_call_status(unlinkat(root_.get(), path.c_str(), 0)));
     return true;

@@ -1,4 +1,4 @@
-// The lock that a running import holds on kImportLockName.
+// The lock that a running import holds on kImportLockName, and the mark of an unfinished one.
 #pragma once
 
 #include <fcntl.h>
@@ -6,6 +6,9 @@
 #include <cstdint>
 
 namespace canopy::fuse {
+
+// On the destination of an unfinished import. See make_import_mark.
+inline constexpr const char* kImportXattrName = "trusted.canopy.import";
 
 // `inode_number` is that of the import's destination.
 inline struct flock make_import_lock(uint64_t inode_number) {

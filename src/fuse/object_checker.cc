@@ -34,6 +34,7 @@ ObjectChecker::ObjectChecker(BlockingClient& client, const DataDirectory& data, 
 
 void ObjectChecker::begin_attempt() {
   suspected_files_.clear();
+  abandoned_placements_.clear();
   for (ListedObject& object : objects_) object.has_inode = false;
 }
 
@@ -45,8 +46,9 @@ void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
   const bool is_listed =
       object != objects_.end() && object->inode_number == attributes.inode_number;
   if (is_listed) object->has_inode = true;
-  const bool matches =
-      is_listed ? inode.file_state && object->size == attributes.size : attributes.block_count == 0;
+  const bool matches = is_listed ? inode.file_state && object->size == attributes.size &&
+                                       (object->size == 0 || attributes.block_count > 0)
+                                 : attributes.block_count == 0;
   if ((inode.is_orphan() && !inode.retention) || (matches && attributes.writer_count == 0)) return;
   SuspectedFile& file = suspected_files_.emplace_back();
   file.address = {attributes.inode_number, std::string(key)};
@@ -59,6 +61,24 @@ void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
 
 void ObjectChecker::add_record(std::string_view key, std::string_view value) {
   if (const auto id = find_data_directory_id(key, value)) expected_directory_id_ = id;
+  if (value.find(kImportXattrName) == std::string_view::npos) return;
+  try {
+    const Record record = decode_record(value);
+    const auto* removed = std::get_if<RemovedInode>(&record);
+    if (removed != nullptr && removed->inode.is_directory() &&
+        std::ranges::count(removed->inode.xattrs, kImportXattrName, &Xattr::name) > 0) {
+      abandoned_placements_.insert(removed->inode.placement);
+    }
+  } catch (const DecodeError&) {
+    return;  // The TreeChecker reports it.
+  }
+}
+
+bool ObjectChecker::is_in_abandoned_import(const SuspectedFile& file) const {
+  return file.is_removed &&
+         std::ranges::any_of(
+             list_enclosing_placements(get_placement(file.address.key)),
+             [&](std::string_view placement) { return abandoned_placements_.contains(placement); });
 }
 
 void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
@@ -141,11 +161,17 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   if (!object && attributes.block_count > 0) {
     if (is_importing)
       return report.warnings.push_back(path + ": a running import has not stored its object yet");
+    if (is_in_abandoned_import(file))
+      return report.warnings.push_back(path + ": an abandoned import has not stored its object");
     return report.problems.push_back(
         {ProblemKind::kMissingObject, fmt::format("{}: inode {} has {} bytes but no object", path,
                                                   attributes.inode_number, attributes.size)});
   }
-  const bool is_mismatched = object && (object->size != attributes.size || !file.has_file_state);
+  // An object with the mtime 0 holds only the zeros that DataDirectory::create_object gave it.
+  const bool is_unrecorded =
+      object && (!file.has_file_state ||
+                 (object->size > 0 && object->mtime_ns != 0 && attributes.block_count == 0));
+  const bool is_mismatched = is_unrecorded || (object && object->size != attributes.size);
   if (settles_sizes_) {
     const Status status = WriterEviction(*this, data_).settle_file(*this, file, is_mismatched);
     if (!status.is_ok()) throw std::system_error(status.error, std::generic_category(), path);
@@ -153,7 +179,7 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   if (!is_mismatched) return;
   const std::string description =
       fmt::format("{}: the inode has {} bytes and its object {}{}", path, attributes.size,
-                  object->size, file.has_file_state ? "" : ", of which the inode has no record");
+                  object->size, is_unrecorded ? ", of which the inode has no record" : "");
   if (attributes.sealed_tree != 0) {
     report.problems.push_back({ProblemKind::kMismatchedObject,
                                description + "; unseal its tree, and run `fsck --settle`"});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/admin/fsck.h"
 #include "fuse/data_directory.h"
@@ -36,6 +37,7 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
   bool is_in_trash(const InodeAddress& address);
+  bool is_in_abandoned_import(const SuspectedFile& file) const;
   // Whether `directory` or an ancestor is the destination of a running import.
   bool is_import_running(const std::filesystem::path& directory);
   void check_file(const SuspectedFile& file, const std::string& path, FsckReport& report);
@@ -47,6 +49,8 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   std::vector<std::filesystem::path> unknown_paths_;
   std::vector<SuspectedFile> suspected_files_;
   std::map<std::filesystem::path, bool> is_import_running_;  // By directory.
+  // Of the destinations of unfinished imports that are in the trash.
+  std::set<std::string, std::less<>> abandoned_placements_;
   std::optional<uint64_t> expected_directory_id_;
   std::vector<ShardStatus> shard_statuses_;  // Fetched once, as a hint for scan_records.
 };

@@ -1,5 +1,6 @@
 #include "import/import_exclusion.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -10,8 +11,21 @@
 
 namespace canopy::importer {
 
-std::string make_import_mark(const std::filesystem::path& source) {
-  return source.native() + '\0' + fmt::format("{:016x}", generate_random_id());
+std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root) {
+  return fmt::format("{1}{0}{2:016x}{0}{3}{0}{4}", '\0', source.native(), generate_random_id(),
+                     root.id.inode_number, root.mtime_ns);
+}
+
+void check_marked_root(std::string_view mark, const SourceEntry& root) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(mark), '\0');
+  if (fields.size() < 4) return;  // Release 0.2 stores only the path.
+  if (fields[2] == std::to_string(root.id.inode_number) ||
+      fields[3] == std::to_string(root.mtime_ns))
+    return;
+  throw std::runtime_error(fmt::format(
+      "{:?} is not the directory of the unfinished import: it has inode number {} and mtime_ns {}, "
+      "expected {} or {}; mount the source's file system",
+      fields[0], root.id.inode_number, root.mtime_ns, fields[2], fields[3]));
 }
 
 FileDescriptor lock_destination(const fuse::DataDirectory& data, uint64_t inode_number,

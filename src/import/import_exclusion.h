@@ -3,11 +3,16 @@
 #pragma once
 
 #include "import/importer.h"
+#include "import/source_reader.h"
 
 namespace canopy::importer {
 
-// The value of kImportXattrName for a new run: the path of `source`, a NUL and a random id.
-std::string make_import_mark(const std::filesystem::path& source);
+// The value of kImportXattrName for a new run: the path of `source`, a random id, and the inode
+// number and mtime of `root`, which is at that path. NULs separate them.
+std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root);
+// Throws std::runtime_error if `root` has neither the inode number nor the mtime in `mark`, like
+// the mount point of the unmounted source. Either one alone can change between two runs.
+void check_marked_root(std::string_view mark, const SourceEntry& root);
 // Also accepts a `mark` without an id.
 inline std::string_view get_marked_source(std::string_view mark) {
   return mark.substr(0, mark.find('\0'));

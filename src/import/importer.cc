@@ -93,7 +93,7 @@ Response create_destination(RequestPipeline& pipeline, const std::string& path) 
 
 // Marks the destination as an unfinished import of this run, and returns the mark.
 std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& options,
-                             const Handle& handle) {
+                             const SourceEntry& root, const Handle& handle) {
   const std::string& path = options.destination;
   Request request{
       .operation = Operation::kGetXattr, .location = {handle, {}}, .name = kImportXattrName};
@@ -105,9 +105,10 @@ std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& opt
     throw std::runtime_error(fmt::format("{:?} holds an unfinished import of {:?}", path,
                                          get_marked_source(mark.value)));
   }
+  check_marked_root(mark.value, root);
   request.operation = Operation::kSetXattr;
   request.flags = mark.error == ENODATA ? kExclusive : kMustExist;
-  request.value = make_import_mark(options.source);
+  request.value = make_import_mark(options.source, root);
   throw_on_error(pipeline.execute_request(request).error, path);
   return request.value;
 }
@@ -228,7 +229,7 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   const FileDescriptor lock =
       lock_destination(data, destination.attributes.inode_number, options.destination);
   add_mark_check(options, destination.handle,
-                 mark_destination(pipeline, options, destination.handle));
+                 mark_destination(pipeline, options, source, destination.handle));
   restrict_to_root(pipeline, destination.handle, options.destination);
   const auto root = std::make_shared<ImportDirectory>(
       ImportDirectory{options.source, source.id, source.mtime_ns, destination.handle});

@@ -7,11 +7,11 @@
 
 #include "canopy/types.h"
 #include "fuse/data_directory.h"
+#include "fuse/import_lock.h"
 
 namespace canopy::importer {
 
-// On the destination of an unfinished import. See make_import_mark.
-inline constexpr const char* kImportXattrName = "trusted.canopy.import";
+using fuse::kImportXattrName;
 
 // Runs the requests concurrently, and returns their responses in order.
 using ExecuteRequests = std::function<std::vector<Response>(std::vector<Request>)>;

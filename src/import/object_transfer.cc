@@ -59,12 +59,26 @@ bool may_adopt(const ImportedFile& file) {
          (geteuid() == 0 || (source.uid == geteuid() && (source.mode & kAccess) == kAccess));
 }
 
+// Whether the names of `file` and its object are the only links of `input`. The scan's link count
+// proves nothing, because another import may have adopted the file since.
+bool is_adoption_exclusive(const ImportedFile& file, const FileDescriptor& input) {
+  Result<SourceEntry> actual = read_source_entry(input.get());
+  // The names follow the count, in which a foreign link could replace a removed name.
+  return actual.get_status().is_ok() && actual.get_value().link_count == file.names.size() + 1 &&
+         std::ranges::all_of(file.names, [](const ImportItem& item) {
+           return open_source_file(item.get_source_path(), item.source.id).get_status().is_ok();
+         });
+}
+
 // Returns the staged copy, or a closed descriptor if the file has its object.
 Result<FileDescriptor> start_transfer(const ImportContext& context, const ImportedFile& file) {
   const ImportItem& item = file.names.front();
   const uint64_t inode_number = item.destination.inode_number;
   if (std::ranges::any_of(file.names, &ImportItem::is_from_earlier_run)) {
     context.data.remove_staged_object(inode_number);
+    // The earlier run may have ended before is_adoption_exclusive.
+    if (item.source.link_count > file.names.size() + 1 && is_object_adopted(context.data, item))
+      RETURN_IF_ERROR(context.data.remove_object(inode_number));
     ASSIGN_OR_RETURN(object, context.data.find_object(inode_number));
     if (object) return FileDescriptor();
   }
@@ -72,8 +86,11 @@ Result<FileDescriptor> start_transfer(const ImportContext& context, const Import
   if (context.options.adopts_contents && may_adopt(file)) {
     RETURN_IF_ERROR(check_unchanged(input, item.source));
     if (context.data.link_object(inode_number, input).is_ok()) {
-      ++context.counters.adopted_file_count;
-      return FileDescriptor();
+      if (is_adoption_exclusive(file, input)) {
+        ++context.counters.adopted_file_count;
+        return FileDescriptor();
+      }
+      RETURN_IF_ERROR(context.data.remove_object(inode_number));
     }
   }
   ASSIGN_OR_RETURN(output, context.data.create_staged_object(inode_number));

@@ -23,6 +23,13 @@ size_t compute_fair_share(std::vector<size_t> counts, size_t available_count) {
   return counts.empty() ? SIZE_MAX : available_count / counts.size();
 }
 
+// `record` is a trash entry or an inode.
+uint64_t get_removed_number(Record& record) {
+  const Inode* inode = find_any_inode(record);
+  return inode != nullptr ? inode->attributes.inode_number
+                          : std::get<TrashEntry>(record).address.inode_number;
+}
+
 }  // namespace
 
 TrashCollector::TrashCollector(ShardTransport& transport, OwnedRecords& records,
@@ -71,7 +78,8 @@ void TrashCollector::visit_record(std::string_view key, std::string_view value, 
     if (inode != nullptr) inode->retention.reset();
     const bool is_erased = inode == nullptr || inode->is_unused();
     writes_.push_back({std::string(key), is_erased ? "" : encode_record(*inode),
-                       entry != nullptr ? entry->directory : 0, is_eviction});
+                       entry != nullptr ? entry->directory : 0, is_eviction,
+                       get_removed_number(record)});
   };
   if (clock_.is_expired(removal)) return add_write(/*is_eviction=*/false);
   if (is_directory && std::holds_alternative<Inode>(record)) return;  // It is not removed.
@@ -102,35 +110,48 @@ bool TrashCollector::is_own_period_over(const Record& record) const {
 }
 
 // A record that is locked or has sharers waits for the next pass.
-void TrashCollector::apply_write(Write write) {
-  if (records_.find_lock_holder(write.key)) return;
+bool TrashCollector::apply_write(Write& write) {
+  if (records_.find_lock_holder(write.key)) return false;
   if (grant_issuer_.has_sharers(write.key)) {
     grant_issuer_.revoke_grants(write.key);
-    return;
+    return false;
   }
   records_.write_record(write.key, {std::move(write.value)});
-  if (write.directory == 0) return;
-  if (write.is_eviction) ++transport_.context.counters.trash_eviction_count;
-  directory_evictor_.request_probe(write.directory);
+  if (write.directory != 0) directory_evictor_.request_probe(write.directory);
+  return true;
+}
+
+// A removal is lost with either of its two records, so an inode counts unless an entry of it does.
+void TrashCollector::apply_writes(std::vector<Write> writes) {
+  std::map<uint64_t, uint64_t> entry_counts;  // By the inode number of an evicted record.
+  for (Write& write : writes) {
+    if (apply_write(write) && write.is_eviction)
+      entry_counts[write.inode_number] += write.directory != 0 ? 1 : 0;
+  }
+  for (const auto& [inode_number, entry_count] : entry_counts)
+    transport_.context.counters.trash_eviction_count += std::max<uint64_t>(entry_count, 1);
 }
 
 void TrashCollector::finish_slice(bool is_pass_complete) {
-  for (Write& write : std::exchange(writes_, {})) apply_write(std::move(write));
+  apply_writes(std::exchange(writes_, {}));
   is_pass_running_ = !is_pass_complete;
   unswept_bytes_ -= std::min(unswept_bytes_, kAddedBytesPerSlice);
   if (is_pass_complete) choose_eviction_times();
 }
 
 void TrashCollector::finish_turn() {
+  std::vector<Write> writes;
   for (KeyValue& evicted : directory_evictor_.take_evictable_records()) {
     mark_trace_point("trash.evicted_directory");
-    const Record record = decode_record(evicted.value);
+    Record record = decode_record(evicted.value);
     const auto* entry = std::get_if<TrashEntry>(&record);
-    apply_write({std::move(evicted.key),
-                 {},
-                 entry != nullptr ? entry->directory : 0,
-                 !is_own_period_over(record)});
+    writes.push_back({std::move(evicted.key),
+                      {},
+                      entry != nullptr ? entry->directory : 0,
+                      !is_own_period_over(record),
+                      get_removed_number(record)});
   }
+  apply_writes(std::move(writes));
   directory_evictor_.start_probes();
 }
 

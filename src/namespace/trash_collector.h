@@ -48,11 +48,14 @@ class TrashCollector {
     std::string value;
     uint64_t directory = 0;  // Of a TrashEntry.
     bool is_eviction = false;
+    uint64_t inode_number = 0;  // Of the removed inode.
   };
 
   // Whether the period of the removed directory `record` is over, apart from its extension.
   bool is_own_period_over(const Record& record) const;
-  void apply_write(Write write);
+  // Returns false if the record has to wait for the next pass.
+  bool apply_write(Write& write);
+  void apply_writes(std::vector<Write> writes);
   void choose_eviction_times();
 
   ShardTransport& transport_;

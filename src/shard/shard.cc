@@ -229,6 +229,7 @@ class Shard::Components : public BalancerHost {
   // every other mutation, because they erase acknowledged batches only in a turn that is logged
   // anyway.
   Nanoseconds send_messages(Nanoseconds now_ns) {
+    if (restore_.is_fenced()) grant_cache_.release_all_grants();  // A load revokes none.
     const Nanoseconds deadline_ns = std::min(
         {grant_issuer_.finish_turn(now_ns),
          grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),

@@ -38,6 +38,10 @@ void GrantCache::schedule_release(std::string key) {
                                    std::move(key));
 }
 
+void GrantCache::release_all_grants() {
+  while (!grants_.empty()) release_grant({grants_.front().key});
+}
+
 void GrantCache::erase_waiters(WaiterPredicate is_stale) {
   for (auto& [key, fetch] : fetches_) std::erase_if(fetch.wait.others, is_stale);
 }

@@ -40,6 +40,7 @@ class GrantCache {
   // Releases the grant of `key`, which is being fetched, shortly after its arrival. Its writers
   // would otherwise depend on this shard for good.
   void schedule_release(std::string key);
+  void release_all_grants();
   void erase_waiters(WaiterPredicate is_stale);
 
   void handle_reply(const GrantReply& reply);

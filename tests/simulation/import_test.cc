@@ -559,5 +559,85 @@ TEST_F(ImportTest, DividesLargeDirectoriesAndLongSymlinksIntoBatches) {
   EXPECT_EQ(cluster.list_directory("/imported/links").size(), 20);
 }
 
+TEST_F(ImportTest, OverlappingAdoptionsShareNoObject) {
+  options.adopts_contents = true;
+  for (const bool removes_source : {false, true}) {
+    const std::string other_path = fmt::format("/other-{}", removes_source);
+    const fs::path name = fmt::format("file-{}", removes_source);
+    write_file(name, "contents");
+    options.destination = fmt::format("/imported-{}", removes_source);
+    run_after_creation(options.destination / name, [&] {
+      importer::ImportOptions other = options;
+      other.destination = other_path;
+      importer::ImportCounters other_counters;
+      EXPECT_TRUE(importer::import_tree(other, data, other_counters));
+      if (removes_source) fs::remove(source / name);
+    });
+    EXPECT_EQ(run_import(), !removes_source);
+    const Response file = cluster.require_success(make_stat(other_path / name));
+    EXPECT_EQ(fs::hard_link_count(data.find_object_path(file.attributes.inode_number)),
+              removes_source ? 1 : 2);
+  }
+}
+
+TEST_F(ImportTest, ResumptionCopiesAdoptedObjectThatHasFurtherLinks) {
+  write_file("file", "contents");
+  options.adopts_contents = true;
+  run_after_creation("/imported/file", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  const uint64_t number =
+      cluster.require_success(make_stat("/imported/file")).attributes.inode_number;
+  ASSERT_EQ(data.link_object(number, open_file(source / "file", O_RDONLY)).error, 0);
+  fs::create_hard_link(source / "file", source / "../other_object");
+  EXPECT_TRUE(run_import());
+  EXPECT_EQ(fs::hard_link_count(data.find_object_path(number)), 1);
+  verify_import();
+}
+
+TEST_F(ImportTest, ResumptionRefusesAnotherDirectoryAtTheSourcePath) {
+  write_file("file", "contents");
+  fs::last_write_time(source, fs::last_write_time(source) - std::chrono::hours(1));
+  run_after_creation("/imported/file", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  const fs::path storage = directory.get_path() / "storage";
+  fs::rename(source, storage);
+  fs::create_directory(source);
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("is not the directory")));
+  EXPECT_THAT(cluster.list_directory("/imported"), testing::ElementsAre("file"));
+
+  // Like a file system whose inode numbers change at each mount.
+  fs::copy_file(storage / "file", source / "file");
+  fs::last_write_time(source, fs::last_write_time(storage));
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportTest, AbandonedImportInTheTrashIsNoProblemForFsck) {
+  const TrashContext context{
+      client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  const auto check_objects = [&] {
+    fuse::ObjectChecker checker(client, data, /*settles_sizes=*/false);
+    return run_fsck(client, &checker);
+  };
+  set_trash_policy(context, "/", kSecondsPerDay);
+  fs::create_directory(source / "a");
+  write_file("a/file", "contents");
+  run_after_creation("/imported/a/file", [] { throw CommandCrash{}; });
+  EXPECT_FALSE(run_import());
+  const uint64_t number =
+      cluster.require_success(make_stat("/imported/a/file")).attributes.inode_number;
+  cluster.require_success(make_unlink("/imported/a/file"));
+  for (const char* path : {"/imported/a", "/imported"}) cluster.require_success(make_rmdir(path));
+  EXPECT_THAT(check_objects().problems, IsEmpty());
+
+  ASSERT_TRUE(data.create_staged_object(number).get_status().is_ok());
+  EXPECT_EQ(data.remove_object(number).error, 0);
+  EXPECT_THAT(check_objects().warnings, Each(Not(HasSubstr("is not an object"))));
+
+  EXPECT_EQ(restore_from_trash(context, "/imported").restored_count, 3);
+  EXPECT_EQ(check_objects().problems.size(), 1);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

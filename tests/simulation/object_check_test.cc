@@ -2,6 +2,7 @@
 #include "client/trash.h"
 #include "client/tree_sealer.h"
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -40,6 +41,43 @@ TEST_F(ObjectCheckTest, SettlesFileWhoseFirstWriteFollowedTheBackup) {
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
   EXPECT_EQ(fetch_size(), 8);
   EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(ObjectCheckTest, SettlesBlocksOfTruncatedFileThatWasWrittenInPlaceAfterTheBackup) {
+  cluster->require_success({.operation = Operation::kSetattr,
+                            .location = {{}, "/b/file"},
+                            .flags = kSetSize,
+                            .size = 8});
+  {
+    const auto mount = start_mount();
+    const auto file = require_value(mount->open_file(make_stat("/b/file")));
+    ASSERT_FALSE(require_value(file->set_lock(*mount, {.type = LockType::kShared}, nullptr)));
+    ASSERT_EQ(file->unlock_description(*mount, nullptr).error, 0);
+    ASSERT_EQ(mount->files.close_file(*mount, file).error, 0);
+    ASSERT_EQ(mount->session.close_session(*mount).error, 0);
+  }
+  ASSERT_EQ(cluster->require_success(make_stat("/b/file")).attributes.block_count, 0);
+  EXPECT_THAT(list_problems(), IsEmpty());
+  restore_after_write("contents");
+  ASSERT_EQ(require_value(data.find_object(inode_number))->size, 8);
+  EXPECT_THAT(list_problems(), ElementsAre(ProblemKind::kMismatchedObject));
+  EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
+  EXPECT_GT(cluster->require_success(make_stat("/b/file")).attributes.block_count, 0);
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(ObjectCheckTest, SettlesMtimeOfFileThatWasOverwrittenAfterTheBackup) {
+  const auto fetch_mtime_ns = [&] {
+    return cluster->require_success(make_stat("/b/file")).attributes.mtime_ns;
+  };
+  write_file("/b/file", "old");
+  const Nanoseconds mtime_ns = fetch_mtime_ns();
+  restore_after_write("new");
+  const std::filesystem::path path = data.find_object_path(inode_number);
+  std::filesystem::last_write_time(
+      path, std::filesystem::last_write_time(path) + std::chrono::seconds(1));
+  EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
+  EXPECT_KNOWN_BUG(EXPECT_NE(fetch_mtime_ns(), mtime_ns));
 }
 
 TEST_F(ObjectCheckTest, AttachesEmptyObjectSoThatItIsReclaimed) {

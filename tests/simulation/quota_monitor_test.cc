@@ -40,6 +40,18 @@ TEST_F(QuotaMonitorTest, UnavailableRootsDoNotStopOtherScans) {
   EXPECT_EQ(get_error(make_create("/available/second")), EDQUOT);
 }
 
+TEST_F(QuotaMonitorTest, OutageDoesNotLengthenThePause) {
+  set_quota(client, "/c", {.inode_limit = 1});
+  run_monitor(2 * kSecond);
+  for (ServerId server = 0; server < get_server_count(); ++server) crash_server(server);
+  run_monitor(16 * kSecond);
+  for (ServerId server = 0; server < get_server_count(); ++server) restart_server(server);
+  run_monitor(15 * kSecond);
+  require_success(make_create("/c/first"));
+  run_monitor(3 * kSecond);
+  EXPECT_EQ(get_error(make_create("/c/second")), EDQUOT);
+}
+
 TEST_F(QuotaMonitorTest, LimitAppliesInTreeThatIsRenamedInDuringTheScan) {
   set_quota(client, "/a", {.inode_limit = 1});
   int tree_count = 0;

@@ -1,4 +1,5 @@
-// The trash of a restored cluster.
+// The trash and the quotas of a restored or salvaged cluster.
+#include "client/quota_administration.h"
 #include "client/trash.h"
 #include "simulation/recovery_fixture.h"
 
@@ -30,6 +31,63 @@ TEST_F(RecoveryTrashTest, RestoreKeepsTheDelayAfterAStepOfTheClock) {
     cluster->restart_server(server);
   cluster->run_for(2 * kSweepIntervalNs);
   EXPECT_EQ(list_trash(get_context(), "/", {}).size(), 1);
+}
+
+class SalvagedTrashTest : public RecoveryFixture {
+ protected:
+  // Shard 3 will have the entry of "/b/inner" again, whose inode is on shard 0.
+  SalvagedTrashTest() {
+    set_trash_policy(context, "/", kSecondsPerDay);
+    for (const Request& request :
+         {make_mkdir("/inner"), make_rename("/inner", "/b/inner"), make_rmdir("/b/inner")}) {
+      cluster->require_success(request);
+    }
+    copies = copy_disks({3, 4, 5});
+  }
+  std::vector<std::string> list_paths() {
+    // Bounds a scan that follows a cycle.
+    client->set_progress_observer([count = 0](std::string_view) mutable {
+      if (++count > 100) throw std::runtime_error("the scan does not end");
+    });
+    std::vector<std::string> paths;
+    for (const TrashItem& item : list_trash(context, "/")) paths.push_back(item.path);
+    return paths;
+  }
+
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  DiskCopies copies;
+};
+
+TEST_F(SalvagedTrashTest, KeepsOnlyTheLatestEntryOfADirectory) {
+  ASSERT_EQ(restore_from_trash(context, "/b/inner", {}, "/inner").restored_count, 1);
+  cluster->require_success(make_rename("/b", "/inner/b"));
+  for (const char* path : {"/inner/b", "/inner"}) cluster->require_success(make_rmdir(path));
+  salvage_from_disks(copies);
+  EXPECT_THAT(list_paths(), testing::ElementsAre("/inner", "/inner/b"));
+  EXPECT_THAT(run_fsck(*client).problems, testing::IsEmpty());
+}
+
+TEST_F(SalvagedTrashTest, BreaksCycleOfRemovedDirectories) {
+  cluster->require_success(make_mkdir("/c"));
+  cluster->move_subtree("/c", 3);
+  copies = copy_disks({3, 4, 5});
+  ASSERT_EQ(restore_from_trash(context, "/b/inner", {}, "/c/inner").restored_count, 1);
+  cluster->require_success(make_rename("/b", "/c/inner/b"));
+  for (const char* path : {"/c/inner/b", "/c/inner"}) cluster->require_success(make_rmdir(path));
+  salvage_from_disks(copies);
+  EXPECT_THAT(list_paths(), testing::ElementsAre(testing::StartsWith("/lost+found/#")));
+  EXPECT_THAT(run_fsck(*client).problems, testing::IsEmpty());
+}
+
+TEST_F(RecoveryTrashTest, QuotaListNamesRootThatSalvageMovesToLostAndFound) {
+  cluster->require_success(make_mkdir("/project"));
+  set_quota(*client, "/project", {.inode_limit = 5});
+  const DiskCopies copies = copy_disks({3, 4, 5});
+  cluster->require_success(make_rename("/project", "/b/project"));
+  const uint64_t number = cluster->require_success(make_stat("/b/project")).attributes.inode_number;
+  salvage_from_disks(copies);
+  EXPECT_EQ(list_quotas(*client).at(0).path, fmt::format("/lost+found/#{}", number));
 }
 
 }  // namespace

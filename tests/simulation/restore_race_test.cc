@@ -1,4 +1,6 @@
 // Restores that overlap an abort or a salvage.
+#include <fstream>
+
 #include "simulation/recovery_fixture.h"
 
 namespace canopy::simulation {
@@ -99,6 +101,28 @@ TEST_F(RestoreRaceTest, SalvageDoesNotExtendAbortedRestoreToUsedShards) {
   EXPECT_THROW(salvage_from_disks(copies), UnavailableError);
   abort_restore(*client);
   cluster->require_success(make_stat("/kept"));
+}
+
+TEST_F(RestoreRaceTest, LookupsAfterAbortDoNotBlockTheNextRestore) {
+  EXPECT_THROW(run_stalled_restore(make_loaded_condition(), [] { throw Interruption{}; }),
+               Interruption);
+  ASSERT_EQ(abort_restore(*client), AbortResult::kAborted);
+  for (uint32_t index = 0; index < kFileCount; ++index)
+    EXPECT_EQ(cluster->execute_request(make_stat(fmt::format("/file-{}", index))).error, ENOENT);
+  expect_resume_to_load_all_files();
+  for (uint32_t index = 0; index < kFileCount; ++index)
+    cluster->require_success(make_stat(fmt::format("/file-{}", index)));
+}
+
+TEST_F(RestoreRaceTest, PipeIsRefusedBeforeTheFence) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor input(ends[0]);
+  std::ofstream(fmt::format("/proc/self/fd/{}", FileDescriptor(ends[1]).get()))
+      << std::ifstream(backup_file).rdbuf();
+  EXPECT_THAT([&] { restore_backup(*client, fmt::format("/proc/self/fd/{}", input.get())); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("is a pipe")));
+  EXPECT_EQ(abort_restore(*client), AbortResult::kNoRestore);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Eviction and expiry must not erase a removal because of another user or a wrong clock.
+#include "model/removal_flags.h"
 #include "simulation/fault_injector.h"
 #include "simulation/trash_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -53,6 +55,23 @@ TEST_F(TrashEvictionTest, ChurnOfSharedInodesKeepsThatOfThirdUser) {
   EXPECT_LT(count_records(kShardA, Table::kInode), kMaxRecordCount);
   const TrashContext context{client, {}, [](const std::string&, int) {}};
   EXPECT_EQ(restore_from_trash(context, "/a/result").restored_count, 1);
+}
+
+TEST_F(TrashEvictionTest, CountsAndOmitsRemovalWhoseInodeAnotherShardEvicts) {
+  execute_as({}, {make_create("/a/input"), make_link("/a/input", "/b/result")});
+  require_success(
+      {.operation = Operation::kUnlink, .location = {{}, "/a/input"}, .flags = kBypassTrash});
+  require_success(make_unlink("/b/result"));
+  ASSERT_EQ(list_trash(root, "/b").size(), 1);
+  constexpr size_t kFileCount = 1000;
+  churn_files("/a/", kFileCount);
+  run_for(3 * kSweepIntervalNs);
+  EXPECT_THAT(list_trash(root, "/b"), IsEmpty());
+  const uint64_t eviction_count =
+      client.call_all_shards(GetShardStatus{}).at(kShardA).counters.trash_eviction_count;
+  const size_t lost_count = 1 + kFileCount - list_trash(root, "/a").size();
+  EXPECT_GE(eviction_count, lost_count);
+  EXPECT_LT(eviction_count, lost_count + lost_count / 10);
 }
 
 TEST_F(TrashEvictionTest, DividesLimitAmongUsersBeforeTrees) {
@@ -133,6 +152,46 @@ class TrashClockTest : public TrashTest {
       get_host(make_server_node(server)).shift_wall_clock(offset_ns);
   }
 };
+
+TEST_F(TrashClockTest, PurgeErasesInodeWhoseOtherRemovalHasExpired) {
+  execute_as_owner({make_create("/a/top/first"), make_link("/a/top/first", "/a/top/second"),
+                    make_unlink("/a/top/first")});
+  run_for(8 * kSweepIntervalNs);
+  execute_as_owner({make_unlink("/a/top/second")});
+  run_for(4 * kSweepIntervalNs);
+  ASSERT_THAT(list_paths("/"), ElementsAre("/a/top/second"));
+  const uint64_t record_count = count_inode_records();
+  ASSERT_EQ(purge_trash(root, "/"), 1);
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_EQ(count_inode_records(), record_count - 2);
+}
+
+TEST_F(TrashClockTest, PurgeErasesInodeWithManyExpiredRemovals) {
+  execute_as_owner({make_create("/a/top/file")});
+  for (size_t index = 0; index <= kMaxOtherRemovalCount; ++index)
+    execute_as_owner({make_link("/a/top/file", "/a/top/link"), make_unlink("/a/top/link")});
+  run_for(8 * kSweepIntervalNs);
+  execute_as_owner({make_unlink("/a/top/file")});
+  run_for(4 * kSweepIntervalNs);
+  const uint64_t record_count = count_inode_records();
+  ASSERT_EQ(purge_trash(root, "/"), 1);
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(count_inode_records(), record_count - 2));
+}
+
+TEST_F(TrashClockTest, PurgeOfLaterRemovalsKeepsTheInodeForTheEarlierOne) {
+  execute_as_owner({make_create("/a/top/0")});
+  for (const char* path : {"/a/top/1", "/a/top/2", "/a/top/3"})
+    execute_as_owner({make_link("/a/top/0", path)});
+  for (const char* path : {"/a/top/0", "/a/top/1", "/a/top/2", "/a/top/3"}) {
+    execute_as_owner({make_unlink(path)});
+    run_for(3 * kSweepIntervalNs);
+  }
+  for (const char* path : {"/a/top/1", "/a/top/3"}) ASSERT_EQ(purge_trash(root, path), 1);
+  run_for(3 * kSweepIntervalNs);
+  EXPECT_THAT(list_paths("/"), ElementsAre("/a/top/2"));
+  EXPECT_EQ(restore_from_trash(root, "/a/top/2").restored_count, 1);
+}
 
 TEST_F(TrashClockTest, ForwardStepAtRestartErasesNothing) {
   execute_as_owner({make_create("/a/top/file"), make_unlink("/a/top/file")});

@@ -51,10 +51,11 @@ class KeySampler {
 }
 
 // Exact once all shards are fenced. A grant would keep a record's value from before the restore.
-bool is_cluster_unused(BlockingClient& client) {
+// A fenced shard releases its grants, unless it runs release 0.2.
+bool is_cluster_unused(BlockingClient& client, bool is_fenced) {
   for (const ShardStatus& status : client.call_all_shards(GetShardStatus{})) {
     if (status.record_counts.at(static_cast<size_t>(Table::kEntry)) > 0 ||
-        status.waiting_count > 0 || status.cached_grant_count > 0) {
+        status.waiting_count > 0 || (is_fenced && status.cached_grant_count > 0)) {
       return false;
     }
   }
@@ -135,9 +136,9 @@ RestoreState fetch_reached_state(BlockingClient& client, uint64_t backup_id) {
 
 void fence_cluster(BlockingClient& client, const RestoreState& fenced, bool is_resumed) {
   // The first check keeps the fence away from a cluster in use.
-  if (is_resumed || is_cluster_unused(client)) {
+  if (is_resumed || is_cluster_unused(client, /*is_fenced=*/false)) {
     advance_phase(client, {{}, fenced});
-    if (is_cluster_unused(client)) return;
+    if (is_cluster_unused(client, /*is_fenced=*/true)) return;
     swap_states(client, {fenced, {}});
   }
   refuse_cluster("is not empty, or clients have used it");
@@ -210,6 +211,10 @@ void erase_records(BlockingClient& client) {
 }  // namespace
 
 BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path& file) {
+  // The second read of a pipe would fail only after the cluster has been fenced.
+  if (std::filesystem::is_fifo(file) || std::filesystem::is_socket(file))
+    throw std::runtime_error(
+        fmt::format("{} is a pipe, but a restore reads its file twice", file.string()));
   KeySampler sampler;
   const BackupMetadata summary =
       verify_backup(file, [&](Table table, std::string_view key, std::string_view) {

@@ -15,6 +15,10 @@ void TrashChecker::add_removed_directory(const Inode& inode) {
   removed_inode_numbers_[graph_.get_node_index(inode.placement)] = inode.attributes.inode_number;
 }
 
+bool TrashChecker::add_entry(const TrashEntry& entry) {
+  return !S_ISDIR(entry.mode) || listed_numbers_.insert(entry.address.inode_number).second;
+}
+
 std::vector<std::string> TrashChecker::check_directories() {
   const auto get_directory = [&](uint32_t index) {
     const auto directory = enabled_directories_.find(index);

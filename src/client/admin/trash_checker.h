@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/admin/directory_graph.h"
 
@@ -13,6 +14,8 @@ class TrashChecker {
 
   void add_directory(uint32_t directory_index, const Inode& inode);
   void add_removed_directory(const Inode& inode);
+  // Returns false if `entry` is a further one of a directory.
+  bool add_entry(const TrashEntry& entry);
   // Requires that the graph is complete. Adds the problems to it, and returns the warnings.
   std::vector<std::string> check_directories();
 
@@ -23,6 +26,7 @@ class TrashChecker {
   };
 
   DirectoryGraph& graph_;
+  std::set<uint64_t> listed_numbers_;  // Of the directories that have a trash entry.
   // All by index in the graph.
   std::vector<bool> is_directory_;
   std::map<uint32_t, Directory> enabled_directories_;

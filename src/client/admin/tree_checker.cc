@@ -60,10 +60,15 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record)
   } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
     inodes_.push_back({removed->inode.attributes.inode_number, directory_index});
     add_removed_inode(key, removed->inode);
-  } else if (const auto* entry = std::get_if<TrashEntry>(&record);
-             entry != nullptr && parts.hash != hash_name(entry->name)) {
-    add_problem(ProblemKind::kMisplacedRecord, key,
-                "the key does not hold the removed name's hash");
+  } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
+    if (parts.hash != hash_name(entry->name))
+      add_problem(ProblemKind::kMisplacedRecord, key,
+                  "the key does not hold the removed name's hash");
+    if (!trash_.add_entry(*entry)) {
+      add_problem(
+          ProblemKind::kWrongLinkCount, key,
+          fmt::format("directory inode {} has several trash entries", entry->address.inode_number));
+    }
   }
 }
 

@@ -46,6 +46,8 @@ class TreeRepairPlanner {
       if (node.inode.is_directory()) directories_[node.inode.placement] = &node;
     }
     resolve_references();
+    erase_older_trash_entries();
+    break_trash_cycles();
     if (has_lost_records_) collect_trash_placements();
     skip_numbers_of_placements();
     create_missing_directories();
@@ -53,7 +55,10 @@ class TreeRepairPlanner {
     for (auto& [key, node] : nodes_) repair_links(node);
     register_quota_roots();
     break_cycles();
-    for (auto& [placement, node] : directories_) repair_parent(*node);
+    for (auto& [placement, node] : directories_) {
+      repair_parent(*node);
+      repair_entry_hint(*node);
+    }
     repair_trash_policies();
     repair_trash_entries();
     if (has_seals_) repair_seals(scan);
@@ -243,6 +248,47 @@ class TreeRepairPlanner {
     const auto node = nodes_.find(key);
     return node != nodes_.end() ? !node->second.inode.is_directory()
                                 : removed_inodes_.contains(key) && !repair_.writes.contains(key);
+  }
+
+  // A directory has one entry, because its restore erases that. An older shard can still have it.
+  void erase_older_trash_entries() {
+    absl::c_stable_sort(trash_entries_, [](const auto& left, const auto& right) {
+      return left.second.removal.time_ns > right.second.removal.time_ns;
+    });
+    std::set<uint64_t> directory_numbers;
+    std::erase_if(trash_entries_, [&](const auto& stored) {
+      const auto& [key, entry] = stored;
+      const uint64_t number = entry.address.inode_number;
+      if (!S_ISDIR(entry.mode) || directory_numbers.insert(number).second) return false;
+      report_problem(ProblemKind::kWrongLinkCount,
+                     fmt::format("directory inode {}: removed an older trash entry", number));
+      erase_record(key);
+      return true;
+    });
+  }
+
+  // Takes one directory of each cycle out of the trash, because no path leads to their entries.
+  // repair_trash_entries then erases its entry.
+  void break_trash_cycles() {
+    struct Link {
+      const TrashEntry* entry = nullptr;
+      uint64_t visiting_walk = 0;
+    };
+    std::map<uint64_t, Link> links;  // By the inode number of a removed directory.
+    for (const auto& [key, entry] : trash_entries_) {
+      if (S_ISDIR(entry.mode) && has_retained_inode(entry))
+        links[entry.address.inode_number] = {&entry};
+    }
+    for (auto start = links.begin(); start != links.end(); ++start) {
+      auto link = start;
+      for (; link != links.end() && link->second.visiting_walk == 0;
+           link = links.find(link->second.entry->directory)) {
+        link->second.visiting_walk = start->first;
+      }
+      if (link == links.end() || link->second.visiting_walk != start->first) continue;
+      relink_retained_inode(make_inode_key(link->second.entry->address.key, link->first),
+                            "was its own ancestor");
+    }
   }
 
   void collect_trash_placements() {
@@ -469,6 +515,16 @@ class TreeRepairPlanner {
     }
     node.inode.parent = {parent.get_number(), parent.key};
     write_node(node);
+  }
+
+  // The paths of quota roots consist of the hints of separate directories.
+  void repair_entry_hint(Node& node) {
+    std::vector<EntryAddress>& hint = node.inode.entry_hint;
+    if (node.is_root() || node.is_inline() || (hint.empty() && !repair_.writes.contains(node.key)))
+      return;
+    const std::string_view name = split_record_key(node.links.front()).suffix;
+    hint.resize(1);
+    if (std::exchange(hint.front().name, name) != name) write_node(node);
   }
 
   // A seal holds no data, so its owner can restore it.

@@ -878,6 +878,10 @@ TEST(GoldenBytesTest, Trash) {
   inode.retention = retention;
   expect_record_bytes("44801801808001000000000002010208050304020102050600000000",
                       RemovedInode{inode});
+  expect_bytes(
+      "0f050304020102050601050304020102",
+      Retention{
+          .removal = removal, .entry_count = 5, .first_time_ns = 6, .other_removals = {removal}});
   TrashEntry extended_entry = entry;
   extended_entry.extension_seconds = 12;
   expect_record_bytes("43230801610503040201020712000000000000000000010000000000000001090a0b01620c",

@@ -8,6 +8,6 @@ Suspected by the developers of [that delay](bug-clock-jump-erases-trash.md), and
 
 **Fix.** The backup stores the longest delay of any shard, and the restore gives it to all shards.
 
-**Cost.** The delay counts as new in the restored cluster, so it can last for one more retention period. A backup with a delay has another type of frame, which release 0.2 refuses, as do its servers the restore.
+**Cost.** The delay counts as new in the restored cluster, so it can last for one more retention period. A backup with a delay has format version 3, which release 0.2 refuses, as do its servers the restore.
 
 **Test.** `RecoveryTrashTest.RestoreKeepsTheDelayAfterAStepOfTheClock`.

@@ -60,6 +60,17 @@ void PageTokens::request_renewal(uint64_t inode_number, bool releases_tokens) {
   changed_.notify_all();
 }
 
+void PageTokens::add_unresponsive_token(PageToken token) {
+  const std::lock_guard lock(mutex_);
+  unresponsive_tokens_.insert(token);
+  changed_.notify_all();
+}
+
+bool PageTokens::is_token_unresponsive(PageToken token) {
+  const std::lock_guard lock(mutex_);
+  return unresponsive_tokens_.contains(token);
+}
+
 void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& drop_pages) {
   std::vector<std::future<void>> renewals;  // Their destructors wait without `lock`.
   std::unique_lock lock(mutex_);
@@ -67,7 +78,8 @@ void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& dro
   Clock::time_point recall_time = poll_time;
   while (!stop.stop_requested()) {
     if (cached_file_count_ == 0) {
-      changed_.wait(lock, stop, [&] { return cached_file_count_ > 0; });
+      changed_.wait(lock, stop,
+                    [&] { return cached_file_count_ > 0 || !unresponsive_tokens_.empty(); });
       poll_time = Clock::now();
     }
     const Clock::duration interval = (Clock::now() - recall_time) / kPollIntervalDivisor;
@@ -77,6 +89,7 @@ void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& dro
     lock.unlock();
     const Clock::time_point previous_poll_time = std::exchange(poll_time, Clock::now());
     const std::vector<PageToken> recalled_tokens = locks.list_recalled_tokens();
+    remove_released_tokens();
     const bool may_have_missed_recall = Clock::now() - previous_poll_time > kRecallTimeout / 2;
     if (!recalled_tokens.empty()) recall_time = poll_time;
     std::erase_if(renewals, [](const std::future<void>& renewal) {
@@ -96,8 +109,21 @@ void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& dro
   }
 }
 
+// Each check can be a request to NFS, and so runs without `mutex_`.
+void PageTokens::remove_released_tokens() {
+  std::unique_lock lock(mutex_);
+  std::set<PageToken> released_tokens = unresponsive_tokens_;
+  lock.unlock();
+  std::erase_if(released_tokens, [&](PageToken token) { return locks.is_token_held(token); });
+  lock.lock();
+  for (const PageToken token : released_tokens) unresponsive_tokens_.erase(token);
+}
+
 void PageTokens::acquire_token(uint64_t inode_number, FileTokens& file) {
   Result<PageToken> token = locks.acquire_token(inode_number);
+  // The sequence numbers wrap around, and equal tokens would share one lock.
+  while (token.get_status().is_ok() && token.get_value() == file.previous_token)
+    token = locks.acquire_token(inode_number);
   static std::atomic_flag has_warned;
   if (token.get_status().is_ok()) {
     file.current_token = token.get_value();

@@ -6,6 +6,7 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <set>
 
 #include "fuse/page_lock_file.h"
 
@@ -34,6 +35,10 @@ class PageTokens {
   void throttle_read() const;
   // Renews the file's token soon, if it has one. With `releases_tokens`, no recall waits for that.
   void request_renewal(uint64_t inode_number, bool releases_tokens = false);
+  // Another mount's token whose recall has timed out is unresponsive until serve_recalls sees its
+  // release. So a later token with the same value is recalled again.
+  void add_unresponsive_token(PageToken token);
+  bool is_token_unresponsive(PageToken token);
   // Polls for recalls until `stop`, and runs each renewal in a thread of its own.
   void serve_recalls(const std::stop_token& stop, const DropPages& drop_pages);
 
@@ -50,6 +55,7 @@ class PageTokens {
     std::optional<PageToken> previous_token;  // Until the renewal has ended.
   };
 
+  void remove_released_tokens();
   // These require `mutex_`.
   void acquire_token(uint64_t inode_number, FileTokens& file);
   void release_token(std::optional<PageToken>& token);
@@ -62,6 +68,7 @@ class PageTokens {
   std::map<uint64_t, FileTokens> files_;  // By inode number.
   size_t cached_file_count_ = 0;          // Of those with `has_pages`.
   bool has_renewal_request_ = false;
+  std::set<PageToken> unresponsive_tokens_;
 };
 
 }  // namespace canopy::fuse

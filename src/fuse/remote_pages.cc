@@ -19,15 +19,11 @@ constexpr size_t kMaxSeparateWriteCount = 2;
 
 // No cycle of waits remains: a mount that blocks its pages releases its tokens after it has listed
 // those of the others, and waits for no token that is newer than that list.
-bool RemotePages::recall_pages(Caller& caller, bool blocks_own_pages) {
+bool RemotePages::recall_pages(Caller& /*caller*/, bool blocks_own_pages) {
   std::ignore = object_.flush_writes();  // The object keeps an error for the next sync.
   std::vector<PageToken> tokens = tokens_.locks.list_tokens(inode_number_);
   const bool has_tokens = !tokens.empty();
-  std::unique_lock lock(mutex_);
-  std::erase_if(unresponsive_tokens_,
-                [&](PageToken token) { return std::ranges::count(tokens, token) == 0; });
-  std::erase_if(tokens, [&](PageToken token) { return unresponsive_tokens_.contains(token); });
-  lock.unlock();
+  std::erase_if(tokens, [&](PageToken token) { return tokens_.is_token_unresponsive(token); });
   // The sum of the intervals, so that a pause of this mount does not count.
   std::chrono::microseconds wait_time{0};
   for (auto interval = kMinPollInterval; !tokens.empty();
@@ -39,13 +35,10 @@ bool RemotePages::recall_pages(Caller& caller, bool blocks_own_pages) {
     if (wait_time > kDeadlockTimeout && std::exchange(blocks_own_pages, false))
       tokens_.request_renewal(inode_number_, /*releases_tokens=*/true);
     const bool is_expired = wait_time > PageTokens::kRecallTimeout;
-    const bool is_interrupted = caller.is_interrupted(/*is_repeatable=*/false);
     std::erase_if(tokens, [&](PageToken token) {
-      if (is_expired) {
-        const std::lock_guard expiry_lock(mutex_);
-        unresponsive_tokens_.insert(token);
-      } else if (!is_interrupted && tokens_.locks.is_token_held(token)) {
-        return false;
+      if (tokens_.locks.is_token_held(token)) {
+        if (!is_expired) return false;
+        tokens_.add_unresponsive_token(token);
       }
       tokens_.locks.set_recall(token, false);
       return true;

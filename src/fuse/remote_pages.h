@@ -2,8 +2,6 @@
 // journal/mount-page-writeback.md.
 #pragma once
 
-#include <set>
-
 #include "fuse/file_object.h"
 #include "fuse/page_baselines.h"
 #include "fuse/page_tokens.h"
@@ -18,7 +16,8 @@ class RemotePages {
 
   // Waits until the other mounts have written back and dropped the pages that they cache now.
   // Returns whether there was such a mount. `blocks_own_pages` tells that this mount cannot do the
-  // same before the current request has its reply.
+  // same before the current request has its reply. No signal ends the wait, because other
+  // processes rely on the recall of a change that has taken effect.
   bool recall_pages(Caller& caller, bool blocks_own_pages = false);
   // A write-back cannot wait for a recall, because it can be a part of the answer to one.
   void defer_recall() { ++deferred_count_; }
@@ -43,9 +42,8 @@ class RemotePages {
   const uint64_t inode_number_;
   std::atomic<uint64_t> deferred_count_ = 0;
 
-  std::mutex mutex_;              // Guards the members below.
+  std::mutex mutex_;              // Guards the next member.
   uint64_t completed_count_ = 0;  // Of the deferred recalls.
-  std::set<PageToken> unresponsive_tokens_;
 };
 
 }  // namespace canopy::fuse

@@ -56,6 +56,29 @@ TEST_F(PageTokensTest, RecalledTokenIsHeldUntilPagesAreDroppedAndLaterReadTakesA
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
 }
 
+TEST_F(PageTokensTest, ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  for (int count = 0; count < 511; ++count)
+    tokens.locks.release_token(tokens.locks.acquire_token(kInodeNumber + 1).get_value());
+  const std::jthread server = start_server(
+      [&](uint64_t inode_number, bool /*frees_memory*/) { tokens.hold_token(inode_number); });
+  remote.set_recall(token, true);
+  while (remote.is_token_held(token)) std::this_thread::yield();
+  EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
+}
+
+TEST_F(PageTokensTest, TokenIsUnresponsiveUntilItsRelease) {
+  tokens.remove_file(kInodeNumber);
+  const PageToken held_token = remote.acquire_token(kInodeNumber).get_value();
+  const PageToken released_token = remote.acquire_token(kInodeNumber).get_value();
+  const std::jthread server = start_server({});
+  tokens.add_unresponsive_token(held_token);
+  tokens.add_unresponsive_token(released_token);
+  remote.release_token(released_token);
+  while (tokens.is_token_unresponsive(released_token)) std::this_thread::yield();
+  EXPECT_TRUE(tokens.is_token_unresponsive(held_token));
+}
+
 TEST_F(PageTokensTest, BaselinesAboveLimitAreFreed) {
   tokens.baseline_bytes = 101;
   const std::jthread server = start_server([&](uint64_t /*inode_number*/, bool frees_memory) {

@@ -157,7 +157,10 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
                                            const KernelWrite& write, PageCache* cache) {
   if (write.path == WritePath::kWriteback) {
     const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
-      return remote_pages.write_changes(caller, bytes, write.offset, changes);
+      if (changes.empty()) return Status{};
+      const Status status = object.write_ranges(bytes, write.offset, changes);
+      remote_pages.defer_recall();  // Also after an error, which can follow some of the writes.
+      return status;
     };
     const auto write_pages = [&] {
       return pages.write_pages(write.bytes, write.offset, write_changes);
@@ -169,7 +172,7 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   ASSIGN_OR_RETURN(outcome, write.is_append ? write_to_end(caller, user, write, cache)
                                             : write_at_offset(caller, user, write, cache));
   if (write.part.is_last) {
-    remote_pages.recall_pages(caller, /*blocks_own_pages=*/write.path == WritePath::kCached);
+    remote_pages.recall_pages(/*blocks_own_pages=*/write.path == WritePath::kCached);
   } else {
     remote_pages.defer_recall();  // The next part may never come.
   }
@@ -188,19 +191,11 @@ Result<size_t> OpenFile::write_through_pages(const KernelWrite& write, PageCache
 // The first recall orders other mounts' earlier stores before this write.
 Result<WriteOutcome> OpenFile::write_at_offset(Caller& caller, const Credentials& user,
                                                const KernelWrite& write, PageCache* cache) {
-  const bool is_shared =
-      remote_pages.recall_pages(caller, /*blocks_own_pages=*/write.path == WritePath::kCached);
+  remote_pages.recall_pages(/*blocks_own_pages=*/write.path == WritePath::kCached);
   WriteOutcome outcome;
-  const auto write_range = [&] {
-    ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
-    outcome.size = size;
-    return Status{};
-  };
   const auto write_object = [&]() -> Result<size_t> {
-    RETURN_IF_ERROR(is_shared ? remote_pages.run_range_change(
-                                    caller, {write.offset, write.bytes.size()}, write_range)
-                              : write_range());
-    return outcome.size;
+    ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
+    return outcome.size = size;
   };
   RETURN_IF_ERROR(change_contents(
       caller, &user, [&] { return write_through_pages(write, cache, write_object).get_status(); },
@@ -242,30 +237,27 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
   RETURN_IF_ERROR(change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0));
-  remote_pages.recall_pages(caller, /*blocks_own_pages=*/true);
+  remote_pages.recall_pages(/*blocks_own_pages=*/true);
   return {};
 }
 
 Status OpenFile::allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
                                 uint64_t offset, uint64_t length) {
   const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
-  if (is_zeroing) remote_pages.recall_pages(caller);
+  if (is_zeroing) remote_pages.recall_pages();
   const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
-  const auto zero_object = [&] {
-    return remote_pages.run_range_change(caller, {offset, length}, allocate);
-  };
   RETURN_IF_ERROR(change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    return is_zeroing ? pages.zero_range(cache, {offset, length}, zero_object) : allocate();
+    return is_zeroing ? pages.zero_range(cache, {offset, length}, allocate) : allocate();
   }));
-  remote_pages.recall_pages(caller);
+  remote_pages.recall_pages();
   return {};
 }
 
 // With passthrough, any store may have reached the object.
-void OpenFile::publish_stores(Caller& caller) {
+void OpenFile::publish_stores() {
   if (writer.is_mappable()) remote_pages.defer_recall();
-  remote_pages.run_deferred_recall(caller);
+  remote_pages.run_deferred_recall();
 }
 
 Status OpenFile::sync_object(Caller& caller) {
@@ -276,7 +268,7 @@ Status OpenFile::sync_object(Caller& caller) {
 
 Status OpenFile::sync_contents(Caller& caller) {
   RETURN_IF_ERROR(sync_object(caller));
-  publish_stores(caller);
+  publish_stores();
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
   return registration.confirm_locks(caller);
 }

@@ -90,7 +90,7 @@ class OpenFile {
   Status allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
                         uint64_t offset, uint64_t length);
   // Makes the mappings on other mounts show the stores that have been written back.
-  void publish_stores(Caller& caller);
+  void publish_stores();
   // Makes completed writes durable.
   Status sync_object(Caller& caller);
   // fsync(2). Its success also proves that the file's locks were held until the call.

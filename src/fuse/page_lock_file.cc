@@ -11,22 +11,19 @@ namespace canopy::fuse {
 namespace {
 
 // An offset has two bits for its region, and then these fields. All mounts must agree on them.
-//   A range:   file hash, page index.
 //   A token:   file hash, mount id, sequence number.
 //   A recall:  mount id, file hash, sequence number.
-constexpr uint64_t kRangeRegion = uint64_t{1} << 61;
 constexpr uint64_t kTokenRegion = uint64_t{2} << 61;
 constexpr uint64_t kRecallRegion = uint64_t{3} << 61;
 constexpr int kHashBits = 30;
 constexpr int kMountBits = 21;
 constexpr int kSequenceBits = 10;
-constexpr int kPageIndexBits = kMountBits + kSequenceBits;
-constexpr uint64_t kLockedPageSize = 4096;
+constexpr int kTokenIndexBits = kMountBits + kSequenceBits;
 
 uint64_t get_low_bits(uint64_t value, int bit_count) { return value % (uint64_t{1} << bit_count); }
 
 uint64_t compute_file_offset(uint64_t inode_number) {
-  return (inode_number * 0x9e3779b97f4a7c15) >> (64 - kHashBits) << kPageIndexBits;
+  return (inode_number * 0x9e3779b97f4a7c15) >> (64 - kHashBits) << kTokenIndexBits;
 }
 
 // Exchanges the two fields above the sequence number of `offset`, and removes its region.
@@ -57,7 +54,7 @@ void PageLockFile::release_token(PageToken token) { std::ignore = set_lock(F_UNL
 
 std::vector<PageToken> PageLockFile::list_tokens(uint64_t inode_number) {
   return list_locks(kTokenRegion | compute_file_offset(inode_number),
-                    uint64_t{1} << kPageIndexBits);
+                    uint64_t{1} << kTokenIndexBits);
 }
 
 bool PageLockFile::is_token_held(PageToken token) { return !list_locks(token, 1).empty(); }
@@ -75,16 +72,6 @@ std::vector<PageToken> PageLockFile::list_recalled_tokens() {
   return tokens;
 }
 
-Status PageLockFile::set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length,
-                                    int16_t type) {
-  const auto get_page_index = [](uint64_t position) {
-    return std::min(position / kLockedPageSize, (uint64_t{1} << kPageIndexBits) - 1);
-  };
-  const uint64_t first_index = get_page_index(offset);
-  return set_lock(type, kRangeRegion | compute_file_offset(inode_number) | first_index,
-                  get_page_index(offset + std::max<uint64_t>(length, 1) - 1) - first_index + 1);
-}
-
 int PageLockFile::get_descriptor() {
   const std::lock_guard lock(open_mutex_);
   if (!file_.is_open())
@@ -92,10 +79,8 @@ int PageLockFile::get_descriptor() {
   return file_.get();
 }
 
-Status PageLockFile::set_lock(int16_t type, uint64_t offset, uint64_t length) {
-  const struct flock lock {
-    .l_type = type, .l_start = static_cast<off_t>(offset), .l_len = static_cast<off_t>(length)
-  };
+Status PageLockFile::set_lock(int16_t type, uint64_t offset) {
+  const struct flock lock { .l_type = type, .l_start = static_cast<off_t>(offset), .l_len = 1 };
   const Status status = get_call_status(fcntl(get_descriptor(), F_OFD_SETLK, &lock));
   return status.error == EACCES ? Status{EAGAIN} : status;
 }

@@ -12,7 +12,7 @@
 namespace canopy::fuse {
 
 // A shared lock on one byte, which tells that its mount may cache pages of one file. Files can
-// share their tokens and ranges, which only causes needless recalls and waits.
+// share their tokens, which only causes needless recalls and waits.
 using PageToken = uint64_t;
 
 // One instance per mount. Thread-safe.
@@ -32,14 +32,10 @@ class PageLockFile {
   // The tokens of this mount that others have recalled.
   std::vector<PageToken> list_recalled_tokens();
 
-  // Applies F_RDLCK, F_WRLCK or F_UNLCK to the pages of a range. Fails with EAGAIN for a conflict.
-  // The threads of a mount share these locks.
-  Status set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length, int16_t type);
-
  private:
   // Returns -1 while the file cannot be opened, as on read-only storage.
   int get_descriptor();
-  Status set_lock(int16_t type, uint64_t offset, uint64_t length = 1);
+  Status set_lock(int16_t type, uint64_t offset);
   // The offsets of the other mounts' locks in a range, all of which must be one byte long.
   std::vector<uint64_t> list_locks(uint64_t offset, uint64_t length);
 

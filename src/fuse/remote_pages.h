@@ -3,40 +3,26 @@
 #pragma once
 
 #include "fuse/file_object.h"
-#include "fuse/page_baselines.h"
 #include "fuse/page_tokens.h"
 
 namespace canopy::fuse {
 
-// Thread-safe, except that calls of the last two functions must not overlap.
+// Thread-safe.
 class RemotePages {
  public:
   RemotePages(PageTokens& tokens, FileObject& object, uint64_t inode_number)
       : tokens_(tokens), object_(object), inode_number_(inode_number) {}
 
   // Waits until the other mounts have written back and dropped the pages that they cache now.
-  // Returns whether there was such a mount. `blocks_own_pages` tells that this mount cannot do the
-  // same before the current request has its reply. No signal ends the wait, because other
-  // processes rely on the recall of a change that has taken effect.
-  bool recall_pages(Caller& caller, bool blocks_own_pages = false);
+  // `blocks_own_pages` tells that this mount cannot do the same before the current request has its
+  // reply. No signal ends the wait, because other processes rely on the recall of a change that has
+  // taken effect.
+  void recall_pages(bool blocks_own_pages = false);
   // A write-back cannot wait for a recall, because it can be a part of the answer to one.
   void defer_recall() { ++deferred_count_; }
-  void run_deferred_recall(Caller& caller);
-
-  // Runs `change` while no other mount is between the read and the write of write_changes.
-  Status run_range_change(Caller& caller, ByteRange range, absl::FunctionRef<Status()> change);
-  // Writes the `changes` of `pages`, which begin at `offset`, and alters no other byte.
-  Status write_changes(Caller& caller, std::string_view pages, uint64_t offset,
-                       const std::vector<ByteRange>& changes);
+  void run_deferred_recall();
 
  private:
-  Status write_all_bytes(std::string_view bytes, uint64_t offset);
-  // Requires the exclusive lock of `range`.
-  Status merge_changes(std::string_view pages, uint64_t offset,
-                       const std::vector<ByteRange>& changes, ByteRange range);
-  // Runs `change`, and then releases the lock of `range`.
-  Status run_and_unlock(ByteRange range, absl::FunctionRef<Status()> change);
-
   PageTokens& tokens_;
   FileObject& object_;
   const uint64_t inode_number_;

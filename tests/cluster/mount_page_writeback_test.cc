@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -301,6 +302,53 @@ TEST_F(MountPageWritebackTest, WritebackKeepsWriteWithoutRecall) {
   ASSERT_EQ(pwrite(open_file(find_object(first / "file"), O_WRONLY).get(), "B", 1, 3), 1);
   file.sync_mapping();
   EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 8), "XaXBXaXa");
+}
+
+// Such a writer takes no lock that a write-back could wait for.
+TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
+  auto writebacks = std::async(std::launch::async, [&] {
+    for (int round = 0; round < 500; ++round) {
+      for (const size_t offset : {0, 2048, 3072})
+        file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
+      file.sync_mapping();
+    }
+  });
+  for (uint64_t counter = 0;
+       writebacks.wait_for(std::chrono::seconds(0)) != std::future_status::ready; ++counter) {
+    uint64_t stored_counter = 0;
+    ASSERT_EQ(pwrite(object.get(), &counter, sizeof counter, 1024), sizeof counter);
+    ASSERT_EQ(pread(object.get(), &stored_counter, sizeof counter, 1024), sizeof counter);
+    ASSERT_EQ(stored_counter, counter);
+  }
+  writebacks.get();
+}
+
+TEST_F(MountPageWritebackTest, WritebackOfManyRangesIsComplete) {
+  std::string expected = create_file("file");
+  const MappedFile file(first / "file");
+  for (size_t offset = 0; offset < kFileSize; offset += 3) {
+    file.store_bytes("X", offset);
+    expected[offset] = 'X';
+  }
+  file.sync_mapping();
+  check_contents(second / "file", expected);
+}
+
+// The write to the object stands for a mount of release 0.2, which recalls no pages.
+TEST_F(MountPageWritebackTest, RecordIsStoredWholeAfterWriteWithoutRecall) {
+  create_file("file");
+  const MappedFile file(first / "file");
+  file.store_bytes("1999", 0);
+  file.sync_mapping();
+  ASSERT_EQ(pwrite(open_file(find_object(first / "file"), O_WRONLY).get(), "2222", 4, 0), 4);
+  file.store_bytes("1005", 0);
+  file.sync_mapping();
+  const std::string record = read_small_file(second / "file", SIZE_MAX).substr(0, 4);
+  ASSERT_EQ(record.substr(1), "005");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(record, "1005"));
 }
 
 }  // namespace

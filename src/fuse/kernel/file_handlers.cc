@@ -276,7 +276,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  file.publish_stores(request);
+  file.publish_stores();
   const Status settlement = description.is_writable
                                 ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
                                 : Status{};
@@ -296,7 +296,7 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   ReleaseCaller caller(request.native);
   if (released.can_dirty_pages) released.file->pages.remove_mappable_description();
   std::ignore = released.file->unlock_description(caller, &released);
-  released.file->publish_stores(caller);  // Those of a mapping that has outlasted its descriptor.
+  released.file->publish_stores();  // Those of a mapping that has outlasted its descriptor.
   released.file->writable_description_count -= released.is_writable;
   std::ignore = request.file_system.files.close_file(caller, released.file);
   connection.descriptions.remove_description(info->fh);

@@ -8,6 +8,8 @@ The first case was a limit in the manual of 0.2. A model that tested the clients
 
 **Fix.** A rename on the mount updates the file's directory. A file that has been open for a second asks once a second also if no quota is known.
 That query waits for 2 s at most, and only once per outage, so writes outside quotas still proceed. With 50 ms, a loaded cluster missed the promised second.
+At first each open file waited those 2 s, which a model that tested recovery found. Now, while one query is late, the mount's other files wait 50 ms.
+So during one shard's outage, a slow response of another shard delays a quota that the mount does not know yet.
 
 For another mount's rename, the server stores the new name in the inode's entry hint, if either directory has a quota or the file has a writer. The mount asks about both the file and its last known directory.
 The answer for the file counts if the hint is still its only name.

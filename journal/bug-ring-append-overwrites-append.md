@@ -1,15 +1,14 @@
-# `RWF_APPEND` from io_uring overwrote another mount's append
+# `RWF_APPEND` from io_uring overwrites another mount's append (open)
 
-Found by an independent check of the mount.
+Found by an independent check of the mount. The write goes to the size that this mount last saw. `O_APPEND` is not affected.
 
 **Cause.** [A request omits that flag](bug-untraceable-append-flag-overwrites.md), and a thread of io_uring shows no arguments in `/proc`.
 
-**Fix.** The mount reads the submission queues of the caller's process, where an entry stays until it is reused. A request is an append if an entry with `RWF_APPEND` has its bytes, and no write at its offset has them.
-If the queues also hold writes at offsets for that file, the request must be at the kernel's cached size, so that a wrong decision cannot move an overwrite.
+**Attempt, removed.** The mount read the submission queues of the caller's process, and appended if an entry with `RWF_APPEND` had the bytes of the request.
+A model that tested the mount then submitted a write at offset 0, followed by appends of the same record to other registered files: 14 of 20 such writes landed at the end of their file.
 
-**Cost.** Each write from io_uring reads the caller's `/proc/PID/maps` and queues. Each write of an untraceable caller reads the name of its thread.
+**Why the queues cannot decide.** The kernel copies an entry at its submission, and the process may reuse it at once. A completed entry stays in the queue, and a request carries no identifier of its entry.
+Take a completed append of a buffer, and a pending write of that buffer at the cached size whose entry has been reused. The request and the queue are the same as for a pending append, but the results must differ.
+So comparing the file, the bytes and the cached size only makes a misplaced write rarer. The mount now follows the flags of the description, as 0.2 does.
 
-**What remains.** The mount does not find an entry that has been reused while its write is pending, or a queue of `IORING_SETUP_NO_MMAP`. If writes at offsets are mixed with the appends, it also misses an append
-to a registered file, or one during which a `stat` changes the cached size. These behave as for an untraceable caller.
-
-**Tests.** `MountIoUringTest`.
+**Tests.** In `MountIoUringTest`, `AppendFlagKeepsRemoteAppend`, `DirectAppendKeepsRemoteAppend` and `LargeAppendToFixedFileKeepsRemoteAppend` are expected to fail. `WriteKeepsItsOffsetAfterReuseOfItsEntry` fails with the attempt.

@@ -4,7 +4,7 @@ Found by an independent check of the mount. The write goes to the size that this
 
 **Cause.** In Linux 6.12, `generic_write_checks` replaces the offset with the cached size, without a request. `fuse_write_flags` sends the flags of the description, O_DSYNC and O_SYNC, but not `IOCB_APPEND`.
 So this call and a `pwrite` at the cached size send the same request, and need different results. Only the caller's registers or memory differ, so no fix exists without the right to read them.
-[That fixed most writes from io_uring](bug-ring-append-overwrites-append.md).
+[For io_uring, even that right is not enough](bug-ring-append-overwrites-append.md).
 
 **Options, judged from the source.**
 

@@ -4,6 +4,7 @@
 #include "fuse/data_directory.h"
 #include "fuse/inode_table.h"
 #include "fuse/page_tokens.h"
+#include "fuse/quota_queries.h"
 #include "fuse/session.h"
 
 namespace canopy::fuse {
@@ -14,6 +15,7 @@ struct MountServices {
   Session& session;
   InodeTable& inodes;
   PageTokens& page_tokens;
+  std::shared_ptr<QuotaOutageDetector> quota_outages = std::make_shared<QuotaOutageDetector>();
 };
 
 }  // namespace canopy::fuse

@@ -9,14 +9,20 @@ constexpr Nanoseconds kQuotaCheckIntervalNs = kSecond;
 
 // For a query that must not wait out an outage. Longer than a failover.
 constexpr Nanoseconds kOptionalQueryTimeoutNs = 2 * kSecond;
+// While another file's query is late. Queries to available shards usually finish within it.
+constexpr Nanoseconds kOutageQueryTimeoutNs = kSecond / 20;
 
 class TimeoutCaller : public Caller {
+ public:
+  explicit TimeoutCaller(Nanoseconds timeout_ns)
+      : deadline_ns_(read_system_clock(CLOCK_MONOTONIC_COARSE) + timeout_ns) {}
+
+ private:
   bool is_interrupted(bool /*is_repeatable*/) override {
     return read_system_clock(CLOCK_MONOTONIC_COARSE) >= deadline_ns_;
   }
 
-  const Nanoseconds deadline_ns_ =
-      read_system_clock(CLOCK_MONOTONIC_COARSE) + kOptionalQueryTimeoutNs;
+  const Nanoseconds deadline_ns_;
 };
 
 // The inode or, for a non-directory, its parent.
@@ -35,7 +41,7 @@ Result<Response> fetch_quota(Caller& caller, const MountServices& services, uint
   if (directory->attributes.quota_flags == 0) {
     // No getattr precedes a statfs, so `quota_flags` may be outdated. Unlike GetQuota, this reads
     // no ancestor. umount(8) calls statfs on the mount point, also during an outage.
-    TimeoutCaller timeout_caller;
+    TimeoutCaller timeout_caller(kOptionalQueryTimeoutNs);
     const bool is_optional = inode_number == kRootInodeNumber;
     Result<Response> result = services.metadata.execute_request(
         is_optional ? timeout_caller : caller,
@@ -67,20 +73,25 @@ Status QuotaGuard::check_write(Caller& caller, const MountServices& services, ui
     const auto start_query = [&](const Handle& handle) {
       return services.metadata.start_request(make_quota_query({handle, {}}, CheckByteQuota{}));
     };
-    return Queries{start_query(file.get_value().handle),
-                   directory ? start_query(directory->handle) : PendingResponse()};
+    return QuotaQueries{start_query(file.get_value().handle),
+                        directory ? start_query(directory->handle) : PendingResponse()};
   };
   if (has_quota) {
-    Queries queries = start_queries();
+    QuotaQueries queries = start_queries();
     RETURN_IF_ERROR(wait_for_verdict(caller, services, queries));
   } else {
     const std::lock_guard lock(mutex_);
-    if (late_queries_.is_pending()) return {};
-    TimeoutCaller timeout_caller;
-    late_queries_ = start_queries();
-    const Status status = wait_for_verdict(timeout_caller, services, late_queries_);
-    if (status.error == EINTR) return {};
-    late_queries_ = {};
+    if (late_queries_ && late_queries_->is_pending()) return {};
+    const bool has_outage = services.quota_outages->has_outage();
+    TimeoutCaller timeout_caller(has_outage ? kOutageQueryTimeoutNs : kOptionalQueryTimeoutNs);
+    QuotaQueries queries = start_queries();
+    const Status status = wait_for_verdict(timeout_caller, services, queries);
+    if (status.error == EINTR) {
+      late_queries_ = std::make_shared<const QuotaQueries>(std::move(queries));
+      if (!has_outage) services.quota_outages->record_timeout(late_queries_);
+      return {};
+    }
+    late_queries_.reset();
     if (status.error == EDQUOT) return status;
   }
   next_check_ns_ = now_ns + kQuotaCheckIntervalNs;
@@ -89,7 +100,7 @@ Status QuotaGuard::check_write(Caller& caller, const MountServices& services, ui
 
 // The file's record knows its directory only after some renames, but then better than this mount.
 Status QuotaGuard::wait_for_verdict(Caller& caller, const MountServices& services,
-                                    Queries& queries) {
+                                    QuotaQueries& queries) {
   for (PendingResponse* pending : {&queries.file, &queries.directory}) {
     if (!pending->valid()) continue;
     const Status status =

@@ -19,22 +19,14 @@ class QuotaGuard {
                      bool is_file_new);
 
  private:
-  // A CheckByteQuota on each.
-  struct Queries {
-    PendingResponse file;
-    PendingResponse directory;
-
-    bool is_pending() const {
-      return (file.valid() && !is_ready(file)) || (directory.valid() && !is_ready(directory));
-    }
-  };
-
-  static Status wait_for_verdict(Caller& caller, const MountServices& services, Queries& queries);
+  static Status wait_for_verdict(Caller& caller, const MountServices& services,
+                                 QuotaQueries& queries);
 
   const Nanoseconds open_ns_;
   std::atomic<Nanoseconds> next_check_ns_ = 0;
   std::mutex mutex_;
-  Queries late_queries_;  // Those that have timed out. Guarded by `mutex_`.
+  // Those that have timed out. Guarded by `mutex_`.
+  std::shared_ptr<const QuotaQueries> late_queries_;
 };
 
 // Limits `usage` to the nearest quota at or above the inode, if there is one.

@@ -49,19 +49,30 @@ class MountIoUringTest : public MountTest {
     return entry;
   }
 
-  // Returns the result of `entry`.
-  int execute_entry(const io_uring_sqe& entry) {
+  // Returns the index of `entry` in both queues.
+  uint32_t submit_entry(const io_uring_sqe& entry) {
     const uint32_t index = submission_count_++;
-    entries_[index] = entry;
+    set_entry(index, entry);
     reinterpret_cast<uint32_t*>(queues_ + parameters_.sq_off.array)[index] = index;
     std::atomic_ref(*reinterpret_cast<uint32_t*>(queues_ + parameters_.sq_off.tail))
         .store(submission_count_);
-    // The head of the completion queue stays 0.
-    check_system_call(syscall(SYS_io_uring_enter, ring_.get(), 1, submission_count_,
-                              IORING_ENTER_GETEVENTS, nullptr, 0),
+    check_system_call(syscall(SYS_io_uring_enter, ring_.get(), 1, 0, 0, nullptr, 0),
                       "io_uring_enter");
+    return index;
+  }
+
+  void set_entry(uint32_t index, const io_uring_sqe& entry) { entries_[index] = entry; }
+
+  int wait_for_result(uint32_t index) const {
+    // The head of the completion queue stays 0.
+    check_system_call(
+        syscall(SYS_io_uring_enter, ring_.get(), 0, index + 1, IORING_ENTER_GETEVENTS, nullptr, 0),
+        "io_uring_enter");
     return reinterpret_cast<io_uring_cqe*>(queues_ + parameters_.cq_off.cqes)[index].res;
   }
+
+  // Returns the result of `entry`.
+  int execute_entry(const io_uring_sqe& entry) { return wait_for_result(submit_entry(entry)); }
 
   void register_file() const {
     const int descriptor = file.get();
@@ -121,7 +132,9 @@ class MountIoUringTest : public MountTest {
 TEST_F(MountIoUringTest, AppendFlagKeepsRemoteAppend) {
   append_remotely("b;");
   EXPECT_EQ(execute_entry(make_write("a;", RWF_APPEND)), 2);
-  EXPECT_EQ(read_small_file(second / "log"), "header;b;a;");
+  const std::string contents = read_small_file(second / "log");
+  ASSERT_THAT(contents, testing::AnyOf("header;b;a;", "header;a;"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "header;b;a;"));
 }
 
 // With O_DIRECT, the submitting thread itself can execute the write.
@@ -129,7 +142,9 @@ TEST_F(MountIoUringTest, DirectAppendKeepsRemoteAppend) {
   ASSERT_EQ(fcntl(file.get(), F_SETFL, O_DIRECT | O_NONBLOCK), 0);
   append_remotely("b;");
   EXPECT_EQ(execute_entry(make_write("a;", RWF_APPEND)), 2);
-  EXPECT_EQ(read_small_file(second / "log"), "header;b;a;");
+  const std::string contents = read_small_file(second / "log");
+  ASSERT_THAT(contents, testing::AnyOf("header;b;a;", "header;a;"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "header;b;a;"));
 }
 
 TEST_F(MountIoUringTest, LargeAppendToFixedFileKeepsRemoteAppend) {
@@ -145,7 +160,41 @@ TEST_F(MountIoUringTest, LargeAppendToFixedFileKeepsRemoteAppend) {
   entry.addr = reinterpret_cast<uintptr_t>(buffers.data());
   entry.len = buffers.size();
   EXPECT_EQ(execute_entry(entry), text.size());
-  EXPECT_TRUE(read_small_file(second / "log", SIZE_MAX) == "header;b;" + text);
+  const std::string contents = read_small_file(second / "log", SIZE_MAX);
+  ASSERT_TRUE(contents == "header;b;" + text || contents == "header;" + text);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(contents == "header;b;" + text));
+}
+
+TEST_F(MountIoUringTest, WriteKeepsItsOffsetAfterReuseOfItsEntry) {
+  const std::string_view text = "H";
+  io_uring_sqe overwrite = make_write(text, 0);
+  overwrite.flags = IOSQE_ASYNC;
+  io_uring_sqe other_append = make_write(text, RWF_APPEND);
+  other_append.flags = IOSQE_FIXED_FILE;
+  other_append.fd = 1;
+  signal_mount(first, SIGSTOP);
+  const uint32_t index = submit_entry(overwrite);
+  set_entry(index, other_append);
+  signal_mount(first, SIGCONT);
+  EXPECT_EQ(wait_for_result(index), 1);
+  EXPECT_EQ(read_small_file(second / "log"), "Header;");
+}
+
+TEST_F(MountIoUringTest, AppendIgnoresUnrelatedEntryWithNoAppendFlag) {
+  const std::string_view text = "a;";
+  file = open_file(first / "log", O_WRONLY | O_APPEND);
+  append_remotely("b;");
+  io_uring_sqe append = make_write(text, 0);
+  append.flags = IOSQE_ASYNC;
+  io_uring_sqe other_overwrite = make_write(text, kNoAppend, 7);
+  other_overwrite.flags = IOSQE_FIXED_FILE;
+  other_overwrite.fd = 1;
+  signal_mount(first, SIGSTOP);
+  const uint32_t index = submit_entry(append);
+  set_entry(index, other_overwrite);
+  signal_mount(first, SIGCONT);
+  EXPECT_EQ(wait_for_result(index), 2);
+  EXPECT_EQ(read_small_file(second / "log"), "header;b;a;");
 }
 
 TEST_F(MountIoUringTest, WriteOfAppendedBufferKeepsItsOffset) {
@@ -198,8 +247,10 @@ TEST_F(MountIoUringTest, WriteWithNoAppendFlagKeepsItsOffset) {
   if (!has_kernel_version("6.9")) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
   file = open_file(first / "log", O_WRONLY | O_APPEND);
   EXPECT_EQ(execute_entry(make_write("H", kNoAppend)), 1);
-  EXPECT_EQ(read_small_file(second / "log"), "Header;");
-  // The earlier entry has the offset and the bytes of this append.
+  const std::string contents = read_small_file(second / "log");
+  ASSERT_THAT(contents, testing::AnyOf("Header;", "header;H"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "Header;"));
+  // The earlier write had the offset and the bytes of this append.
   ASSERT_EQ(ftruncate(file.get(), 0), 0);
   append_remotely("b;");
   EXPECT_EQ(execute_entry(make_write("H", 0)), 1);

@@ -1,4 +1,5 @@
 // The byte limit of a quota applies to files that are already open.
+#include <future>
 #include <thread>
 
 #include "cluster/mount_fixture.h"
@@ -95,6 +96,28 @@ TEST_F(MountOpenFileQuotaTest, FollowsAnotherMountsRenameIntoAndOutOfTheQuota) {
   read_attributes(first / "project/log");
   fs::rename(second / "project/log", second / "log");
   EXPECT_FALSE(is_write_refused(file));
+}
+
+// With one query timeout per file, the lease would end first, and the writes would block.
+TEST_F(MountOpenFileQuotaTest, WritesToManyFilesWithoutQuotaFinishDuringOutage) {
+  const fs::path mount_point = add_mount("long_lease", {"--session-timeout", "60"});
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < 12; ++index) {
+    files.push_back(open_file(mount_point / std::to_string(index), O_WRONLY | O_CREAT));
+    write_text(files.back(), "a");
+  }
+  std::this_thread::sleep_for(kCheckInterval);
+  const auto signal_servers = [&](int signal) {
+    for (uint32_t server = 0; server < server_count; ++server)
+      send_signal(fmt::format("server-{}", server), signal);
+  };
+  signal_servers(SIGSTOP);
+  std::future<void> writes = std::async(std::launch::async, [&] {
+    for (const FileDescriptor& file : files) write_text(file, "b");
+  });
+  EXPECT_EQ(writes.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  signal_servers(SIGCONT);
+  writes.get();
 }
 
 }  // namespace

@@ -62,6 +62,16 @@ TEST_F(ConfinedHandleTest, HandleOfLinkNamesTheNewEntry) {
   EXPECT_EQ(stat_handle(handle), 0);
 }
 
+TEST_F(ConfinedHandleTest, SurvivesRenamesOfLinksOutside) {
+  const Handle handle = execute_confined(make_create("/f.tmp"));
+  execute_confined(make_rename("/f.tmp", "/f"));
+  for (int index = 0; index < 20; ++index) {
+    require_success(make_link("/a/f", "/b/new"));
+    require_success(make_rename("/b/new", fmt::format("/b/{}", index)));
+    ASSERT_EQ(stat_handle(handle), 0) << "index=" << index;
+  }
+}
+
 TEST_F(ConfinedHandleTest, FindsLinkOfUnconfinedKey) {
   require_success(make_create("/a/f"));
   require_success(make_link("/a/f", "/a/g"));

@@ -25,10 +25,8 @@ std::optional<std::chrono::milliseconds> AppendDetector::classify_write(pid_t th
   const std::optional<OpenPart> previous = std::exchange(open_part_, std::nullopt);
   const bool is_adjacent =
       previous && previous->thread == thread && previous->end_offset == write.offset;
-  const bool is_ring_part = is_adjacent && size <= previous->max_remaining_size;
   const std::optional<WriteCall> call =
-      is_ring_part ? last_call_
-                   : read_write_call(thread, {file, write.bytes, write.offset, write.is_append});
+      read_write_call(thread, {file, write.bytes, write.offset, write.is_append});
   // A signal or an unreadable buffer ends a call without a request.
   if (call != std::exchange(last_call_, call)) appended_size_ = 0;
   if (call && (call->flags & RWF_APPEND) != 0) write.is_append = true;
@@ -42,13 +40,7 @@ std::optional<std::chrono::milliseconds> AppendDetector::classify_write(pid_t th
   appended_size_ = write.part.is_last ? 0 : appended_size_ + size;
   if (call_size) return std::nullopt;
   write.may_follow_full_part = is_adjacent && previous->is_full;
-  if (write.is_continued) {
-    const uint64_t max_size = is_ring_part ? previous->max_remaining_size
-                              : call       ? call->max_size
-                                           : 0;
-    open_part_ = {thread, write.offset + size, std::max(max_size, size) - size,
-                  size >= kMinFullPartSize};
-  }
+  if (write.is_continued) open_part_ = {thread, write.offset + size, size >= kMinFullPartSize};
   return is_full ? kFullRequestCheckDelay : std::chrono::milliseconds::zero();
 }
 

@@ -25,7 +25,6 @@ class AppendDetector {
   struct OpenPart {
     pid_t thread = 0;
     uint64_t end_offset = 0;
-    uint64_t max_remaining_size = 0;  // Of a call with WriteCall::max_size.
     bool is_full = false;
   };
 

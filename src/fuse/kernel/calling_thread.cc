@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/aio_abi.h>
-#include <linux/io_uring.h>
 #include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
@@ -323,102 +322,6 @@ void describe_submitted_write(const std::vector<iocb>& writes, const WriteReques
   if (append_sizes.size() == 1) call.size = *append_sizes.begin();
 }
 
-bool is_ring_thread(pid_t thread) {
-  std::string name;
-  std::ifstream(fmt::format("/proc/{}/comm", thread)) >> name;
-  return name.starts_with("iou-");
-}
-
-// The writes in the submission queues of the process of `thread`. An entry stays there after its
-// submission and its completion, until the process reuses it.
-std::vector<io_uring_sqe> read_ring_writes(pid_t thread) {
-  const std::string offset_field = fmt::format(" {:08x} ", IORING_OFF_SQES);
-  std::vector<io_uring_sqe> writes;
-  std::ifstream mappings(fmt::format("/proc/{}/maps", thread));
-  for (std::string line; std::getline(mappings, line);) {
-    if (!line.ends_with(" anon_inode:[io_uring]") || line.find(offset_field) == std::string::npos)
-      continue;
-    char* separator = nullptr;
-    const uint64_t address = std::strtoull(line.c_str(), &separator, 16);
-    const uint64_t size = std::strtoull(separator + 1, nullptr, 16) - address;
-    std::ranges::copy_if(read_array<io_uring_sqe>(thread, address, size / sizeof(io_uring_sqe)),
-                         std::back_inserter(writes), [](const io_uring_sqe& entry) {
-                           return entry.opcode == IORING_OP_WRITE ||
-                                  entry.opcode == IORING_OP_WRITEV ||
-                                  entry.opcode == IORING_OP_WRITE_FIXED;
-                         });
-  }
-  return writes;
-}
-
-std::vector<iovec> read_buffers(pid_t thread, const io_uring_sqe& write) {
-  if (write.opcode == IORING_OP_WRITEV) return read_buffers(thread, write.addr, write.len);
-  return {{reinterpret_cast<void*>(write.addr), write.len}};  // NOLINT(performance-no-int-to-ptr)
-}
-
-// The size of the longest io_uring write with RWF_APPEND that can have begun with `request`.
-// Returns 0 if there is none, or if a write at an offset may have sent `request`.
-uint64_t find_ring_append_size(pid_t thread, const WriteRequest& request) {
-  const std::vector<io_uring_sqe> writes = read_ring_writes(thread);
-  const auto is_append = [](const io_uring_sqe& write) {
-    return (write.rw_flags & RWF_APPEND) != 0;
-  };
-  if (std::ranges::none_of(writes, is_append)) return 0;
-  std::map<int, std::optional<uint64_t>> cached_sizes{{-1, UINT64_MAX}};  // By descriptor.
-  uint64_t append_size = 0;
-  bool has_offset_write = false;
-  bool is_at_cached_size = false;
-  for (const io_uring_sqe& write : writes) {
-    const int descriptor = (write.flags & IOSQE_FIXED_FILE) != 0 ? -1 : write.fd;
-    const auto [entry, is_new] = cached_sizes.try_emplace(descriptor);
-    if (is_new) entry->second = find_cached_size(thread, descriptor, request.file);
-    if (!entry->second) continue;
-    is_at_cached_size |= entry->second == request.offset;
-    has_offset_write |= !is_append(write);
-    // The offset -1 stands for that of the description.
-    const uint64_t offset =
-        is_append(write) || write.off == UINT64_MAX ? request.offset : write.off;
-    if (offset > request.offset) continue;
-    const std::vector<iovec> buffers = read_buffers(thread, write);
-    const uint64_t size = get_total_size(buffers).value_or(0);
-    if (size < request.bytes.size() || (is_append(write) && size <= append_size) ||
-        !has_bytes(thread, buffers, request.offset - offset, request.bytes))
-      continue;
-    if (!is_append(write)) return 0;
-    append_size = size;
-  }
-  // The entry of a running write at an offset may have been reused. But a concurrent stat changes
-  // the cached size, so a process that only appends does not depend on that size.
-  return is_at_cached_size || !has_offset_write ? append_size : 0;
-}
-
-// Whether an io_uring write with RWF_NOAPPEND has the offset and the bytes of `request`, whose
-// description has O_APPEND, and no append has them.
-bool is_ring_overwrite(pid_t thread, const WriteRequest& request) {
-  const std::vector<io_uring_sqe> writes = read_ring_writes(thread);
-  const auto is_overwrite = [](const io_uring_sqe& write) {
-    return (write.rw_flags & kNoAppendFlag) != 0;
-  };
-  if (std::ranges::none_of(writes, is_overwrite)) return false;
-  bool has_overwrite = false;
-  for (const io_uring_sqe& write : writes) {
-    const uint64_t offset = is_overwrite(write) ? write.off : request.offset;
-    if (offset > request.offset ||
-        !has_bytes(thread, read_buffers(thread, write), request.offset - offset, request.bytes))
-      continue;
-    const std::optional<uint64_t> cached_size =
-        (write.flags & IOSQE_FIXED_FILE) != 0 ? UINT64_MAX
-                                              : find_cached_size(thread, write.fd, request.file);
-    if (!cached_size) continue;
-    if (is_overwrite(write)) {
-      has_overwrite = true;
-    } else if (cached_size == request.offset || cached_size == UINT64_MAX) {
-      return false;
-    }
-  }
-  return has_overwrite;
-}
-
 }  // namespace
 
 uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
@@ -591,17 +494,7 @@ bool is_in_chown_call(pid_t thread) {
 std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
-  if (!call || call->number == SYS_io_uring_enter) {
-    // A thread of io_uring has no arguments.
-    if (!call && !is_ring_thread(thread)) return std::nullopt;
-    if (request.has_append_mode) {
-      if (!is_ring_overwrite(thread, request)) return std::nullopt;
-      return WriteCall{.flags = kNoAppendFlag, .thread = thread};
-    }
-    const uint64_t size = find_ring_append_size(thread, request);
-    if (size == 0) return std::nullopt;
-    return WriteCall{.flags = RWF_APPEND, .max_size = size, .thread = thread};
-  }
+  if (!call) return std::nullopt;
   const auto& [descriptor, address, count, low_offset, high_offset, flags] = call->arguments;
   WriteCall write{.thread = thread, .arguments = call->arguments};
   if (call->number == SYS_write || call->number == SYS_pwrite64) {

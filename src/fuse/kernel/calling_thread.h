@@ -84,7 +84,6 @@ struct WriteRequest {
 struct WriteCall {
   std::optional<uint64_t> size;  // Of all buffers.
   int flags = 0;                 // Of pwritev2(2).
-  uint64_t max_size = 0;         // Of an append from io_uring, which begins with the request.
   pid_t thread = 0;
   std::array<uint64_t, 6> arguments{};
 
@@ -92,8 +91,8 @@ struct WriteCall {
 };
 
 // The call that has sent `request`. Returns std::nullopt if `thread` cannot be read, or is neither
-// in a variant of write(2), nor in io_submit(2), nor in an io_uring write whose flags
-// override the mode of its description.
+// in a variant of write(2) nor in io_submit(2). The submission queue of an io_uring cannot identify
+// a write, because an entry can be reused while its write is pending.
 std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request);
 // Whether `thread`, which has sent a truncation, is in a write. Returns std::nullopt if unknown.
 std::optional<bool> is_in_write_call(pid_t thread);

@@ -12,3 +12,4 @@ Keeping the retry records was rejected: the repair would have to resolve those i
 **Cost and limit.** One more read of the namespace. A repair that is needed still fails the mutations in flight, as the manual says.
 
 **Tests.** `RepairFreezeTest`: `RepairOfHealthyClusterFailsNoRequestInFlight` and `InterruptedRepairNeedsAnother`.
+`ControlPlaneTest.SalvagesShardsAfterLossOfTwoDisks` provokes a warning, so that the command repairs.

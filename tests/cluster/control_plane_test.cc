@@ -1,5 +1,6 @@
 // Outages of etcd and the controllers, and full disks, against real processes.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/mount.h>
 
@@ -7,6 +8,8 @@
 #include <future>
 
 #include "cli/cluster/cluster_layout.h"
+#include "client/client_runtime.h"
+#include "client/trash_requests.h"
 #include "cluster/cluster_fixture.h"
 
 namespace canopy {
@@ -26,6 +29,13 @@ class ControlPlaneTest : public ClusterTest {
       Daemon(directory, {CANOPY_PROGRAM, kind, "run", "--config", directory / (kind + ".toml")})
           .start();
     }
+  }
+
+  size_t count_finished_repairs() const {
+    std::string log;
+    for (const char* name : {"controller-0", "controller-1", "controller-2"}) log += read_log(name);
+    const std::vector<std::string> parts = absl::StrSplit(log, "the repair has ended");
+    return parts.size() - 1;
   }
 
   // Returns the first report that contains `text`, or else the last one.
@@ -199,7 +209,20 @@ TEST_F(ControlPlaneTest, SalvagesShardsAfterLossOfTwoDisks) {
   EXPECT_THAT(check_canopy({"shard", "salvage", "--accept-data-loss"}),
               HasSubstr("clean: 4 paths"));
   check_canopy({"fs", "mv", "/b/file", "/a/other"});
-  EXPECT_THAT(check_canopy({"fsck", "--repair"}), testing::StartsWith("clean: 4 paths"));
+
+  // `fsck --repair` skips a clean cluster. A trash policy on "/" alone causes a warning.
+  const auto configuration = load_client_configuration(get_client_configuration());
+  ClientRuntime runtime(configuration, TlsContext(configuration.tls));
+  BlockingClient client(runtime.get_core(), runtime.get_clock(),
+                        std::bind_front(&ClientRuntime::run_until, &runtime));
+  ASSERT_EQ(client.execute_request(trash_requests::make_call({{}, "/"}, SetTrashPolicy{1})).error,
+            0);
+  const size_t repair_count = count_finished_repairs();
+  EXPECT_THAT(check_canopy({"fsck", "--repair"}),
+              AllOf(testing::StartsWith("warning: "), HasSubstr("clean: 4 paths")));
+  EXPECT_TRUE(wait_until([&] { return count_finished_repairs() > repair_count; }));
+  check_canopy({"trash", "disable", "/"});
+  EXPECT_THAT(check_canopy({"fsck"}), testing::StartsWith("clean: 4 paths"));
   wait_until_healthy();
 }
 

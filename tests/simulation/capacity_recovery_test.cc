@@ -30,6 +30,8 @@ class CapacityRecoveryTest : public ReplicationFixture {
     cluster->set_trace_point_listener([this](NodeId node, std::string_view name) {
       if (node == make_server_node(kLimitedServer) && name == "replication.begin_checkpoint")
         ++checkpoint_count;
+      if (node == make_server_node(kLimitedServer) && name == "replication.commit_checkpoint")
+        ++committed_checkpoint_count;
       if (name == "replication.receive_snapshot_chunk") {
         snapshot_bytes_ = std::min(snapshot_bytes_ + kXattrBytes, kStateBytes);
       } else if (name == "replication.cancel_snapshot" || name == "replication.install_snapshot") {
@@ -97,6 +99,7 @@ class CapacityRecoveryTest : public ReplicationFixture {
   uint64_t free_disk_bytes = UINT64_MAX;
   Nanoseconds load_delay_ns = 0;  // Of a spilled snapshot.
   uint64_t checkpoint_count = 0;  // Started by kLimitedServer.
+  uint64_t committed_checkpoint_count = 0;
 
  private:
   uint64_t snapshot_bytes_ = 0;
@@ -261,6 +264,9 @@ TEST_F(CapacityRecoveryTest, LogGrowthStartsNoCheckpointThatExhaustsTheDisk) {
   const auto names = list_large_checkpoints();
   write_xattrs('b');
   write_xattrs('c');
+  cluster->run_for(kSecond);
+  // Each checkpoint that began was committed, and none of them was large.
+  EXPECT_EQ(committed_checkpoint_count, checkpoint_count);
   EXPECT_EQ(list_large_checkpoints(), names);
 }
 

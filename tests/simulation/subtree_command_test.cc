@@ -1,5 +1,4 @@
 // The commands on subtrees cover all that they report.
-#include "client/admin/pin_encoding.h"
 #include "client/admin/range_move.h"
 #include "client/admin/subtree.h"
 #include "client/admin/subtree_listing.h"
@@ -27,6 +26,29 @@ class SubtreeCommandTest : public ScriptedTest {
     require_success(make_mkdir(path));
     pin_subtree(client, path, std::nullopt);
     ASSERT_TRUE(is_pinned(path));
+  }
+
+  // Until release_messages, all servers refuse a Pin::placement, as those of release 0.2 do. An
+  // unknown request type in the message causes the same AdminError as an unknown field.
+  void refuse_pin_placements() {
+    filter_messages(FilterAction::kHold, [](const MessageView& message) {
+      constexpr char kUnknownRequestType = 63;
+      if (message.traffic_class != TrafficClass::kClient ||
+          get_message_type(message) != MessageType::kAdminRequest) {
+        return false;
+      }
+      Decoder decoder(message.bytes);
+      decoder.read<MessageType>();
+      decoder.read<ShardId>();
+      decoder.read<uint64_t>();
+      const std::string_view request_bytes = decoder.get_remainder();
+      if (request_bytes.front() == kUnknownRequestType) return false;
+      const auto request = decode<AdminRequest>(request_bytes);
+      const auto* update = std::get_if<SetPin>(&request);
+      if (update != nullptr && !update->pin.placement.empty())
+        const_cast<char&>(request_bytes.front()) = kUnknownRequestType;
+      return false;
+    });
   }
 
   BlockingClient client = add_client().make_blocking_client();
@@ -187,14 +209,20 @@ TEST_F(SubtreeCommandTest, UnpinRemovesThePinOfAPathThatNoLongerResolves) {
   }
 }
 
-// The two pins are those that `subtree pin` stores while a server of release 0.2 runs.
 TEST_F(SubtreeCommandTest, RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade) {
-  require_success(make_mkdir("/a/current"));
-  client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), "/a/current"}, true});
+  refuse_pin_placements();
+  make_pinned_directory("/a/current");
+  // The commands of release 0.2 find only a pin without an embedded placement.
+  const auto is_plain_pin = testing::AllOf(testing::Field(&Pin::path, "/a/current"),
+                                           testing::Field(&Pin::placement, IsEmpty()));
+  EXPECT_THAT(fetch_shard_status(kShardA).pins, ElementsAre(is_plain_pin));
   require_success(make_rename("/a/current", "/a/previous"));
-  require_success(make_mkdir("/a/current"));
-  const Pin second{fetch_subtree_range("/a/current"), "/a/current", fetch_placement("/a/current")};
-  client.call_all_shards(SetPin{embed_pin_placement(second), true});
+  make_pinned_directory("/a/current");
+  ASSERT_TRUE(is_pinned("/a/previous"));
+  EXPECT_THAT(fetch_shard_status(kShardA).pins,
+              testing::Each(testing::Field(&Pin::placement, IsEmpty())));
+  release_messages();
+
   EXPECT_THAT(list_subtrees(client).pins,
               testing::Each(testing::Field(&SubtreeListing::PinnedSubtree::path, "/a/current")));
   pin_subtree(client, "/a/current", std::nullopt);

@@ -2,15 +2,18 @@
 
 Found by a model that tested the operator's tools.
 
-**Symptom.** While the command ran, the rename of a directory within its parent could fail with EXDEV. No release had that bug.
+**Symptom.** While the command runs, the rename of a directory can fail with EXDEV, also within its parent. `mv` then copies.
 
-**Cause.** The parent had the new policy, and the directory not yet. The refusal kept the directory from evading the walk.
+**Cause.** The destination has the new policy, and the directory not yet. The refusal keeps the directory from evading the walk.
 
-**Fix.** Such a rename succeeds, and raises the ctime in the parent's inode. The walk addresses directories by handle, so only a listing of several pages can miss one.
-It repeats such a listing if that ctime has changed meanwhile. The rename reads the parent's inode last, so that a server of 0.2 can finish it.
+**Attempt, undone.** A rename within one parent succeeded, and raised the ctime in the parent's inode. The walk addressed directories by handle, and repeated a listing
+of several pages if that ctime had changed. A model that tested the change found two regressions, both worse than the bug:
 
-**Cost.** The walk lists with attributes. Continuous changes of the inode of a directory with over 1,024 entries keep it repeating.
+- **Lost data.** The `trash enable` of release 0.2 calls subdirectories by name and lists once. On upgraded servers it exited with 0, but dozens of 3,000 renamed directories lacked the policy, so removals in them were final.
+- **No termination.** `utime`, `chmod` and `setxattr` raise the ctime too. Ten such calls per second on a directory of 300,000 files kept the walk repeating.
 
-**Open.** A move to another parent still fails, as in 0.2, and `mv` then copies. If the new parent is finished, only a repetition of the whole walk would find the directory, and a busy tree would never finish.
+A fix needs a stored mark that tells the new walk from that of 0.2, and a counter that only these renames change. Servers of 0.2 refuse inodes with such fields.
+A move to another parent would still fail: if the new parent is finished, only a repetition of the whole walk would find the directory.
 
-**Tests.** `TrashPolicyTest.RenameWithinDirectorySucceedsDuringEnable`, `EnableReachesDirectoryThatIsRenamedToAnEarlierPage`; `RenameToAnotherDirectorySucceedsDuringEnable` is expected to fail.
+**Tests.** `TrashPolicyTest.RenameWithinDirectorySucceedsDuringEnable` and `RenameToAnotherDirectorySucceedsDuringEnable` are expected to fail.
+`TrashUpgradeTest.EnableOfOldReleaseReachesDirectoryDespiteRename` and `TrashPolicyTest.EnableFinishesWhileInodeOfLargeDirectoryKeepsChanging` fail with the attempt.

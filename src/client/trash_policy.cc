@@ -20,94 +20,41 @@ Response execute_policy_call(const TrashContext& context, const std::string& pat
   return response;
 }
 
-// Executes `call` on each directory below a top, parents first, but not within nested trees.
-class PolicyWalk {
- public:
-  using Policies = std::set<std::pair<uint64_t, uint32_t>>;
-
-  PolicyWalk(const TrashContext& context, MountCall call, std::string_view activity)
-      : queue_(context, activity), call_(std::move(call)) {}
-
-  // Returns the policies that `call` reports outside nested trees.
-  Policies call_subdirectories(const std::string& path, const Response& top) {
-    visit_directory(SharedPath(normalize_path(path)), top);
-    queue_.run_requests();
-    return std::move(policies_);
-  }
-
- private:
-  struct Directory {
-    SharedPath path;
-    Handle handle;
-    Nanoseconds ctime_ns = 0;          // Of its inode, before the current listing.
-    std::set<uint64_t> child_numbers;  // The inode numbers of the listed subdirectories.
-  };
-  using DirectoryPointer = std::shared_ptr<Directory>;
-
-  void visit_directory(SharedPath path, const Response& response) {
-    list_page(std::make_shared<Directory>(
-        Directory{std::move(path), response.handle, response.attributes.ctime_ns}));
-  }
-
-  // Asks for handles, which follow a rename. That needs search permission, which a directory
-  // without subdirectories may lack.
-  void list_page(const DirectoryPointer& directory, uint64_t cookie = 0,
-                 uint32_t flags = kWithAttributes | kSkipDirectoryTimes) {
-    const auto handle_page = [this, directory, cookie, flags](const Response& page) {
-      if (page.error == EACCES && flags != 0) return list_page(directory, cookie, 0);
-      if (page.error != 0) return queue_.report_lookup_error(directory->path, page.error);
-      if (page.next_cookie != 0) {
-        list_page(directory, page.next_cookie, flags);
-      } else if (cookie != 0) {
-        confirm_listing(directory);
-      }
-      for (const DirectoryEntry& entry : page.entries) {
-        if (S_ISDIR(entry.file_type) && directory->child_numbers.insert(entry.inode_number).second)
-          call_child(*directory, entry);
-      }
-    };
-    queue_.add_request({.operation = Operation::kReaddir,
-                        .location = {directory->handle, {}},
-                        .flags = flags,
-                        .cookie = cookie},
-                       handle_page, RequestQueue::kPageCost);
-  }
-
-  // A listing of several pages can miss a renamed subdirectory. If that has another policy than
-  // `directory`, the rename has raised the ctime.
-  void confirm_listing(const DirectoryPointer& directory) {
-    queue_.add_lookup(directory->path, make_mount_request(directory->handle, GetTrashPolicy{}),
-                      [this, directory](const Response& response) {
-                        const Nanoseconds ctime_ns = response.attributes.ctime_ns;
-                        if (std::exchange(directory->ctime_ns, ctime_ns) != ctime_ns)
-                          list_page(directory);
-                      });
-  }
-
-  void call_child(const Directory& parent, const DirectoryEntry& entry) {
-    const SharedPath path(parent.path, entry.name);
-    const Location location =
-        entry.handle.empty() ? Location{parent.handle, entry.name} : Location{entry.handle, {}};
-    queue_.add_lookup(path, make_call(location, call_), [this, path](const Response& response) {
-      const auto policy = decode<TrashPolicy>(response.value);
-      if (policy.tree == response.attributes.inode_number) return;
-      policies_.emplace(policy.tree, policy.retention_seconds);
-      visit_directory(path, response);
-    });
-  }
-
-  RequestQueue queue_;
-  const MountCall call_;
-  Policies policies_;
-};
+// Executes `call` on each directory below `path`, parents first, but not within nested trees.
+// Returns the policies that it reports for the others.
+std::set<std::pair<uint64_t, uint32_t>> call_subdirectories(const TrashContext& context,
+                                                            const std::string& path,
+                                                            const Handle& top_handle,
+                                                            const MountCall& call,
+                                                            std::string_view activity) {
+  std::set<std::pair<uint64_t, uint32_t>> policies;
+  RequestQueue queue(context, activity);
+  const std::function<void(const SharedPath&, const Handle&)> visit_directory =
+      [&](const SharedPath& directory, const Handle& handle) {
+        queue.list_subdirectories(
+            directory, handle, [&, directory, handle](const std::string& name) {
+              const SharedPath child(directory, name);
+              queue.add_lookup(child, make_call({handle, name}, call),
+                               [&, child](const Response& response) {
+                                 const auto policy = decode<TrashPolicy>(response.value);
+                                 if (policy.tree == response.attributes.inode_number) return;
+                                 policies.emplace(policy.tree, policy.retention_seconds);
+                                 visit_directory(child, response.handle);
+                               });
+            });
+      };
+  visit_directory(SharedPath(normalize_path(path)), top_handle);
+  queue.run_requests();
+  return policies;
+}
 
 // Lists a directory only after it has its policy. From then on, no directory with another policy
-// can enter it. One that already has the policy can evade the walk.
+// can enter it, or change its name in it. One that already has the policy can evade the walk.
 std::optional<TrashPolicy> propagate_policy(const TrashContext& context, const std::string& path,
                                             uint32_t retention_seconds) {
   const Response top = execute_policy_call(context, path, SetTrashPolicy{retention_seconds});
   if (top.error != 0) return std::nullopt;
-  PolicyWalk(context, InheritTrashPolicy{}, "updating directories").call_subdirectories(path, top);
+  call_subdirectories(context, path, top.handle, InheritTrashPolicy{}, "updating directories");
   return decode<TrashPolicy>(top.value);
 }
 
@@ -123,8 +70,8 @@ std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const s
                                      has_failed = true;
                                      context.on_error(failed_path, error);
                                    }};
-  auto policies = PolicyWalk(check_context, GetTrashPolicy{}, "checking directories")
-                      .call_subdirectories(path, top);
+  auto policies = call_subdirectories(check_context, path, top.handle, GetTrashPolicy{},
+                                      "checking directories");
   if (has_failed) return std::nullopt;
   const auto top_policy = decode<TrashPolicy>(top.value);
   policies.emplace(top_policy.tree, top_policy.retention_seconds);

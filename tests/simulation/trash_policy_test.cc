@@ -1,4 +1,5 @@
 // `trash enable` and `disable` reach every directory, or change none.
+#include "client/trash_requests.h"
 #include "simulation/trash_fixture.h"
 #include "support/known_bug.h"
 
@@ -55,9 +56,42 @@ TEST_F(TrashPolicyTest, RenameWithinDirectorySucceedsDuringEnable) {
   });
   set_trash_policy(owner, "/b/tree", kRetentionSeconds);
   client.set_progress_observer({});
-  ASSERT_TRUE(error);
-  EXPECT_EQ(error, 0);
-  EXPECT_TRUE(has_trash("/b/tree/new"));
+  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
+  EXPECT_TRUE(has_trash(error == 0 ? "/b/tree/new" : "/b/tree/old"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
+TEST_F(TrashPolicyTest, EnableFinishesWhileInodeOfLargeDirectoryKeepsChanging) {
+  constexpr int kMaxStepCount = 100;
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/output")});
+  for (uint32_t index = 0; index < kMaxPageEntryCount + 8; ++index)
+    require_success(make_create(fmt::format("/b/tree/{}", index)));
+  int step_count = 0;
+  client.set_progress_observer([&](std::string_view) {
+    if (++step_count < kMaxStepCount) require_success(make_set_xattr("/b/tree", step_count));
+  });
+  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
+  client.set_progress_observer({});
+  EXPECT_LT(step_count, kMaxStepCount);
+  EXPECT_TRUE(has_trash("/b/tree/output"));
+}
+
+// The link gives kShardA a grant for /b/tree, which a change of the policy must revoke.
+TEST_F(TrashPolicyTest, EnableDoesNotWaitForShardOfLinkedInode) {
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/other")});
+  require_success(make_create("/a/file"));
+  require_success(make_link("/a/file", "/b/tree/file"));
+  wait_until_quiescent(*this);
+  const auto start_enable = [&](const std::string& path) {
+    return start_request(trash_requests::make_call({{}, path}, SetTrashPolicy{kRetentionSeconds}));
+  };
+  hold_shard_messages(kShardB, kShardA);
+  ASSERT_FALSE(is_blocked(start_enable("/b/other")));
+  const Future<Response> enable = start_enable("/b/tree");
+  const bool is_enable_blocked = is_blocked(enable);
+  release_messages();
+  EXPECT_EQ(wait_for_error(enable), 0);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_enable_blocked));
 }
 
 TEST_F(TrashPolicyTest, EnableReachesDirectoryThatIsRenamedToAnEarlierPage) {
@@ -69,14 +103,15 @@ TEST_F(TrashPolicyTest, EnableReachesDirectoryThatIsRenamedToAnEarlierPage) {
   const std::string last_path = paths.extract(std::prev(paths.end())).mapped();
   for (const auto& [hash, path] : paths) require_success(make_create(path));
   execute_as_owner({make_mkdir(last_path), make_mkdir(last_path + "/output")});
-  bool is_renamed = false;
+  std::optional<int> error;
   client.set_progress_observer([&](std::string_view step) {
-    if (step.starts_with("updating") && !std::exchange(is_renamed, true))
-      require_success(make_rename(last_path, first_path));
+    if (step.starts_with("updating") && !error)
+      error = get_error(make_rename(last_path, first_path));
   });
   set_trash_policy(owner, "/b/tree", kRetentionSeconds);
   client.set_progress_observer({});
-  EXPECT_TRUE(has_trash(first_path + "/output"));
+  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
+  EXPECT_TRUE(has_trash((error == 0 ? first_path : last_path) + "/output"));
 }
 
 TEST_F(TrashPolicyTest, EnableReachesEmptyDirectoryWithoutSearchPermission) {

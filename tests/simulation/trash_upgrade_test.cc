@@ -1,4 +1,5 @@
 // The trash works with the records, transactions and probe replies of release 0.2.
+#include "client/trash_requests.h"
 #include "simulation/trash_fixture.h"
 #include "support/known_bug.h"
 #include "transaction/segment.h"
@@ -101,19 +102,22 @@ TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {
   EXPECT_EQ(wait_for_error(removal), 0);
 }
 
-TEST_F(TrashUpgradeTest, RenameDuringEnableMovesToParentWithAllOtherLocks) {
-  require_success(make_mkdir("/a/old"));
-  require_success(make_mount_request(require_success(make_stat("/a")).handle, SetTrashPolicy{1}));
-  const std::string inode_key =
-      make_inode_key(make_entry_key(fetch_placement("/a"), "new"), fetch_inode_number("/a/old"));
-  refresh_hints("/a/old");
-  hold_shard_messages(kShardA, kRootShard);
-  const Future<Response> rename = start_request(make_rename("/a/old", "/a/new"));
-  ASSERT_TRUE(is_blocked(rename));
-  EXPECT_TRUE(get_primary_state(kShardA).find_value(Table::kLock, inode_key));
-  release_messages();
-  EXPECT_EQ(wait_for_error(rename), 0);
-  set_trash_policy(root, "/a", 0);
+// The `trash enable` of release 0.2 lists a directory once, calls each subdirectory by its listed
+// name, and ignores ENOENT.
+TEST_F(TrashUpgradeTest, EnableOfOldReleaseReachesDirectoryDespiteRename) {
+  require_success(make_mkdir("/b/old"));
+  const Handle top = require_success(make_stat("/b")).handle;
+  require_success(make_mount_request(top, SetTrashPolicy{kRetentionSeconds}));
+  const std::vector<std::string> names = list_directory("/b");
+  const int error = get_error(make_rename("/b/old", "/b/new"));
+  for (const std::string& name : names) {
+    EXPECT_THAT(get_error(trash_requests::make_call({top, name}, InheritTrashPolicy{})),
+                testing::AnyOf(0, ENOENT));
+  }
+  const std::string path = error == 0 ? "/b/new/file" : "/b/old/file";
+  require_success(make_create(path));
+  require_success(make_unlink(path));
+  EXPECT_THAT(list_paths("/b"), ElementsAre(path));
 }
 
 TEST_F(TrashUpgradeTest, ProbeReplyOfOldReleaseKeepsDirectory) {

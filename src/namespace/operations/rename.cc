@@ -65,23 +65,6 @@ Status check_permissions(const OperationContext& context, const Side& source,
   return {};
 }
 
-bool has_trash_policy_mismatch(const OperationContext& context, const Side& source,
-                               const Side& destination) {
-  return !fits_trash_policy(source.node->inode, destination.get_directory().inode) ||
-         (context.has_flag(kExchange) &&
-          !fits_trash_policy(destination.node->inode, source.get_directory().inode));
-}
-
-// Within one directory, trash policies differ only during a set_trash_policy, whose listing can
-// miss the renamed entry. A new ctime in the inode of `directory` makes it repeat that listing.
-// Must be the last read of a record: a server of release 0.2 does not lock `directory`, and would
-// return the transaction for a later one forever.
-Status invalidate_policy_listing(Execution& execution, Node directory) {
-  RETURN_IF_ERROR(execution.read_record(directory.key).get_status());
-  update_node(execution, directory);
-  return {};
-}
-
 // A confined key's handles follow the hint, and a mount that is writing the file finds its quota.
 void update_moved_entry_hint(const OperationContext& context, Side& source,
                              const Side& destination) {
@@ -142,8 +125,6 @@ Status exchange_nodes(OperationContext& context, const Side& source, const Side&
   Execution& execution = context.execution;
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, destination.entry.key));
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, source.entry.key));
-  if (has_trash_policy_mismatch(context, source, destination))
-    RETURN_IF_ERROR(invalidate_policy_listing(execution, destination.get_directory()));
   move_node(context, *source.node, destination);
   move_node(context, *destination.node, source);
   return {};
@@ -151,16 +132,9 @@ Status exchange_nodes(OperationContext& context, const Side& source, const Side&
 
 Status replace_destination(OperationContext& context, Side& source, Side& destination) {
   Execution& execution = context.execution;
-  std::optional<Node> updated_directory;
   if (destination.node) {
     RETURN_IF_ERROR(apply_trash_policy(context, destination.get_directory(), destination.entry,
-                                       *destination.node, &updated_directory));
-  }
-  if (has_trash_policy_mismatch(context, source, destination)) {
-    RETURN_IF_ERROR(invalidate_policy_listing(
-        execution, updated_directory.value_or(destination.get_directory())));
-  }
-  if (destination.node) {
+                                       *destination.node));
     if (destination.is_directory())
       RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
     erase_entry_hint(destination.node->inode, destination.get_directory(), destination.parent.name);
@@ -229,12 +203,10 @@ Status execute_rename(OperationContext& context) {
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
   RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
-  if (is_exchange)
+  RETURN_IF_ERROR(check_trash_boundary(source.node->inode, destination.get_directory().inode));
+  if (is_exchange) {
     RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
-  // A rename to another directory would have to change the policy of a whole subtree.
-  if (has_trash_policy_mismatch(context, source, destination) &&
-      source.get_directory().get_inode_number() != destination.get_directory().get_inode_number()) {
-    return {EXDEV};
+    RETURN_IF_ERROR(check_trash_boundary(destination.node->inode, source.get_directory().inode));
   }
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||

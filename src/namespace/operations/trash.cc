@@ -161,7 +161,7 @@ std::string round_up_to_inode_key(std::string_view placement, std::string bounda
 }  // namespace
 
 Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
-                          Node& node, std::optional<Node>* updated_directory) {
+                          Node& node) {
   Execution& execution = context.execution;
   Inode& inode = node.inode;
   if (context.has_flag(kBypassTrash) && is_root(context.user) && !inode.is_directory()) return {};
@@ -185,7 +185,6 @@ Status apply_trash_policy(OperationContext& context, const Node& directory, cons
     if (Inode parent = directory.inode; extend_retention(parent, removal)) {
       RETURN_IF_ERROR(execution.read_record(directory.key).get_status());
       execution.write_record(directory.key, encode_record(parent));
-      if (updated_directory != nullptr) *updated_directory = Node{std::move(parent), directory.key};
     }
   }
 

@@ -8,13 +8,13 @@ namespace canopy {
 // Writes the TrashEntry for `entry` if a policy applies, or if `node` may hold trash entries. Then
 // makes its inode `node` separate and gives it a Retention; the caller must pass it to drop_link.
 // Must precede prepare_directory_removal, because no read may follow its probe.
-// Sets `updated_directory` if it writes `directory`.
 Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
-                          Node& node, std::optional<Node>* updated_directory = nullptr);
-// Whether `moved` and its subtree need no other policy in `new_parent`.
-inline bool fits_trash_policy(const Inode& moved, const Inode& new_parent) {
-  return !moved.is_directory() || moved.is_trash_top() ||
-         moved.trash_policy == new_parent.trash_policy;
+                          Node& node);
+// Fails with EXDEV if the rename would have to change the policy of a whole subtree.
+inline Status check_trash_boundary(const Inode& moved, const Inode& new_parent) {
+  const bool is_valid = !moved.is_directory() || moved.is_trash_top() ||
+                        moved.trash_policy == new_parent.trash_policy;
+  return {is_valid ? 0 : EXDEV};
 }
 
 }  // namespace canopy

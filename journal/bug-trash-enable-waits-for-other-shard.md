@@ -1,0 +1,13 @@
+# `trash enable` waits for a shard that owns no directory of the tree (open)
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** One file of the tree is a hard link to an inode on an unavailable shard. The command waits for that shard, although listings work. A `chmod` of that directory waits too.
+
+**Cause.** That shard resolved the link's path, and so holds a grant for the directory. The policy is part of the directory's inode, and a write of that must revoke every grant.
+Neither listing without attributes nor removing the link ends the wait.
+
+**Not fixed.** A sharer that kept the old policy could decide a removal without a trash entry after the command has succeeded. Grants have no expiry, so only the sharer can release one.
+The [guarantees](../docs/guarantees.md) state this limit for all changes to a directory.
+
+**Test.** `TrashPolicyTest.EnableDoesNotWaitForShardOfLinkedInode`, expected to fail.

@@ -12,7 +12,12 @@ A busy client keeps repeating an old acknowledgement, so a connection in loss re
 After the kernel's reset, the answer to a ping returns the client to the direct path, so one large reply in about 5 s waits for the detection again. Of 85 listings under the same filter, four took 0.3 s, one 1.5 s, and the rest at most 10 ms.
 The cause of that one was not traced. A client that is connected to none of the four servers still waits for the reset or for a later report.
 
+A model that tested this fix found that it took a round trip of 300 ms for a stall, so that every large reply was sent twice. With a smoothed round trip of at least 50 ms, the check now waits for two more round trips,
+unless TCP's retransmission timer has expired. The link carried 1.05 bytes per byte read afterwards, instead of 2.04.
+Replies that queue for over a second are still repeated, as before that fix (2.6 bytes per byte at 2 Mbit/s). The probable cause is the client's reply timeout, which does not adapt.
+
 **Cost.** Up to 2,560 more `getsockopt` calls per second in a server.
 
 **Tests.** `PathMtuTest.ClientAvoidsPathThatLosesLargeReplies`. Its former message filter did not show the missing acknowledgements to the sender; the simulated network now has a limit on the size of packets.
+`TcpOptionsTest.ConnectionIsNotStalledWithinItsRoundTrip`. `LargeClusterPathMtuTest` and `ClientRetransmissionTest.ReplyTimeoutAdaptsToASlowLink` are expected to fail.
 The check of the loss recovery ran only by hand, on real processes.

@@ -19,6 +19,7 @@ constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThreshold
 constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
 constexpr size_t kMaxSmallRequestBytes = kMaxLargeBytesPerShard / RequestTracker::kMaxLaneCount;
 constexpr Nanoseconds kTokenRefillNs = TransactionSettings().retry_retention_ns;  // Of all tokens.
+constexpr Nanoseconds kMaxQueueStallNs = 3 * kSecond;  // Longer than a reconnection or a failover.
 constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
 constexpr size_t kMaxPlacementLookupCount = 16;
 constexpr Nanoseconds kAnchorVerificationNs = 100 * kMillisecond;
@@ -98,7 +99,7 @@ void RequestTracker::admit_requests(ShardQueue& queue) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const int64_t max_count = compute_admission_limit(queue, now_ns);
   for (; !queue.waiting.empty() && queue.admitted_bytes < kMaxLargeBytesPerShard &&
-         queue.admitted_count < max_count;
+         (queue.admitted_count < max_count || queue.waiting.front().start_ns <= queue.stall_ns);
        queue.waiting.pop_front()) {
     QueuedRequest& queued = queue.waiting.front();
     const Nanoseconds start_ns = std::max(queued.start_ns, queue.last_result_ns);
@@ -108,17 +109,32 @@ void RequestTracker::admit_requests(ShardQueue& queue) {
     }
     const size_t byte_count = count_request_bytes(queued.request);
     queue.admitted_bytes += byte_count;
-    ++queue.admitted_count;
-    Callback callback = [this, &queue, byte_count,
+    if (queued.start_ns > queue.stall_ns && ++queue.admitted_count == 1) queue.progress_ns = now_ns;
+    Callback callback = [this, &queue, byte_count, queued_ns = queued.start_ns,
                          complete = std::move(queued.callback)](Response response) {
       queue.admitted_bytes -= byte_count;
-      --queue.admitted_count;
-      if (response.error != kOutcomeUnknown) queue.last_result_ns = last_result_ns_;
+      if (queued_ns > queue.stall_ns) --queue.admitted_count;
+      if (response.error != kOutcomeUnknown)
+        queue.progress_ns = queue.last_result_ns = last_result_ns_;
       admit_requests(queue);
       complete(std::move(response));
     };
     start_request(queued.cache, std::move(queued.request), std::move(callback), start_ns, now_ns,
                   /*is_admitted=*/true);
+  }
+}
+
+// The admitted mutations may wait for another shard, which must not block the later ones. So the
+// requests of a queue without progress become exempt from its admission limit.
+void RequestTracker::release_stalled_queues(Nanoseconds now_ns) {
+  for (auto& [shard, queue] : shard_queues_) {
+    if (queue.waiting.empty() || now_ns - queue.progress_ns < kMaxQueueStallNs ||
+        queue.admitted_bytes >= kMaxLargeBytesPerShard) {
+      continue;
+    }
+    queue.stall_ns = clock_.get_monotonic_ns();
+    queue.admitted_count = 0;
+    admit_requests(queue);
   }
 }
 
@@ -294,11 +310,14 @@ void RequestTracker::send_placement_lookup(const std::shared_ptr<LocationCache>&
   // A path whose parent does not resolve brings no hint, so the lookup repeats with that parent.
   Callback callback = [this, cache, lookup, anchor](const Response& response) mutable {
     --placement_lookup_count_;
-    if (response.error != ENOENT && response.error != ENOTDIR && response.error != EACCES) return;
-    std::string& path = lookup.location.path;
-    path.resize(trim_trailing_slashes(path).rfind('/') + 1);
-    if (has_several_components(path))
-      send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+    if (response.error == ENOENT || response.error == ENOTDIR || response.error == EACCES) {
+      std::string& path = lookup.location.path;
+      path.resize(trim_trailing_slashes(path).rfind('/') + 1);
+      if (has_several_components(path))
+        send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+    }
+    if (placement_lookup_count_ == 0 && response.error != kOutcomeUnknown)
+      schedule_verified_requests();
   };
   ++placement_lookup_count_;
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
@@ -306,6 +325,14 @@ void RequestTracker::send_placement_lookup(const std::shared_ptr<LocationCache>&
   lane.is_placement_lookup = true;
   lane.message.anchor = std::move(anchor);
   send_attempt(lane, now_ns);
+}
+
+void RequestTracker::schedule_verified_requests() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const auto& lane : lanes_) {
+    if (lane->state == LaneState::kUnsent && lane->is_anchor_verified)
+      schedule_transmission(*lane, now_ns);
+  }
 }
 
 void RequestTracker::schedule_unsent_requests() {
@@ -535,7 +562,10 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
     delayed_results_.pop_front();
     result.callback(std::move(result.response));
   }
-  if (now_ns >= next_scan_ns_) scan_lanes(now_ns);
+  if (now_ns >= next_scan_ns_) {
+    scan_lanes(now_ns);
+    release_stalled_queues(now_ns);
+  }
   while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
     QueuedRequest& queued = queued_requests_.front();
     // A large batch may take longer than the timeout, but an outage must not multiply that.

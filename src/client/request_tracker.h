@@ -95,7 +95,9 @@ class RequestTracker {
   struct ShardQueue {
     std::deque<QueuedRequest> waiting;
     size_t admitted_bytes = 0;
-    int64_t admitted_count = 0;
+    int64_t admitted_count = 0;   // Only of the requests that started after `stall_ns`.
+    Nanoseconds progress_ns = 0;  // Of the last result, or of the first counted admission.
+    Nanoseconds stall_ns = std::numeric_limits<Nanoseconds>::min();  // See release_stalled_queues.
     Nanoseconds token_refill_ns = 0;  // When the shard has replaced the tokens of retired lanes.
     Nanoseconds last_result_ns = 0;
   };
@@ -118,6 +120,7 @@ class RequestTracker {
                      bool is_admitted);
   void queue_for_shard(QueuedRequest queued);
   void admit_requests(ShardQueue& queue);
+  void release_stalled_queues(Nanoseconds now_ns);
   int64_t compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const;
   void retire_lane(Lane& lane);
   Lane& acquire_lane(const std::shared_ptr<LocationCache>& cache, Request&& request,
@@ -144,6 +147,7 @@ class RequestTracker {
   bool start_placement_lookup(const Lane& lane);
   void send_placement_lookup(const std::shared_ptr<LocationCache>& cache, Request lookup,
                              std::string anchor);
+  void schedule_verified_requests();
   void schedule_unsent_requests();
   void scan_lanes(Nanoseconds now_ns);
 

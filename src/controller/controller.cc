@@ -10,6 +10,7 @@
 #include "controller/request_planner.h"
 #include "controller/stored_map.h"
 #include "model/admin_messages.h"
+#include "model/controller_problem.h"
 #include "model/server_status.h"
 #include "replication/map_publisher.h"
 #include "runtime/trace_point.h"
@@ -161,9 +162,7 @@ class Controller::Components {
   Nanoseconds answer_overdue_calls(StatusCalls& calls, Nanoseconds now_ns) {
     if (calls.empty()) return kNoDeadline;
     if (now_ns < calls.front().deadline_ns) return calls.front().deadline_ns;
-    answer_status_calls(
-        std::exchange(calls, {}),
-        "etcd is so slow that a failover takes seconds; check its disks and its load");
+    answer_status_calls(std::exchange(calls, {}), kSlowEtcdProblem);
     return kNoDeadline;
   }
 

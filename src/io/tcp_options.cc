@@ -11,6 +11,7 @@ namespace {
 constexpr int kMinRetransmitTimeoutOption = 45;  // TCP_RTO_MIN_US, which older headers lack.
 constexpr int kMinRetransmitTimeoutUs = 50'000;  // Above the 40 ms of a delayed acknowledgement.
 constexpr Nanoseconds kMaxKernelTickNs = 10 * kMillisecond;
+constexpr Nanoseconds kMinLongRoundTripNs = kMinRetransmitTimeoutUs * kMicrosecond;
 constexpr int kReceiveWindowBytes = 1 << 20;
 constexpr int kMinKeepaliveIdleSeconds = 300;
 constexpr int kKeepaliveIntervalSeconds = 75;  // The kernel's default.
@@ -43,8 +44,13 @@ bool is_connection_stalled(int descriptor, Nanoseconds duration_ns, SendProgress
   if (std::exchange(progress.acknowledged_bytes, info.tcpi_bytes_acked) != info.tcpi_bytes_acked)
     progress.progress_time = progress.check_time;
   progress.check_time = now;
-  if (info.tcpi_ca_state >= TCP_CA_Recovery && info.tcpi_unacked > 0 &&
-      now - progress.progress_time >= std::chrono::nanoseconds(duration_ns)) {
+  // With a long round trip, gaps between acknowledgements are normal until the retransmission
+  // timer expires, and so is a loss recovery without progress.
+  const Nanoseconds round_trip_ns = info.tcpi_rtt * kMicrosecond;
+  if (round_trip_ns >= kMinLongRoundTripNs && info.tcpi_retransmits == 0) {
+    duration_ns += 2 * round_trip_ns;
+  } else if (info.tcpi_ca_state >= TCP_CA_Recovery && info.tcpi_unacked > 0 &&
+             now - progress.progress_time >= std::chrono::nanoseconds(duration_ns)) {
     return true;
   }
   // Data stays unsent if a local route or filter discards it.

@@ -81,6 +81,9 @@ class Shard::Components : public BalancerHost {
       dispatcher_.start_task(std::move(task));
     } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
       mark_trace_point("transaction.refused_forwarding");
+      // Only a message of the owner ends the refusals, and after a mere reset it may send none.
+      transport_.channels.get_monitor().query_shard(
+          transport_.ownership.get_map().find_owner(request.anchor).shard);
       gate_.send_region_hints(route, request);
       const ReplyHeader header{
           .id = request.id, .status = ReplyStatus::kNotPrimary, .shard = transport_.context.shard};

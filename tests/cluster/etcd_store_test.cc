@@ -12,6 +12,7 @@
 #include "cluster/cluster_fixture.h"
 #include "io/files.h"
 #include "support/key_validity.h"
+#include "support/known_bug.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -108,18 +109,28 @@ TEST_F(EtcdStoreTest, ReportsOutageAndRecovers) {
 
 TEST_F(EtcdStoreTest, ReadsFromEtcdThatTakesTwoSecondsPerRequest) {
   const pid_t pid = std::stoi(read_small_file(etcd_.get_directory() / "pid"));
-  bool has_result = false;
-  for (int count = 0; count < 10 && !has_result; ++count) {
+  const auto try_slow_read = [&] {
     check_system_call(kill(pid, SIGSTOP), "kill");
+    // The signal is asynchronous, so etcd could still answer at once.
+    EXPECT_TRUE(wait_until([&] {
+      return std::ranges::all_of(
+          std::filesystem::directory_iterator("/proc/" + std::to_string(pid) + "/task"),
+          [](const auto& task) {
+            return read_small_file(task.path() / "stat").find(") T ") != std::string::npos;
+          });
+    }));
     const std::jthread resumer([pid] {
       std::this_thread::sleep_for(std::chrono::seconds(2));
       kill(pid, SIGCONT);
       // Without this, the next SIGSTOP would precede etcd's answer.
-      std::this_thread::sleep_for(std::chrono::milliseconds(500));
+      std::this_thread::sleep_for(std::chrono::seconds(1));
     });
-    has_result = try_read().has_value();
-  }
-  EXPECT_TRUE(has_result);
+    return try_read().has_value();
+  };
+  try_slow_read();
+  const bool has_second_result = try_slow_read();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_second_result));
+  EXPECT_TRUE(try_slow_read());
 }
 
 TEST_F(EtcdStoreTest, StopsUsingConnectionWhenKeyExpires) {

@@ -106,7 +106,8 @@ TEST_F(MountShardOutageTest, ReclaimsOtherFiles) {
   signal_servers(SIGSTOP);
   ASSERT_EQ(count_objects(), 2);
   ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
-  ASSERT_TRUE(wait_until([&] { return count_objects() == 1; }));
+  std::this_thread::sleep_for(std::chrono::seconds(8));  // The usual delay is below 7 s.
+  ASSERT_EQ(count_objects(), 1);
   signal_servers(SIGCONT);
   ASSERT_TRUE(std::filesystem::remove(first / "down/file"));
   EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));

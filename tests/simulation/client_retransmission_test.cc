@@ -1,6 +1,7 @@
 // A client's retransmissions must neither add to an overload nor exhaust its retry records.
 #include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -43,6 +44,19 @@ struct ClientRetransmissionTest : ScriptedTest {
 
   size_t next_file_index = 0;
 };
+
+TEST_F(ClientRetransmissionTest, ReplyTimeoutAdaptsToASlowLink) {
+  uint64_t previous_count = 0;
+  for (int round = 0; round < 10; ++round) {
+    previous_count = get_retransmission_count();
+    filter_replies(FilterAction::kHold);
+    const Future<Response> stat = start_request(make_stat("/a/absent"));
+    run_for(1500 * kMillisecond);
+    release_messages();
+    ASSERT_EQ(wait_for_error(stat), ENOENT);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_retransmission_count(), previous_count));
+}
 
 // A host without power sends no reset, and a restarted one sends it only in answer to a packet.
 TEST_F(ClientRetransmissionTest, WritesResumeSoonAfterATotalPowerLoss) {
@@ -117,11 +131,11 @@ struct KnownLaneLimitTest : ClientRetransmissionTest {
           return options;
         }()) {}
 
-  Nanoseconds measure_batch_with_reset_ns() {
+  Nanoseconds measure_batch_with_reset_ns(Nanoseconds loss_duration_ns = 100 * kMillisecond) {
     const Nanoseconds start_ns = get_now_ns();
     filter_replies(FilterAction::kDrop);
     const auto creates = start_creates(kLaneLimit / 20);
-    run_for(100 * kMillisecond);
+    run_for(loss_duration_ns);
     release_messages();
     expect_successes(creates);
     return get_now_ns() - start_ns;
@@ -131,6 +145,37 @@ struct KnownLaneLimitTest : ClientRetransmissionTest {
 TEST_F(KnownLaneLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
   for (int round = 0; round < 40; ++round)
     ASSERT_LT(measure_batch_with_reset_ns(), 10 * kSecond) << "round=" << round;
+}
+
+TEST_F(KnownLaneLimitTest, LongInterruptionsDoNotExhaustTheLimit) {
+  constexpr Nanoseconds kLossDurationNs = 4 * kSecond;
+  Nanoseconds max_delay_ns = 0;
+  for (int round = 0; round < 40 && max_delay_ns < 10 * kSecond; ++round) {
+    max_delay_ns =
+        std::max(max_delay_ns, measure_batch_with_reset_ns(kLossDurationNs) - kLossDurationNs);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LT(max_delay_ns, 10 * kSecond));
+}
+
+TEST_F(KnownLaneLimitTest, RenamesToAnUnavailableShardDoNotBlockCreates) {
+  require_success(make_mkdir("/a/other"));
+  for (int round = 0; round < 14; ++round) measure_batch_with_reset_ns();
+  run_for(20 * kSecond);  // The client connects to all primaries.
+  crash_controller(0);
+  crash_server(kShardC);
+  run_for(10 * kSecond);
+  std::vector<Future<Response>> renames(100);
+  for (size_t index = 0; index < renames.size(); ++index) {
+    renames[index] =
+        start_request(make_rename(fmt::format("/a/{}", index), fmt::format("/c/{}", index)));
+  }
+  for (const Nanoseconds timeout_ns : {5 * kSecond, kSecond}) {
+    const Future<Response> create =
+        start_request(make_create(fmt::format("/a/other/{}", timeout_ns)));
+    EXPECT_TRUE(run_until([&] { return create->has_value(); }, timeout_ns));
+  }
+  restart_controller(0);
+  expect_successes(renames);
 }
 
 TEST_F(KnownLaneLimitTest, RetiredLanesDoNotLimitMutationsOnAnotherShard) {

@@ -11,7 +11,7 @@ void start_outage(SimulatedCluster& cluster, const std::vector<ServerId>& server
                   Nanoseconds duration_ns = 10 * kSecond, CrashKind kind = CrashKind::kKill) {
   cluster.crash_controller(0);
   for (const ServerId server : servers) cluster.crash_server(server, kind);
-  cluster.run_for(duration_ns);
+  if (duration_ns > 0) cluster.run_for(duration_ns);
 }
 
 bool is_answered(SimulatedCluster& cluster, const Future<Response>& call) {
@@ -40,13 +40,13 @@ class OutageIsolationTest : public ScriptedTest {
     return client;
   }
 
-  // The rename follows the crash of its destination shard by more than one packet's delay.
-  bool is_source_listed_after_early_rename(CrashKind kind) {
+  // The rename follows the crash of its destination shard by `delay_ns`.
+  bool is_source_listed_after_early_rename(CrashKind kind, Nanoseconds delay_ns = kMillisecond) {
     require_success(make_create("/a/file"));
     require_success(make_rename("/a/file", "/c/file"));
     require_success(make_rename("/c/file", "/a/file"));
     cache_all_paths();
-    start_outage(*this, {kShardC}, kMillisecond, kind);
+    start_outage(*this, {kShardC}, delay_ns, kind);
     EXPECT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
     return is_answered(*this, start_request(make_request(Operation::kReaddir, "/a")));
   }
@@ -66,6 +66,10 @@ TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
 }
 
 TEST_F(OutageIsolationTest, RenameAtTheStartOfTheOutageDoesNotBlockItsSourceDirectory) {
+  EXPECT_TRUE(is_source_listed_after_early_rename(CrashKind::kKill, 0));
+}
+
+TEST_F(OutageIsolationTest, RenameJustAfterACrashDoesNotBlockItsSourceDirectory) {
   EXPECT_TRUE(is_source_listed_after_early_rename(CrashKind::kKill));
 }
 
@@ -82,6 +86,24 @@ TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDir
   EXPECT_TRUE(stat->has_value());
   EXPECT_TRUE(is_answered(*this, client.start_request(make_create("/c/late"))));
   EXPECT_TRUE(create->has_value());
+}
+
+TEST_F(OutageIsolationTest, ResetBetweenServersDoesNotDelayFirstWrites) {
+  for (const ServerId server : {kRootShard, kShardB, kShardC, kSpareShard})
+    filter_shard_messages(FilterAction::kDrop, server, kShardA);
+  for (int index = 0; index < 20; ++index) add_client().start_request(make_stat("/a/absent"));
+  run_for(20 * kMillisecond);
+  release_messages();
+  run_for(5 * kSecond);
+  for (int index = 0; index < 40; ++index) {
+    SimulatedClient& client = add_client();
+    ASSERT_EQ(client.execute_request(make_stat("/")).error, 0);
+    const Nanoseconds start_ns = get_now_ns();
+    ASSERT_EQ(client.execute_request(make_create(fmt::format("/a/{}", index))).error, 0);
+    EXPECT_LT(get_now_ns() - start_ns, 100 * kMillisecond) << "index=" << index;
+  }
+  EXPECT_GT(get_trace_point_count("transaction.refused_forwarding"), 0);
+  EXPECT_LT(get_trace_point_count("transaction.refused_forwarding"), get_server_count());
 }
 
 TEST_F(OutageIsolationTest, CreateBelowAReusedNameSurvivesAnUnnoticedPowerLoss) {

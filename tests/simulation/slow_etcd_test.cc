@@ -1,4 +1,5 @@
 // What a controller reports while etcd answers, but slowly.
+#include "client/admin/cluster_health.h"
 #include "simulation/scripted_fixture.h"
 
 namespace canopy::simulation {
@@ -20,6 +21,18 @@ TEST_F(SlowEtcdTest, ControllerNamesTheCauseBeforeTheStatusCallTimesOut) {
   get_etcd().get_settings() = initial_settings;
   run_for(5 * kSecond);
   EXPECT_EQ(fetch_problem(), "");
+}
+
+TEST_F(SlowEtcdTest, StatusDoesNotReportThatFailoversAreImpossible) {
+  BlockingClient client = add_client().make_blocking_client();
+  client.wait_for_cluster_map();
+  const EtcdSettings initial_settings = get_etcd().get_settings();
+  get_etcd().get_settings() = {.minimum_delay_ns = kSecond, .maximum_delay_ns = kSecond};
+  const auto statuses = client.fetch_process_statuses(2 * kSecond);
+  get_etcd().get_settings() = initial_settings;
+  EXPECT_THAT(assess_health(client.wait_for_cluster_map(), statuses.servers, statuses.controllers),
+              ElementsAre(testing::Field(&HealthFinding::cause,
+                                         testing::HasSubstr("is delayed: etcd is so slow"))));
 }
 
 }  // namespace

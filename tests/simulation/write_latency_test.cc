@@ -311,6 +311,29 @@ TEST_F(PathMtuTest, ClientAvoidsPathThatLosesLargeReplies) {
   EXPECT_GT(get_trace_point_count("server.detect_lost_replies"), 0);
 }
 
+TEST_F(PathMtuTest, ColdClientAvoidsPathThatLosesLargeReplies) {
+  get_network().limit_packet_size(make_server_node(kShardA), get_subject_client().get_node(), 2000);
+  EXPECT_LT(measure_latency_ns("/a/f"), kMaxWriteLatencyNs);
+}
+
+// The server reports the loss through four others, and the client has few connections.
+TEST(LargeClusterPathMtuTest, ColdClientAvoidsPathThatLosesLargeReplies) {
+  SimulatedCluster cluster({.server_count = 16, .records_history = false});
+  cluster.require_success(make_mkdir("/a"));
+  for (int index = 0; index < 30; ++index)
+    cluster.require_success(make_create(fmt::format("/a/{:x>100}", index)));
+  Nanoseconds max_latency_ns = 0;
+  for (int index = 0; index < 8; ++index) {
+    SimulatedClient& client = cluster.add_client();
+    ASSERT_EQ(client.execute_request(make_stat("/a/absent")).error, ENOENT);
+    cluster.get_network().limit_packet_size(make_server_node(kRootShard), client.get_node(), 2000);
+    const Nanoseconds start_ns = cluster.get_now_ns();
+    ASSERT_EQ(client.execute_request(make_request(Operation::kReaddir, "/a")).error, 0);
+    max_latency_ns = std::max(max_latency_ns, cluster.get_now_ns() - start_ns);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LT(max_latency_ns, kMaxWriteLatencyNs));
+}
+
 class FalseFailoverTest : public ReplicationFixture {
  protected:
   void pause_primary(Nanoseconds duration_ns) {

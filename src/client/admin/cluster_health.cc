@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/admin/replica_checker.h"
+#include "model/controller_problem.h"
 #include "model/snapshot_messages.h"
 #include "replication/membership.h"
 
@@ -127,7 +128,8 @@ void assess_controllers(const Statuses& controllers, std::vector<HealthFinding>&
     (status ? indexes_by_problem[status->problem] : silent_indexes).push_back(index);
     ++faulty_count;
   }
-  if (faulty_count > 0 && faulty_count == controllers.size()) {
+  if (faulty_count > 0 && faulty_count == controllers.size() &&
+      !indexes_by_problem.contains(kSlowEtcdProblem)) {
     findings.push_back(
         {Health::kDegraded,
          "no controller can change the cluster map, so no failover or restart is possible",
@@ -142,8 +144,9 @@ void assess_controllers(const Statuses& controllers, std::vector<HealthFinding>&
          "check its log and its network, and restart it"});
   }
   for (const auto& [problem, indexes] : indexes_by_problem) {
+    const char* state = problem == kSlowEtcdProblem ? "delayed" : "blocked";
     findings.push_back(
-        {severity, fmt::format("controller {} is blocked: {}", fmt::join(indexes, ", "), problem),
+        {severity, fmt::format("controller {} is {}: {}", fmt::join(indexes, ", "), state, problem),
          "see its log"});
   }
 }

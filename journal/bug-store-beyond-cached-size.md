@@ -14,4 +14,4 @@ While the same mount truncates the file, the size is raised only afterwards. A p
 
 **Cost.** Such a read starts a thread.
 
-**Tests.** `MountPageWritebackTest.FirstStoreBeyondCachedSizeIsWrittenBack` and `StoreToAppendedByteThatMappingShowsIsWrittenBack`.
+**Tests.** `MountPageWritebackTest.FirstStoreBeyondCachedSizeIsWrittenBack` and `StoreToAppendedByteThatMappingShowsIsWrittenBack`. `StoreToAppendedByteDuringTruncationIsWrittenBack` expects the loss during a truncation.

@@ -1,6 +1,8 @@
 // Shared mappings without passthrough, while other processes and mounts change the same pages.
+#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
+#include <csignal>
 #include <future>
 #include <random>
 #include <thread>
@@ -266,6 +268,32 @@ TEST_F(MountPageWritebackTest, FirstStoreBeyondCachedSizeIsWrittenBack) {
     ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
     ASSERT_EQ(read_small_file(second / name), std::string("aaaabb\0X", 8)) << round;
   }
+}
+
+// The truncation has taken effect, and its reply waits for the recall of a paused mount. An append
+// through a mount would wait too, so it goes to the object.
+TEST_F(MountPageWritebackTest, StoreToAppendedByteDuringTruncationIsWrittenBack) {
+  write_text(first / "file", "aaaaa");
+  const fs::path object = find_object(first / "file");
+  const SharedMapping mapping(first / "file");
+  const SharedMapping remote(second / "file");
+  ASSERT_EQ(remote.load_byte(), 'a');
+  std::future<int> truncation;
+  {
+    signal_mount(second, SIGSTOP);
+    const absl::Cleanup resume_mount = [&] { signal_mount(second, SIGCONT); };
+    truncation =
+        std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 4); });
+    ASSERT_TRUE(wait_until([&] { return fs::file_size(object) == 4; }));
+    write_text(open_file(object, O_WRONLY | O_APPEND), "bbbb");
+    ASSERT_EQ(mapping.load_byte(6), 'b');
+    mapping.store_byte('X', 6);
+  }
+  ASSERT_EQ(truncation.get(), 0);
+  ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
+  const std::string contents = read_small_file(object);
+  ASSERT_TRUE(contents == "aaaabbbb" || contents == "aaaabbXb") << contents;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbXb"));
 }
 
 // The store can precede the return of the append.

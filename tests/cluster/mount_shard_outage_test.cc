@@ -106,7 +106,9 @@ TEST_F(MountShardOutageTest, ReclaimsOtherFiles) {
   signal_servers(SIGSTOP);
   ASSERT_EQ(count_objects(), 2);
   ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
-  std::this_thread::sleep_for(std::chrono::seconds(8));  // The usual delay is below 7 s.
+  // The manual states 15 s; the usual delay is below 7 s.
+  for (int second_count = 0; second_count < 15 && count_objects() != 1; ++second_count)
+    std::this_thread::sleep_for(std::chrono::seconds(1));
   ASSERT_EQ(count_objects(), 1);
   signal_servers(SIGCONT);
   ASSERT_TRUE(std::filesystem::remove(first / "down/file"));

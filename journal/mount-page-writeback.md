@@ -18,7 +18,7 @@ whether the program has stored it or not. A recall alone loses the write that it
 | Every other change drops its pages before its reply, so none edits a baseline. The kernel's zeros of a hole punch then change nothing. | `CachedPages` |
 | Two changes cannot be ordered that way: a cached `write` whose page may have been read again, and the zeros after an extending truncation. Until their pages are dropped, neither the old nor the new byte counts as a store. | `UncertainBytes` |
 | A read that shows bytes beyond the kernel's size [raises that first](bug-store-beyond-cached-size.md). The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
-| A mount takes a token before it reads such a page. On a recall it drops the pages, raises the size, and releases that token. A later read takes a new one. | `PageTokens` |
+| A mount takes a token before it reads such a page. On a recall it takes a new token, drops the [recalled ranges](bug-recall-drops-pinned-pages.md), raises the size, and releases the old token. If the whole file is recalled, only a later read takes a new one. | `PageTokens` |
 | A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite also does so first, so that it follows their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
 | A write-back writes each run of changes separately, and never the bytes between them. | `FileObject` |
 
@@ -38,7 +38,7 @@ Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLo
 
 - Each `write` at an offset makes two `F_OFD_GETLK` calls, and an append or truncation one. On NFS each is a request.
 - While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series of recalls 6 ms instead of 0.05 ms.
-  That mount drops all pages of the file. Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
+  That mount keeps its other pages and a token, so [every write at an offset waits](bug-recall-drops-pinned-pages.md#cost). Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
 - A paused or unreachable mount with a token delays another mount's first change of that file by 10 s.
 - A write-back costs one write per run of changes, which is a request on NFS. An array of 64-bit counters has 512 per page.
 - Baselines take as much memory as the pages, except those of zeros. At an eighth of the memory, the mount drops all of both, and from a quarter on it delays page faults.

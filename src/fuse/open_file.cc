@@ -159,7 +159,8 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
     const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
       if (changes.empty()) return Status{};
       const Status status = object.write_ranges(bytes, write.offset, changes);
-      remote_pages.defer_recall();  // Also after an error, which can follow some of the writes.
+      // Also after an error, which can follow some of the writes.
+      remote_pages.defer_recall({write.offset, bytes.size()});
       return status;
     };
     const auto write_pages = [&] {
@@ -171,11 +172,11 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   }
   ASSIGN_OR_RETURN(outcome, write.is_append ? write_to_end(caller, user, write, cache)
                                             : write_at_offset(caller, user, write, cache));
-  if (write.part.is_last) {
-    remote_pages.recall_pages(/*blocks_own_pages=*/write.path == WritePath::kCached);
-  } else {
-    remote_pages.defer_recall();  // The next part may never come.
-  }
+  // The last part recalls the ranges of all parts, but it may never come.
+  remote_pages.defer_recall(write.is_append ? kWholeFile
+                                            : ByteRange{write.offset, write.bytes.size()});
+  if (write.part.is_last)
+    remote_pages.run_deferred_recall(/*blocks_own_pages=*/write.path == WritePath::kCached);
   if (write.is_continued) last_append_time_ = std::chrono::steady_clock::now();
   return outcome;
 }
@@ -191,7 +192,8 @@ Result<size_t> OpenFile::write_through_pages(const KernelWrite& write, PageCache
 // The first recall orders other mounts' earlier stores before this write.
 Result<WriteOutcome> OpenFile::write_at_offset(Caller& caller, const Credentials& user,
                                                const KernelWrite& write, PageCache* cache) {
-  remote_pages.recall_pages(/*blocks_own_pages=*/write.path == WritePath::kCached);
+  remote_pages.recall_pages({write.offset, write.bytes.size()},
+                            /*blocks_own_pages=*/write.path == WritePath::kCached);
   WriteOutcome outcome;
   const auto write_object = [&]() -> Result<size_t> {
     ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
@@ -237,26 +239,26 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
   RETURN_IF_ERROR(change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0));
-  remote_pages.recall_pages(/*blocks_own_pages=*/true);
+  remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true);
   return {};
 }
 
 Status OpenFile::allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
                                 uint64_t offset, uint64_t length) {
   const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
-  if (is_zeroing) remote_pages.recall_pages();
+  if (is_zeroing) remote_pages.recall_pages({offset, length});
   const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
   RETURN_IF_ERROR(change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
     return is_zeroing ? pages.zero_range(cache, {offset, length}, allocate) : allocate();
   }));
-  remote_pages.recall_pages();
+  remote_pages.recall_pages({offset, length});
   return {};
 }
 
 // With passthrough, any store may have reached the object.
 void OpenFile::publish_stores() {
-  if (writer.is_mappable()) remote_pages.defer_recall();
+  if (writer.is_mappable()) remote_pages.defer_recall(kWholeFile);
   remote_pages.run_deferred_recall();
 }
 

@@ -98,10 +98,12 @@ void PageTokens::serve_recalls(const std::stop_token& stop, const DropPages& dro
     lock.lock();
     const bool frees_memory = baseline_bytes > max_baseline_bytes_;
     for (auto& [inode_number, file] : files_) {
-      file.needs_renewal |=
-          may_have_missed_recall || std::ranges::count(recalled_tokens, file.current_token) > 0;
+      if (!file.recall_time && std::ranges::count(recalled_tokens, file.current_token) > 0)
+        file.recall_time = previous_poll_time;
+      if (!file.has_pages) file.recall_time.reset();
+      file.needs_renewal |= may_have_missed_recall;
       file.needs_renewal &= file.has_pages;
-      if (file.is_renewing || !(file.needs_renewal || frees_memory)) continue;
+      if (file.is_renewing || !(file.needs_renewal || file.recall_time || frees_memory)) continue;
       if (auto renewal = start_renewal(inode_number, file, frees_memory, drop_pages);
           renewal.valid())
         renewals.push_back(std::move(renewal));
@@ -137,25 +139,41 @@ void PageTokens::release_token(std::optional<PageToken>& token) {
   if (token) locks.release_token(*std::exchange(token, std::nullopt));
 }
 
+// A recall names its ranges before it lists the tokens, and a renewal takes the new token before it
+// lists the ranges. So a recall either is in that list or also waits for the new token.
+void PageTokens::renew_token(uint64_t inode_number, FileTokens& file, bool frees_memory,
+                             const DropPages& drop_pages) {
+  bool keeps_pages = !frees_memory && !locks.list_recalled_ranges(inode_number).empty();
+  std::unique_lock lock(mutex_);
+  if (file.reference_count > 0) {
+    const std::optional<Clock::time_point> recall_time = std::exchange(file.recall_time, {});
+    file.previous_token = std::exchange(file.current_token, std::nullopt);
+    keeps_pages &= !std::exchange(file.needs_renewal, false) && recall_time && file.previous_token;
+    if (keeps_pages) acquire_token(inode_number, file);
+    keeps_pages &= file.current_token.has_value();
+    if (!keeps_pages) cached_file_count_ -= std::exchange(file.has_pages, false);
+    lock.unlock();
+    std::vector<ByteRange> ranges;
+    if (keeps_pages && recall_time) {
+      ranges = locks.list_recalled_ranges(inode_number);
+      // A recall that has timed out has removed its ranges.
+      if (Clock::now() - *recall_time > kRecallTimeout / 2) ranges.clear();
+    }
+    drop_pages(inode_number, frees_memory, ranges);
+    lock.lock();
+    release_token(file.previous_token);
+  }
+  file.is_renewing = false;
+  if (file.reference_count == 0) files_.erase(inode_number);
+}
+
 // Returns an invalid future if no thread can start, and leaves the renewal to the next poll.
 std::future<void> PageTokens::start_renewal(uint64_t inode_number, FileTokens& file,
                                             bool frees_memory, const DropPages& drop_pages) {
-  const auto renew_token = [=, this, &file, &drop_pages] {
-    std::unique_lock lock(mutex_);
-    if (file.reference_count > 0) {
-      file.needs_renewal = false;
-      cached_file_count_ -= std::exchange(file.has_pages, false);
-      file.previous_token = std::exchange(file.current_token, std::nullopt);
-      lock.unlock();
-      drop_pages(inode_number, frees_memory);
-      lock.lock();
-      release_token(file.previous_token);
-    }
-    file.is_renewing = false;
-    if (file.reference_count == 0) files_.erase(inode_number);
-  };
   try {
-    std::future<void> renewal = std::async(std::launch::async, renew_token);
+    std::future<void> renewal =
+        std::async(std::launch::async, &PageTokens::renew_token, this, inode_number, std::ref(file),
+                   frees_memory, std::cref(drop_pages));
     file.is_renewing = true;
     return renewal;
   } catch (const std::system_error&) {

@@ -13,11 +13,15 @@
 namespace canopy::fuse {
 
 // A renewal leaves a new token to the next read, drops the file's pages, and then releases the old
-// token. So each page was read under a token that is still held. Thread-safe.
+// token. So each page was read under a token that is still held. The kernel also drops pinned
+// pages, whose later contents are lost. So a renewal that only answers recalls of ranges takes the
+// new token at once, and drops only those. Thread-safe.
 class PageTokens {
  public:
-  // Writes back and drops all pages of an inode. With `frees_memory`, also its baselines.
-  using DropPages = std::function<void(uint64_t inode_number, bool frees_memory)>;
+  // Writes back and drops the pages of an inode in `ranges`, or all if that is empty. With
+  // `frees_memory`, also its baselines.
+  using DropPages = std::function<void(uint64_t inode_number, bool frees_memory,
+                                       std::span<const ByteRange> ranges)>;
 
   // A recall ends after this time, so that a paused mount cannot block the others.
   static constexpr std::chrono::seconds kRecallTimeout{10};
@@ -48,14 +52,18 @@ class PageTokens {
  private:
   struct FileTokens {
     size_t reference_count = 0;
-    bool has_pages = false;  // That were read since the last renewal began.
-    bool needs_renewal = false;
+    bool has_pages = false;      // That were read since the last renewal of all pages began.
+    bool needs_renewal = false;  // Of all pages.
+    // A time before the first recall of `current_token`.
+    std::optional<std::chrono::steady_clock::time_point> recall_time;
     bool is_renewing = false;
     std::optional<PageToken> current_token;
     std::optional<PageToken> previous_token;  // Until the renewal has ended.
   };
 
   void remove_released_tokens();
+  void renew_token(uint64_t inode_number, FileTokens& file, bool frees_memory,
+                   const DropPages& drop_pages);
   // These require `mutex_`.
   void acquire_token(uint64_t inode_number, FileTokens& file);
   void release_token(std::optional<PageToken>& token);

@@ -1,5 +1,8 @@
 #include "fuse/remote_pages.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <thread>
 
 namespace canopy::fuse {
@@ -9,13 +12,26 @@ constexpr std::chrono::microseconds kMinPollInterval{100};
 constexpr std::chrono::microseconds kMaxPollInterval{2000};
 // After this time, two mounts that block their own pages may be waiting for each other.
 constexpr std::chrono::milliseconds kDeadlockTimeout{50};
+// Each range is a lock, and the kernel searches a file's locks linearly.
+constexpr size_t kMaxDeferredRangeCount = 64;
+
+uint64_t compute_gap_size(ByteRange left, ByteRange right) {
+  const uint64_t begin_offset = std::min(left.get_end_offset(), right.get_end_offset());
+  return std::max({left.offset, right.offset, begin_offset}) - begin_offset;
+}
 
 }  // namespace
 
 // No cycle of waits remains: a mount that blocks its pages releases its tokens after it has listed
 // those of the others, and waits for no token that is newer than that list.
-void RemotePages::recall_pages(bool blocks_own_pages) {
+void RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_own_pages) {
   std::ignore = object_.flush_writes();  // The object keeps an error for the next sync.
+  if (tokens_.locks.list_tokens(inode_number_).empty()) return;
+  // The tokens are listed again afterwards, as PageTokens::renew_token requires.
+  tokens_.locks.add_recalled_ranges(inode_number_, ranges);
+  const absl::Cleanup remove_ranges = [&] {
+    tokens_.locks.remove_recalled_ranges(inode_number_, ranges);
+  };
   std::vector<PageToken> tokens = tokens_.locks.list_tokens(inode_number_);
   std::erase_if(tokens, [&](PageToken token) { return tokens_.is_token_unresponsive(token); });
   // The sum of the intervals, so that a pause of this mount does not count.
@@ -40,12 +56,34 @@ void RemotePages::recall_pages(bool blocks_own_pages) {
   }
 }
 
-void RemotePages::run_deferred_recall() {
-  const uint64_t deferred_count = deferred_count_;
-  if (const std::lock_guard lock(mutex_); completed_count_ >= deferred_count) return;
-  recall_pages();
+// Extends the nearest range if `range` touches it, or if the list is full.
+void RemotePages::defer_recall(ByteRange range) {
   const std::lock_guard lock(mutex_);
-  completed_count_ = std::max(completed_count_, deferred_count);
+  const auto get_gap_size = [&](const DeferredRecall& recall) {
+    return compute_gap_size(recall.range, range);
+  };
+  const auto nearest = std::ranges::min_element(deferred_recalls_, {}, get_gap_size);
+  if (nearest == deferred_recalls_.end() ||
+      (get_gap_size(*nearest) > 0 && deferred_recalls_.size() < kMaxDeferredRangeCount)) {
+    deferred_recalls_.push_back({range, ++deferred_count_});
+    return;
+  }
+  const uint64_t offset = std::min(range.offset, nearest->range.offset);
+  const uint64_t end_offset = std::max(range.get_end_offset(), nearest->range.get_end_offset());
+  *nearest = {{offset, end_offset - offset}, ++deferred_count_};
+}
+
+void RemotePages::run_deferred_recall(bool blocks_own_pages) {
+  std::unique_lock lock(mutex_);
+  if (deferred_recalls_.empty()) return;
+  const uint64_t deferred_count = deferred_count_;
+  std::vector<ByteRange> ranges(deferred_recalls_.size());
+  std::ranges::transform(deferred_recalls_, ranges.begin(), &DeferredRecall::range);
+  lock.unlock();
+  recall_ranges(ranges, blocks_own_pages);
+  lock.lock();
+  std::erase_if(deferred_recalls_,
+                [&](const DeferredRecall& recall) { return recall.sequence <= deferred_count; });
 }
 
 }  // namespace canopy::fuse

@@ -13,23 +13,32 @@ class RemotePages {
   RemotePages(PageTokens& tokens, FileObject& object, uint64_t inode_number)
       : tokens_(tokens), object_(object), inode_number_(inode_number) {}
 
-  // Waits until the other mounts have written back and dropped the pages that they cache now.
+  // Waits until the other mounts have written back and dropped their pages of `range`.
   // `blocks_own_pages` tells that this mount cannot do the same before the current request has its
   // reply. No signal ends the wait, because other processes rely on the recall of a change that has
   // taken effect.
-  void recall_pages(bool blocks_own_pages = false);
+  void recall_pages(ByteRange range, bool blocks_own_pages = false) {
+    recall_ranges({&range, 1}, blocks_own_pages);
+  }
   // A write-back cannot wait for a recall, because it can be a part of the answer to one.
-  void defer_recall() { ++deferred_count_; }
-  void run_deferred_recall();
+  void defer_recall(ByteRange range);
+  void run_deferred_recall(bool blocks_own_pages = false);
 
  private:
+  struct DeferredRecall {
+    ByteRange range;
+    uint64_t sequence = 0;  // The value of `deferred_count_` after its last extension.
+  };
+
+  void recall_ranges(std::span<const ByteRange> ranges, bool blocks_own_pages);
+
   PageTokens& tokens_;
   FileObject& object_;
   const uint64_t inode_number_;
-  std::atomic<uint64_t> deferred_count_ = 0;
 
-  std::mutex mutex_;              // Guards the next member.
-  uint64_t completed_count_ = 0;  // Of the deferred recalls.
+  std::mutex mutex_;  // Guards the members below.
+  uint64_t deferred_count_ = 0;
+  std::vector<DeferredRecall> deferred_recalls_;  // Each remains until it has completed.
 };
 
 }  // namespace canopy::fuse

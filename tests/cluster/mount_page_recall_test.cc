@@ -18,6 +18,12 @@ using namespace std::chrono_literals;
 class MountPageRecallTest : public MountObjectTest {
  protected:
   MountPageRecallTest() { common_options = {"--passthrough", "off"}; }
+
+  // Reads 'b' into the first page of a mapping while another mount writes at `write_offset`, and
+  // stores the mapping's first byte in `loaded_byte`.
+  void read_into_mapping_during_write(off_t write_offset, char& loaded_byte);
+
+  static constexpr off_t kOtherPageOffset = 1 << 16;  // Of the file's last byte.
 };
 
 // The sleeps only make the test sensitive: the result is the same in every order.
@@ -41,9 +47,7 @@ TEST_F(MountPageRecallTest, KilledFsyncDoesNotCancelRecallOfStore) {
 }
 
 // A pause of the source's mount keeps the read between the pin of its destination and its reply.
-TEST_F(MountPageRecallTest, RecallKeepsReadIntoMapping) {
-  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
-  constexpr off_t kOtherPageOffset = 1 << 16;
+void MountPageRecallTest::read_into_mapping_during_write(off_t write_offset, char& loaded_byte) {
   write_text(first / "file", std::string(kOtherPageOffset + 1, 'a'));
   write_text(first / "source", "b");
   const std::filesystem::path third = add_mount("third");
@@ -64,11 +68,32 @@ TEST_F(MountPageRecallTest, RecallKeepsReadIntoMapping) {
       ASSERT_EQ(read_size.wait_for(1ms), std::future_status::timeout);
       std::ifstream(fmt::format("/proc/self/task/{}/syscall", thread.load())) >> call_number;
     }
-    ASSERT_EQ(pwrite(writer.get(), "x", 1, kOtherPageOffset), 1);
+    ASSERT_EQ(pwrite(writer.get(), "x", 1, write_offset), 1);
   }
   ASSERT_EQ(read_size.get(), 1);
   ASSERT_EQ(msync(mapping.get_address(), 1, MS_SYNC), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(mapping.load_byte(), 'b'));
+  loaded_byte = mapping.load_byte();
+}
+
+TEST_F(MountPageRecallTest, RecallKeepsReadIntoMapping) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
+  char loaded_byte = 0;
+  ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(kOtherPageOffset, loaded_byte));
+  EXPECT_EQ(loaded_byte, 'b');
+}
+
+TEST_F(MountPageRecallTest, RecallOfSamePageKeepsReadIntoMapping) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
+  char loaded_byte = 0;
+  ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(1, loaded_byte));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
+}
+
+TEST_F(MountPageRecallTest, GrowthKeepsReadIntoMapping) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
+  char loaded_byte = 0;
+  ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(kOtherPageOffset + 1, loaded_byte));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
 }
 
 }  // namespace

@@ -50,11 +50,14 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
 }
 
 void serve_page_recalls(KernelConnection& connection, const std::stop_token& stop) {
-  const auto drop_pages = [&](uint64_t inode_number, bool frees_memory) {
+  const auto drop_pages = [&](uint64_t inode_number, bool frees_memory,
+                              std::span<const ByteRange> ranges) {
     KernelPageCache cache(connection);
     const std::shared_ptr<OpenFile> file = connection.file_system.files.find_file(inode_number);
     if (!file) return cache.invalidate_all_pages(inode_number);
-    file->pages.drop_pages(cache, frees_memory);
+    if (ranges.empty()) file->pages.drop_pages(cache, frees_memory);
+    for (const ByteRange range : ranges)
+      cache.invalidate_pages(inode_number, range.offset, range.size);
     std::ignore = file->pages.raise_size(cache);  // A truncation in between has its own recall.
   };
   connection.file_system.page_tokens.serve_recalls(stop, drop_pages);

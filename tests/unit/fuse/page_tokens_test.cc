@@ -45,12 +45,13 @@ TEST_F(PageTokensTest, OnlyOtherMountsSeeTokenUntilLastRemoval) {
 
 TEST_F(PageTokensTest, RecalledTokenIsHeldUntilPagesAreDroppedAndLaterReadTakesAnother) {
   const PageToken token = remote.list_tokens(kInodeNumber).at(0);
-  const std::jthread server = start_server([&](uint64_t inode_number, bool frees_memory) {
-    EXPECT_FALSE(frees_memory);
-    EXPECT_THAT(remote.list_tokens(inode_number), ElementsAre(token));
-    tokens.hold_token(inode_number);
-    EXPECT_EQ(remote.list_tokens(inode_number).size(), 2);
-  });
+  const std::jthread server =
+      start_server([&](uint64_t inode_number, bool frees_memory, auto /*ranges*/) {
+        EXPECT_FALSE(frees_memory);
+        EXPECT_THAT(remote.list_tokens(inode_number), ElementsAre(token));
+        tokens.hold_token(inode_number);
+        EXPECT_EQ(remote.list_tokens(inode_number).size(), 2);
+      });
   remote.set_recall(token, true);
   while (remote.is_token_held(token)) std::this_thread::yield();
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
@@ -60,8 +61,28 @@ TEST_F(PageTokensTest, ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps) {
   const PageToken token = remote.list_tokens(kInodeNumber).at(0);
   for (int count = 0; count < 511; ++count)
     tokens.locks.release_token(tokens.locks.acquire_token(kInodeNumber + 1).get_value());
-  const std::jthread server = start_server(
-      [&](uint64_t inode_number, bool /*frees_memory*/) { tokens.hold_token(inode_number); });
+  const std::jthread server =
+      start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto /*ranges*/) {
+        tokens.hold_token(inode_number);
+      });
+  remote.set_recall(token, true);
+  while (remote.is_token_held(token)) std::this_thread::yield();
+  EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
+}
+
+TEST_F(PageTokensTest, RecallOfRangeDropsOnlyItsPagesUnderNewToken) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  const std::vector<ByteRange> removed_ranges{{0, 1 << 20}};
+  remote.add_recalled_ranges(kInodeNumber, removed_ranges);
+  remote.add_recalled_ranges(kInodeNumber, std::vector<ByteRange>{{8191, 2}});
+  remote.remove_recalled_ranges(kInodeNumber, removed_ranges);
+  const std::jthread server =
+      start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto ranges) {
+        EXPECT_EQ(remote.list_tokens(inode_number).size(), 2);
+        ASSERT_EQ(ranges.size(), 1);
+        EXPECT_EQ(ranges[0].offset, 4096);
+        EXPECT_EQ(ranges[0].size, 8192);
+      });
   remote.set_recall(token, true);
   while (remote.is_token_held(token)) std::this_thread::yield();
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
@@ -81,9 +102,10 @@ TEST_F(PageTokensTest, TokenIsUnresponsiveUntilItsRelease) {
 
 TEST_F(PageTokensTest, BaselinesAboveLimitAreFreed) {
   tokens.baseline_bytes = 101;
-  const std::jthread server = start_server([&](uint64_t /*inode_number*/, bool frees_memory) {
-    if (frees_memory) tokens.baseline_bytes = 0;
-  });
+  const std::jthread server =
+      start_server([&](uint64_t /*inode_number*/, bool frees_memory, auto /*ranges*/) {
+        if (frees_memory) tokens.baseline_bytes = 0;
+      });
   while (!remote.list_tokens(kInodeNumber).empty()) std::this_thread::yield();
   EXPECT_EQ(tokens.baseline_bytes, 0);
 }

@@ -3,6 +3,9 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include "fuse/import_lock.h"
 #include "import/request_pipeline.h"
@@ -11,21 +14,45 @@
 
 namespace canopy::importer {
 
+std::string read_birth_time(const std::filesystem::path& path) {
+  const FileDescriptor file = open_file(path, O_PATH);
+  struct statfs file_system {};
+  struct statx status {};
+  if (fstatfs(file.get(), &file_system) < 0 ||
+      statx(file.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) < 0)
+    return {};
+  // Elsewhere it can change: overlayfs copies a directory up, and Samba can derive it from mtime.
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  const bool is_immutable = type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC ||
+                            type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC;
+  if (!is_immutable || (status.stx_mask & STATX_BTIME) == 0 || status.stx_btime.tv_sec == 0)
+    return {};
+  return fmt::format("{}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root) {
-  return fmt::format("{1}{0}{2:016x}{0}{3}{0}{4}", '\0', source.native(), generate_random_id(),
-                     root.id.inode_number, root.mtime_ns);
+  return fmt::format("{1}{0}{2:016x}{0}{3}{0}{4}{0}{5}", '\0', source.native(),
+                     generate_random_id(), root.id.inode_number, root.mtime_ns,
+                     read_birth_time(source));
 }
 
 void check_marked_root(std::string_view mark, const SourceEntry& root) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(mark), '\0');
   if (fields.size() < 4) return;  // Release 0.2 stores only the path.
-  if (fields[2] == std::to_string(root.id.inode_number) ||
-      fields[3] == std::to_string(root.mtime_ns))
-    return;
-  throw std::runtime_error(fmt::format(
-      "{:?} is not the directory of the unfinished import: it has inode number {} and mtime_ns {}, "
-      "expected {} or {}; mount the source's file system",
-      fields[0], root.id.inode_number, root.mtime_ns, fields[2], fields[3]));
+  if (fields[3] == std::to_string(root.mtime_ns)) return;
+  const auto throw_mismatch = [&](std::string_view name, const auto& actual, const auto& expected) {
+    throw std::runtime_error(fmt::format(
+        "{:?} is not the directory of the unfinished import: it has {} {} and mtime_ns {}, "
+        "expected {} or {}; mount the source's file system",
+        fields[0], name, actual, root.mtime_ns, expected, fields[3]));
+  };
+  if (fields[2] != std::to_string(root.id.inode_number))
+    throw_mismatch("inode number", root.id.inode_number, fields[2]);
+  // The roots of all file systems of one type have the same inode number.
+  if (fields.size() < 5 || fields[4].empty()) return;
+  const std::string birth_time = read_birth_time(fields[0]);
+  if (!birth_time.empty() && birth_time != fields[4])
+    throw_mismatch("birth time", birth_time, fields[4]);
 }
 
 FileDescriptor lock_destination(const fuse::DataDirectory& data, uint64_t inode_number,

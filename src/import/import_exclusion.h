@@ -7,11 +7,14 @@
 
 namespace canopy::importer {
 
+// "SECONDS.NANOSECONDS", or empty unless the file system of `path` has immutable birth times.
+std::string read_birth_time(const std::filesystem::path& path);
 // The value of kImportXattrName for a new run: the path of `source`, a random id, and the inode
-// number and mtime of `root`, which is at that path. NULs separate them.
+// number, mtime and birth time of `root`, which is at that path. NULs separate them.
 std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root);
-// Throws std::runtime_error if `root` has neither the inode number nor the mtime in `mark`, like
-// the mount point of the unmounted source. Either one alone can change between two runs.
+// Throws std::runtime_error if `root` has neither the inode nor the mtime in `mark`, like the mount
+// point of the unmounted source. Either one alone can change between two runs. An inode is
+// identified by its number, and by its birth time if both runs have one.
 void check_marked_root(std::string_view mark, const SourceEntry& root);
 // Also accepts a `mark` without an id.
 inline std::string_view get_marked_source(std::string_view mark) {

@@ -1,4 +1,6 @@
 // Imports of real directory trees into a simulated cluster.
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/xattr.h>
@@ -6,12 +8,14 @@
 #include "client/admin/backup.h"
 #include "client/trash.h"
 #include "fuse/object_checker.h"
+#include "import/import_exclusion.h"
 #include "import/importer.h"
 #include "io/files.h"
 #include "model/acl.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -609,6 +613,84 @@ TEST_F(ImportTest, ResumptionRefusesAnotherDirectoryAtTheSourcePath) {
   // Like a file system whose inode numbers change at each mount.
   fs::copy_file(storage / "file", source / "file");
   fs::last_write_time(source, fs::last_write_time(storage));
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+class ImportSourceIdentityTest : public ImportTest {
+ protected:
+  static constexpr size_t kInodeNumberIndex = 2;
+  static constexpr size_t kBirthTimeIndex = 4;
+
+  void SetUp() override {
+    write_file("file", "contents");
+    fs::last_write_time(source, fs::last_write_time(source) - std::chrono::hours(1));
+    run_after_creation("/imported/file", [] { throw CommandCrash{}; });
+    ASSERT_FALSE(run_import());
+  }
+
+  void set_mark_field(size_t index, const std::string& value) {
+    Request request{.operation = Operation::kGetXattr,
+                    .location = {{}, "/imported"},
+                    .name = fuse::kImportXattrName};
+    std::vector<std::string> fields = absl::StrSplit(cluster.require_success(request).value, '\0');
+    fields.resize(std::max(fields.size(), index + 1));
+    fields[index] = value;
+    request.operation = Operation::kSetXattr;
+    request.value = absl::StrJoin(fields, std::string(1, '\0'));
+    cluster.require_success(request);
+  }
+
+  // Emulates a mount of another, empty file system whose root has the marked inode number.
+  void replace_source() {
+    const std::string birth_time = importer::read_birth_time(source);
+    fs::rename(source, directory.get_path() / "storage");
+    do {
+      fs::remove(source);
+      fs::create_directory(source);
+    } while (!birth_time.empty() && importer::read_birth_time(source) == birth_time);
+    struct stat root {};
+    check_system_call(stat(source.c_str(), &root), source.native());
+    set_mark_field(kInodeNumberIndex, std::to_string(root.st_ino));
+  }
+};
+
+TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithTheSameInodeNumber) {
+  if (importer::read_birth_time(source).empty()) GTEST_SKIP() << source << " has no birth time";
+  replace_source();
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("it has birth time")));
+  EXPECT_THAT(cluster.list_directory("/imported"), testing::ElementsAre("file"));
+}
+
+TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithoutBirthTime) {
+  replace_source();
+  set_mark_field(kBirthTimeIndex, "");
+  bool is_refused = false;
+  try {
+    run_import();
+  } catch (const std::runtime_error& error) {
+    EXPECT_THAT(error.what(), HasSubstr("is not the directory"));
+    is_refused = true;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_refused));
+}
+
+TEST_F(ImportSourceIdentityTest, AcceptsAnotherMtime) {
+  write_file("added", "contents");
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportSourceIdentityTest, AcceptsAnotherMtimeWithoutBirthTime) {
+  set_mark_field(kBirthTimeIndex, "");
+  write_file("added", "contents");
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportSourceIdentityTest, AcceptsAnotherBirthTimeWithTheSameMtime) {
+  set_mark_field(kBirthTimeIndex, "1.000000000");
   EXPECT_TRUE(run_import());
   verify_import();
 }

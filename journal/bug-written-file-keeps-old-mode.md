@@ -8,5 +8,10 @@ Found by a model that tested the mount. While a file was written, an open could 
 and calls `statx` until the kernel's cached permissions equal those of a reply. A setattr would need no repetition, but takes the inode lock, which a waiting write or the caller may hold.
 
 **Cost.** One path lookup and some local requests, once per change by another client. The mount gives up after 10,000 discarded replies, or if the file has no known path, as after its removal.
+After another mount's rename, each getattr repeats the failed attempt until the new name is looked up.
 
-**Test.** `DefaultMountAuthorizationTest.RemoteChmodGrantsAccessWhileTheFileIsWritten`.
+A model that checked this fix found that a link of the descriptor then took 5 s: the lookup of the former name waited for the directory lock that the link holds. So a `linkat` with flags gets no refresh.
+
+**Open.** The mount cannot recognize the link of an untraceable caller, which still takes 5 s.
+
+**Tests.** `DefaultMountAuthorizationTest.RemoteChmodGrantsAccessWhileTheFileIsWritten` and `MountOutdatedNameTest.LinkOfDescriptorDoesNotLookUpFormerName`; `UntraceableLinkOfDescriptorDoesNotLookUpFormerName` is expected to fail.

@@ -315,6 +315,7 @@ std::optional<CachedPages::TruncationId> CachedPages::begin_truncation(uint64_t 
 // The caller learns of the end through the inode's lock, which a waiting lseek(2) can hold.
 void CachedPages::record_truncation_reply(TruncationId id) {
   const std::lock_guard lock(cache_mutex_);
+  if (id->deadline == std::chrono::steady_clock::time_point{}) return;  // It is confirmed.
   id->deadline = std::chrono::steady_clock::now() + kInvalidationTimeout;
   truncation_changed_.notify_all();
 }
@@ -323,6 +324,12 @@ void CachedPages::end_truncation(TruncationId id) {
   const std::lock_guard lock(cache_mutex_);
   baselines_.remove_uncertain_bytes(id->zeroed_tail);
   truncations_.erase(id);
+  truncation_changed_.notify_all();
+}
+
+void CachedPages::confirm_truncations() {
+  const std::lock_guard lock(cache_mutex_);
+  for (Truncation& truncation : truncations_) truncation.deadline = {};
   truncation_changed_.notify_all();
 }
 

@@ -111,6 +111,9 @@ class CachedPages {
   std::optional<TruncationId> begin_truncation(uint64_t size);
   void record_truncation_reply(TruncationId id);
   void end_truncation(TruncationId id);
+  // Call while the request's caller holds the inode's lock, which proves that the kernel has
+  // applied all truncations. Their end_truncation may be waiting for that lock.
+  void confirm_truncations();
 
  private:
   // A size that the object had after `truncation_count` local truncations.

@@ -249,7 +249,7 @@ ReportedPermissions NodeTable::get_reported_permissions(KernelNodeId node) const
 Status NodeTable::add_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   InodeNodes& inode = inodes_.at(nodes_.at(node).inode_number);
-  if (nodes_.at(node).is_retired || (inode.open_count > 0 && inode.opened_node != node))
+  if (nodes_.at(node).retired_open_count > 0 || (inode.open_count > 0 && inode.opened_node != node))
     return {ESTALE};
   inode.opened_node = node;
   ++inode.open_count;
@@ -259,8 +259,12 @@ Status NodeTable::add_open(KernelNodeId node) {
 void NodeTable::remove_open(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
-  if (entry != nodes_.end() && !entry->second.is_retired)
+  if (entry == nodes_.end()) return;
+  if (entry->second.retired_open_count > 0) {
+    --entry->second.retired_open_count;
+  } else {
     --inodes_.at(entry->second.inode_number).open_count;
+  }
 }
 
 void NodeTable::retire_node(KernelNodeId node) {
@@ -268,9 +272,10 @@ void NodeTable::retire_node(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
-  entry->second.is_retired = true;
   InodeNodes& inode = inodes_.at(entry->second.inode_number);
-  if (inode.opened_node == node) inode.opened_node = inode.open_count = 0;
+  if (inode.opened_node != node) return;
+  entry->second.retired_open_count = inode.open_count;
+  inode.opened_node = inode.open_count = 0;
 }
 
 KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
@@ -281,8 +286,8 @@ KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
 
 KernelNodeId NodeTable::select_file_node(const InodeNodes& inode) const {
   if (inode.opened_node != 0) return inode.opened_node;
-  const auto usable =
-      absl::c_find_if(inode.nodes, [&](KernelNodeId node) { return !nodes_.at(node).is_retired; });
+  const auto usable = absl::c_find_if(
+      inode.nodes, [&](KernelNodeId node) { return nodes_.at(node).retired_open_count == 0; });
   return usable == inode.nodes.end() ? 0 : *usable;
 }
 

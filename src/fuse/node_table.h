@@ -113,8 +113,8 @@ class NodeTable {
   // through another node; the kernel then repeats its lookup, which yields that node.
   Status add_open(KernelNodeId node);
   void remove_open(KernelNodeId node);
-  // Leaves the page cache of `node`, which may be 0, to its current opens. Further opens of it fail
-  // with ESTALE, and lookups yield another node.
+  // Leaves the page cache of `node`, which may be 0, to its current opens. Until those end, further
+  // opens of it fail with ESTALE, and lookups yield another node.
   void retire_node(KernelNodeId node);
   // The node that has the page cache of a regular file. Returns 0 for an inode without references.
   KernelNodeId find_file_node(uint64_t inode_number) const;
@@ -129,7 +129,7 @@ class NodeTable {
     bool is_move_repeatable =
         false;                      // Whether nothing but that move has affected the dentry since.
     bool may_have_aliases = false;  // Dentries with other names.
-    bool is_retired = false;
+    uint64_t retired_open_count = 0;  // The opens that remain since retire_node.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
   };

@@ -1,7 +1,9 @@
 // File handles, mappings and keys that outlast their mount or its session.
 #include <sys/file.h>
+#include <sys/fsuid.h>
 
 #include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -44,6 +46,66 @@ TEST_F(MountOutdatedStateTest, ExpiredHolderIsNotWrittenBackThroughAnotherMappin
   current.store_byte('c', 1);
   EXPECT_EQ(msync(current.get_address(), 2, MS_SYNC), 0);
   EXPECT_EQ(read_text(contender), "bcbb");
+}
+
+// Like a bind mount, a path through an O_PATH descriptor has no lookup that the kernel can repeat.
+TEST_F(MountOutdatedStateTest, PinnedFileCanBeOpenedAfterItsLockHasExpired) {
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4", "--passthrough", "off"});
+  write_text(first / "file", "aaaa");
+  const FileDescriptor contender = open_file(first / "file", O_RDWR);
+  const FileDescriptor pinned = open_file(paused / "file", O_PATH);
+  const fs::path path = fmt::format("/proc/self/fd/{}", pinned.get());
+  const auto get_open_error = [&] {
+    return get_errno(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  };
+  {
+    const SharedMapping expired(path);
+    ASSERT_EQ(flock(expired.get_descriptor(), LOCK_EX), 0);
+    ASSERT_EQ(expired.load_byte(), 'a');
+    signal_mount(paused, SIGSTOP);
+    EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+    signal_mount(paused, SIGCONT);
+    write_text(contender, "bbbb");
+    const int error = get_open_error();
+    ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
+    EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_open_error() == 0; }));
+  EXPECT_EQ(SharedMapping(path).load_byte(), 'b');
+}
+
+class MountOutdatedNameTest : public MountTest {
+ protected:
+  // Returns whether the link of a descriptor has made `mount` look up the file's former name. That
+  // lookup unhashes the dentry, and then waits for the directory lock that the link holds.
+  bool does_link_look_up_former_name(const fs::path& mount) {
+    run_script(second, "mkdir -m 777 links");
+    const FileDescriptor directory = open_file(mount / "links", O_PATH);
+    const FileDescriptor file = open_file(mount / "links/old", O_RDWR | O_CREAT);
+    check_system_call(chmod((second / "links/old").c_str(), 0666), "chmod");
+    fs::rename(second / "links/old", second / "links/new");
+    const fs::path path = fmt::format("/proc/self/fd/{}", file.get());
+    setfsuid(4001);
+    const int error =
+        get_errno(linkat(AT_FDCWD, path.c_str(), directory.get(), "copy", AT_SYMLINK_FOLLOW));
+    setfsuid(0);
+    EXPECT_EQ(error, 0);
+    return fs::read_symlink(path).string().ends_with(" (deleted)");
+  }
+};
+
+TEST_F(MountOutdatedNameTest, LinkOfDescriptorDoesNotLookUpFormerName) {
+  if (geteuid() != 0) GTEST_SKIP() << "setfsuid requires root";
+  EXPECT_FALSE(does_link_look_up_former_name(first));
+}
+
+TEST_F(MountOutdatedNameTest, UntraceableLinkOfDescriptorDoesNotLookUpFormerName) {
+  if (geteuid() != 0) GTEST_SKIP() << "setfsuid requires root";
+  if (!read_text(open_file("/proc/sys/fs/protected_hardlinks", O_RDONLY)).starts_with('1'))
+    GTEST_SKIP() << "without fs.protected_hardlinks, a link does not check its source";
+  const bool has_lookup = does_link_look_up_former_name(
+      add_mount("untracing", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lookup));
 }
 
 TEST_F(MountOutdatedStateTest, RevokedKeyFailsWritesAndIsLogged) {

@@ -163,7 +163,7 @@ TEST_F(MountSignalTest, SignalEndsLockConversionDuringOutage) {
   const FileDescriptor contender = open_file(first / "file", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_SH), 0);
   ASSERT_EQ(flock(contender.get(), LOCK_SH), 0);
-  EXPECT_TRUE(interrupt_flock_during_outage(contender, 60s));
+  EXPECT_TRUE(interrupt_flock_during_outage(contender, 3s));
   // As on Linux, the interrupted conversion has removed the shared lock.
   EXPECT_TRUE(wait_until([&] { return flock(holder.get(), LOCK_EX | LOCK_NB) == 0; }));
 }

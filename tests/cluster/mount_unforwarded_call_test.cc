@@ -90,6 +90,29 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThatAscendsToTheMoun
   EXPECT_EQ(get_errno(access((get_data_directory() / "../squashing/file").c_str(), R_OK)), EACCES);
 }
 
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDots) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first,
+             "mkdir -p work/child; mkdir -m 700 private; touch file; chmod 755 . work work/child");
+  const std::filesystem::path mount =
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  const FileDescriptor work = open_file(mount / "work", O_PATH);
+  const auto get_errors = [&] {
+    std::vector<int> errors;
+    struct stat state {};
+    for (const char* path : {"../private/.", "../private/../file"})
+      errors.push_back(get_errno(fstatat(work.get(), path, &state, 0)));
+    for (const char* path : {"../work", "../work/child"})
+      errors.push_back(get_errno(faccessat(work.get(), path, W_OK, 0)));
+    return errors;
+  };
+  EXPECT_THAT(get_errors(), testing::Each(EACCES));
+  run_script(first, "chmod 777 work/child");
+  EXPECT_THAT(get_errors(), testing::ElementsAre(EACCES, EACCES, EACCES, 0));
+  run_script(first, "chmod 711 private; chmod 777 work");
+  EXPECT_THAT(get_errors(), testing::Each(0));
+}
+
 // The mount sends no request to another file system, so it cannot tell where this path enters it.
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughAnotherFuseMount) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";

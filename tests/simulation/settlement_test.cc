@@ -393,6 +393,22 @@ TEST_F(SettlementTest, OpenKeepsPagesUntilAnotherMountWrites) {
   EXPECT_FALSE(drops_pages());
 }
 
+// An append can take the inode's lock before the truncation's handler, which then waits for it.
+TEST_F(SettlementTest, ConfirmedTruncationDoesNotDelayAGrowth) {
+  const auto file = create_written_file("/a/f", "text");
+  fuse::CachedPages& pages = file->pages;
+  pages.add_mappable_description(first);
+  const auto truncation = pages.begin_truncation(0);
+  if (!truncation) FAIL() << "begin_truncation has ignored the mappable description";
+  const auto start_time = std::chrono::steady_clock::now();
+  pages.confirm_truncations();
+  EXPECT_LT((*truncation)->deadline, start_time);
+  pages.record_truncation_reply(*truncation);
+  EXPECT_LT((*truncation)->deadline, start_time);
+  pages.end_truncation(*truncation);
+  pages.remove_mappable_description();
+}
+
 // The kernel suspends write-backs during a truncation, so an invalidation can outlast one.
 TEST_F(SettlementTest, TruncationDuringAnInvalidationCancelsTheGrowth) {
   const auto file = create_written_file("/a/f", "text");

@@ -114,6 +114,8 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
   write.is_append = (info->flags & O_APPEND) != 0;
   const std::optional<std::chrono::milliseconds> check_delay = description.appends->classify_write(
       request.get_thread(), {get_connection(request.native).device, inode_number}, write);
+  // An asynchronous write keeps the inode's lock only if it extends the file.
+  if (write.is_append) file->pages.confirm_truncations();
   if (const Status refusal = write.part.is_first ? check_byte_quota(request, *file) : Status{};
       !refusal.is_ok()) {
     description.appends->abort_call();
@@ -166,6 +168,7 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   request.begin_change();
+  file.pages.confirm_truncations();
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, file));
   RETURN_IF_ERROR(file.allocate_range(request, request, get_writer(request, description), mode,
                                       offset, length));

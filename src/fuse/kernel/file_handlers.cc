@@ -36,6 +36,14 @@ class UninterruptibleCaller : public Caller {
   fuse_session* session_;
 };
 
+// The mutex ensures that no open of a usable file is retired with those of a lost one.
+Status open_node(KernelRequest& request, uint64_t inode_number) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  request.nodes.retire_node(request.file_system.files.find_lost_mappable_node(inode_number));
+  return request.nodes.add_open(request.node);
+}
+
 Status close_node(KernelRequest& request, const std::shared_ptr<OpenFile>& file) {
   request.nodes.remove_open(request.node);
   return request.file_system.files.close_file(request, file);
@@ -46,8 +54,7 @@ Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint6
                                                    absl::FunctionRef<Status(OpenFile&)> prepare) {
   OpenFileTable& files = request.file_system.files;
   ASSIGN_OR_RETURN(file, files.open_file(request, inode_number));
-  request.nodes.retire_node(files.find_lost_mappable_node(inode_number));
-  if (const Status status = request.nodes.add_open(request.node); !status.is_ok()) {
+  if (const Status status = open_node(request, inode_number); !status.is_ok()) {
     std::ignore = files.close_file(request, file);
     return status;
   }
@@ -292,12 +299,12 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   const FileDescription& released = get_file_description(info);
   KernelConnection& connection = get_connection(request.native);
   connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
-  request.nodes.remove_open(request.node);
   ReleaseCaller caller(request.native);
   if (released.can_dirty_pages) released.file->pages.remove_mappable_description();
   std::ignore = released.file->unlock_description(caller, &released);
   released.file->publish_stores();  // Those of a mapping that has outlasted its descriptor.
   released.file->writable_description_count -= released.is_writable;
+  request.nodes.remove_open(request.node);  // find_lost_mappable_node ignores this one by now.
   std::ignore = request.file_system.files.close_file(caller, released.file);
   connection.descriptions.remove_description(info->fh);
   return {};

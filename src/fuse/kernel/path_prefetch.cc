@@ -110,6 +110,9 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
   if (!is_same_call) pending_paths_.clear();
   if (!is_same_call || is_entry) {
+    // A call that checks its target ends with a getattr, so a lookup precedes only a return.
+    target_before_return_ = is_same_call && checked_directory_ == 0 ? target_ : std::nullopt;
+    dot_directories_.clear();
     lookups_.clear();
     attributes_.clear();
     symlink_paths_.clear();
@@ -158,12 +161,16 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
   const auto is_in_directory = [&](const Lookup& lookup) {
     return lookup.directory == attributes.inode_number;
   };
-  if (is_directory && (starts_pending_path_ || std::ranges::any_of(lookups_, is_in_directory))) {
+  if (is_directory &&
+      (starts_pending_path_ || std::ranges::count(dot_directories_, attributes.inode_number) > 0 ||
+       std::ranges::any_of(lookups_, is_in_directory))) {
     RETURN_IF_ERROR(check_node_access(request, attributes, X_OK));
     for (Lookup& lookup : lookups_) lookup.is_search_checked |= is_in_directory(lookup);
   }
   const uint32_t access = get_target_access(*call_, attributes.mode);
-  if (access == 0 || (is_directory && target_ != attributes.inode_number)) return {};
+  const bool is_target =
+      target_ == attributes.inode_number || target_before_return_ == attributes.inode_number;
+  if (access == 0 || (is_directory && !is_target)) return {};
   return check_node_access(request, attributes, access);
 }
 
@@ -246,7 +253,8 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
   InnerPath rest = std::move(pending_paths_.front());
   pending_paths_.pop_front();
   // Such a path follows its last symlink even in an lstat.
-  const bool needs_directory = rest.path.ends_with('/') || rest.path.ends_with("/.");
+  const bool ends_with_dot = rest.path.ends_with("/.");
+  const bool needs_directory = rest.path.ends_with('/') || ends_with_dot;
   const std::vector<std::string> names = take_names(rest.path);
   if (!names.empty()) {
     const size_t previous_count = lookups_.size();
@@ -261,6 +269,7 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
     rest.directory = inode.attributes.inode_number;
     const std::span unresolved = std::span(names).subspan(lookups_.size() - previous_count);
     const bool is_final = unresolved.empty() && rest.path.empty() && !needs_directory;
+    if (ends_with_dot) dot_directories_.push_back(rest.directory);
     if (S_ISLNK(inode.attributes.mode) && (!is_final || call_->follows_final_symlink)) {
       std::string path = inode.symlink_target;
       for (const std::string& name : unresolved) path += "/" + name;
@@ -280,6 +289,7 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
 
 void PathPrefetch::add_pending_path(const KernelRequest& request, InnerPath path) {
   for (; peek_component(path.path) == ".."; take_component(path.path)) {
+    dot_directories_.push_back(path.directory);
     const Lookup* lookup = find_lookup_of(path.directory);
     const std::optional<uint64_t> parent =
         lookup != nullptr ? lookup->directory

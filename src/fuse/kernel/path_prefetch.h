@@ -112,6 +112,9 @@ class PathPrefetch {
   absl::flat_hash_map<uint64_t, Attributes> attributes_;
   std::vector<std::pair<uint64_t, std::string>> symlink_paths_;
   std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
+  // `target_` before the path returned to its entry. Only selects the inode of an access check.
+  std::optional<uint64_t> target_before_return_;
+  std::vector<uint64_t> dot_directories_;  // Those that "." or ".." follows in a fetched path.
   bool may_ascend_unseen_ = false;
   Attributes stat_attributes_;  // Of the last name of a stat, with all times.
 };

@@ -1,8 +1,10 @@
 #include "fuse/kernel/permission_refresh.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include "fuse/kernel/calling_thread.h"
 #include "fuse/kernel/own_call.h"
 #include "model/acl.h"
 #include "model/key.h"
@@ -48,6 +50,12 @@ std::optional<InodePermissions> repeat_getattr(const std::string& path, const Fi
   return std::nullopt;
 }
 
+// Such a call holds the lock of a directory, and has not revalidated the path of its source. The
+// lookup of an outdated name would wait for that lock.
+bool may_link_descriptor(const SystemCall& call) {
+  return call.number == SYS_linkat && !is_link_of_entry(call);
+}
+
 }  // namespace
 
 Status refresh_kernel_permissions(KernelRequest& request, const Attributes& attributes) {
@@ -57,7 +65,7 @@ Status refresh_kernel_permissions(KernelRequest& request, const Attributes& attr
   request.nodes.report_permissions(request.node, get_inode_permissions(attributes));
   if (request.nodes.get_reported_permissions(request.node).is_latest_confirmed()) return {};
   const std::optional<std::string> path = find_node_path(request);
-  if (!path) return {};
+  if (!path || is_in_call(request.get_thread(), may_link_descriptor)) return {};
   const FileId id{get_connection(request.native).device, attributes.inode_number};
   const auto applied = std::make_shared<std::optional<InodePermissions>>();
   const Status status =

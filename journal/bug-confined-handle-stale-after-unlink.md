@@ -8,7 +8,9 @@ Found by a model that tested the core.
 
 **Fix.** An inode has up to eight hints: a confined link adds both names, a rename replaces one, and an unlink erases one. Each is tried. The handle from `link` names the new entry.
 
-**Cost.** Larger inodes for files that a confined key has linked. The format is unchanged; 0.2 reads only the first hint.
+A model that tested this found that a restore from the trash did not bring back the hint that the unlink had erased. A restore now adds one.
+
+**Cost.** Larger inodes for files that a confined key has linked, or that were restored. The format is unchanged; 0.2 reads only the first hint.
 
 **Still open.** A name that neither the handle nor a hint contains cannot be found: one that only an unconfined key has used, or one beyond the eight. An inode has no index of its names,
 and the position of its record proves nothing, because it stays there when the file is moved outside. A complete fix needs such an index in every create, link and rename, and a scan of existing data.

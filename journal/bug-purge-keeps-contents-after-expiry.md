@@ -1,13 +1,14 @@
-# A purge kept the contents of a file whose other removal had expired
+# A purge keeps the contents of a file whose other removal has expired (open)
 
 Found by a model that tested the operator's tools.
 
-**Symptom.** One hard link was removed on day 0 and the other on day 5. A purge on day 8 emptied the trash, but the object stayed.
+**Symptom.** One hard link was removed on day 0 and the other on day 5. A purge on day 8 emptied the trash, but the object stayed until the second removal would have expired.
 
-**Cause.** An entry expires on its own shard, without a change of the inode's `entry_count`. So the purge of the last entry did not bring that to 0.
+**Cause.** An entry expires on its own shard, without a change of the inode's `entry_count`. So the purge of the last entry does not bring that to 0.
 
-**Fix.** The `Retention` lists the removals of the other entries. When its latest one is purged or restored, it falls back to the latest of those, and the sweep erases it if that has expired by the
-trash's clock. The list is a new field, which costs one byte if it is empty. It is dropped beyond 16 removals of one inode, and by a server of release 0.2. Then, and after the eviction of an
-entry, the contents still stay until a removal would have expired.
+**Attempt.** The `Retention` got a list of its other removals, and fell back to the latest of those. That fixed up to 16 removals of one inode, and was undone. A model that tested a rolling upgrade
+found that release 0.2 refuses an inode with an unknown field that is set: its `fsck` and backups failed, and its server ended after it had become the primary.
+By [the protocol's rules](../docs/protocol.md#adding-a-field), such a field takes two releases: one that reads it, and a later one that sets it.
 
-**Test.** `TrashClockTest`: `PurgeErasesInodeWhoseOtherRemovalHasExpired` and `PurgeOfLaterRemovalsKeepsTheInodeForTheEarlierOne`.
+**Tests.** `TrashClockTest.PurgeErasesInodeWhoseOtherRemovalHasExpired` is expected to fail. `GoldenBytesTest.PartsOfInodesHaveTheFieldsOfRelease02` and `two_builds_test.sh`,
+when run with the previous release, now show such a field.

@@ -152,21 +152,38 @@ class TrashScanner {
   std::set<uint64_t> directory_numbers_;  // Of the removed directories in `items_`.
 };
 
-// Erases the items whose inode has been evicted without their entry.
+// Erases the items whose inode has been evicted without their entry. An inode can be on a shard
+// outside the listed tree, so the unchecked items stay if no response arrives for kStallTimeoutNs.
 void erase_items_without_inode(const TrashContext& context, std::vector<TrashItem>& items) {
-  constexpr size_t kMaxQueuedCount = 4096;
-  RequestQueue queue(context, "checking");
-  size_t queued_count = 0;
-  for (TrashItem& item : items) {
-    // The only read that finds a removed inode. It fails with another error if that exists.
-    const InodeAddress& address = item.entry.address;
-    queue.add_request(make_mount_request(encode_handle({0, address.key}), ListTrash{address, "."}),
-                      [&item](const Response& response) {
-                        if (response.error == ESTALE) item.key.clear();
-                      });
-    if (++queued_count % kMaxQueuedCount == 0) queue.run_requests();
+  constexpr size_t kBatchSize = 1024;
+  constexpr Nanoseconds kStallTimeoutNs = 5 * kSecond;
+  BlockingClient& client = context.client;
+  // The errors by index in `items`. A callback can outlive this function.
+  const auto errors = std::make_shared<std::map<size_t, int>>();
+  for (size_t sent_count = 0; sent_count < items.size() && errors->size() == sent_count;) {
+    const size_t end = std::min(items.size(), sent_count + kBatchSize);
+    for (; sent_count < end; ++sent_count) {
+      // The only read that finds a removed inode. It fails with another error if that exists.
+      const InodeAddress& address = items[sent_count].entry.address;
+      Request request =
+          make_mount_request(encode_handle({0, address.key}), ListTrash{address, "."});
+      request.credentials = context.credentials;
+      client.get_core().submit_request(client.get_cache(), std::move(request),
+                                       [errors, index = sent_count](const Response& response) {
+                                         errors->emplace(index, response.error);
+                                       });
+    }
+    while (errors->size() < sent_count) {
+      const size_t response_count = errors->size();
+      client.wait_until([&] { return errors->size() > response_count; },
+                        client.get_monotonic_ns() + kStallTimeoutNs);
+      if (errors->size() == response_count) break;
+    }
+    client.report_progress(fmt::format("checking: {} requests", errors->size()));
   }
-  queue.run_requests();
+  for (const auto& [index, error] : *errors) {
+    if (error == ESTALE) items[index].key.clear();
+  }
   std::erase_if(items, [](const TrashItem& item) { return item.key.empty(); });
 }
 

@@ -13,7 +13,6 @@ namespace canopy {
 
 inline constexpr uint32_t kSecondsPerDay = 86'400;
 inline constexpr uint32_t kMaxRetentionSeconds = 3650 * kSecondsPerDay;
-inline constexpr size_t kMaxOtherRemovalCount = 15;
 
 // A part of each directory's inode. Equal to the parent's, unless `tree` is the directory itself.
 struct TrashPolicy {
@@ -45,10 +44,7 @@ struct Retention {
   // entry has outlived its own Retention.
   uint64_t entry_count = 0;
   Nanoseconds first_time_ns = 0;
-  // Those of the other counted entries, also expired ones. Empty if there have been more than
-  // kMaxOtherRemovalCount, or if release 0.2 has written the inode.
-  std::vector<Removal> other_removals;
 };
-CANOPY_EXTENSIBLE_FIELDS(Retention, removal, entry_count, first_time_ns, other_removals)
+CANOPY_EXTENSIBLE_FIELDS(Retention, removal, entry_count, first_time_ns)
 
 }  // namespace canopy

@@ -1,4 +1,5 @@
 // The handles of a confined key's files with several links.
+#include "client/trash.h"
 #include "simulation/scripted_fixture.h"
 #include "support/known_bug.h"
 
@@ -70,6 +71,20 @@ TEST_F(ConfinedHandleTest, SurvivesRenamesOfLinksOutside) {
     require_success(make_rename("/b/new", fmt::format("/b/{}", index)));
     ASSERT_EQ(stat_handle(handle), 0) << "index=" << index;
   }
+}
+
+TEST_F(ConfinedHandleTest, SurvivesRestoreOfItsOnlyLinkInside) {
+  BlockingClient administrator = add_client().make_blocking_client();
+  const TrashContext context{
+      administrator, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  set_trash_policy(context, "/a", kSecondsPerDay);
+  const Handle handle = execute_confined(make_create("/f.tmp"));
+  execute_confined(make_rename("/f.tmp", "/f"));
+  require_success(make_link("/a/f", "/b/outside"));
+  execute_confined(make_unlink("/f"));
+  EXPECT_EQ(stat_handle(handle), ESTALE);
+  ASSERT_EQ(restore_from_trash(context, "/a/f").restored_count, 1);
+  EXPECT_EQ(stat_handle(handle), 0);
 }
 
 TEST_F(ConfinedHandleTest, FindsLinkOfUnconfinedKey) {

@@ -33,6 +33,23 @@ TEST_F(RecoveryTrashTest, RestoreKeepsTheDelayAfterAStepOfTheClock) {
   EXPECT_EQ(list_trash(get_context(), "/", {}).size(), 1);
 }
 
+TEST_F(RecoveryTrashTest, ListsRemovalWhoseInodeIsOnUnavailableShard) {
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  cluster->require_success(make_mkdir("/top"));
+  set_trash_policy(context, "/top", kSecondsPerDay);
+  for (const Request& request :
+       {make_create("/b/input"), make_link("/b/input", "/top/link"), make_unlink("/top/link")}) {
+    cluster->require_success(request);
+  }
+  cluster->run_for(kSecond);
+  for (const ServerId server : {3, 4, 5}) cluster->crash_server(server);
+  const Nanoseconds start_ns = client->get_monotonic_ns();
+  EXPECT_EQ(list_trash(context, "/top").size(), 1);
+  EXPECT_LT(client->get_monotonic_ns() - start_ns, 10 * kSecond);
+  for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
+}
+
 class SalvagedTrashTest : public RecoveryFixture {
  protected:
   // Shard 3 will have the entry of "/b/inner" again, whose inode is on shard 0.

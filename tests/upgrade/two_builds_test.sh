@@ -53,6 +53,34 @@ check_cluster() {
   done
 }
 
+# The next build stores the optional parts of records, and the current one reads them as the
+# primary, in fsck and from a backup. It refuses an inode with an unknown field that is set.
+check_stored_records() {
+  echo "checking the stored records"
+  mkdir -p mount-next/stored/{quota,sealed,trash/directory}
+  "$next" subtree pin /stored --to 0 >/dev/null
+  "$next" trash enable /stored/trash >/dev/null
+  "$next" quota set /stored/quota --files 1000 >/dev/null
+  "$next" subtree seal /stored/sealed >/dev/null
+  "$next" subtree unseal /stored/sealed >/dev/null
+  (cd mount-next/stored/trash && echo text >file && ln file first && ln file second &&
+    ln file third && rm first second third && rmdir directory)
+  for name in directory third; do "$next" trash restore "/stored/trash/$name" >/dev/null; done
+  "$next" fs mv /stored/trash/file /stored/quota/file
+  "$next" backup create backup >/dev/null
+  "$current" backup verify backup >/dev/null
+
+  kill -9 "$(<cluster/server-0/pid)"
+  flock cluster/server-0/lock true
+  "$current" fs stat /stored/quota/file >/dev/null
+  "$current" trash restore /stored/trash/first >/dev/null
+  "$current" subtree seal /stored/sealed >/dev/null
+  "$current" subtree unseal /stored/sealed >/dev/null
+  "$current" subtree unpin /stored >/dev/null
+  "$next" cluster start cluster --server 0
+  "$current" fsck >/dev/null
+}
+
 "$current" cluster up cluster --servers 3
 mkdir objects mount-{current,next}
 "$current" mount mount-current --data-directory objects
@@ -67,6 +95,8 @@ for id in 0 1 2; do
     "kill -9 \$(cat cluster/server-{id}/pid) && '$next' cluster start cluster --server {id}"
   [[ /proc/$(<"cluster/server-$id/pid")/exe -ef $next ]]
   check_cluster "server-$id-upgraded"
+  # The simulated release sets its added fields in the trash's records, which no real one may do.
+  if ((id == 0 && $# == 2)); then check_stored_records; fi
 done
 if grep -E 'invalid (message|hello)|malformed|invariant' cluster/{server,controller}-*/log; then exit 1; fi
 echo "both builds work together"

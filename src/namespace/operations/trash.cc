@@ -3,6 +3,7 @@
 
 #include "model/removal_flags.h"
 #include "model/trash_id.h"
+#include "namespace/entry_hints.h"
 #include "namespace/operations/mount_calls.h"
 #include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
@@ -69,14 +70,8 @@ void extend_removal(Removal& removal, Inode& directory) {
 
 void add_retention(Inode& inode, const Removal& removal) {
   if (!inode.retention) inode.retention = {removal, 0, removal.time_ns};
-  Removal& last = inode.retention->removal;
-  std::vector<Removal>& others = inode.retention->other_removals;
-  if (others.size() + 1 == inode.retention->entry_count && others.size() < kMaxOtherRemovalCount) {
-    others.push_back(removal.get_expiry_ns() > last.get_expiry_ns() ? last : removal);
-  } else {
-    others.clear();
-  }
   ++inode.retention->entry_count;
+  Removal& last = inode.retention->removal;
   const uint64_t users = is_user_set(last.policy.tree) ? last.policy.tree : make_user_set(last.uid);
   const bool is_shared = last.uid != removal.uid || is_user_set(last.policy.tree);
   if (removal.get_expiry_ns() > last.get_expiry_ns()) last = removal;
@@ -131,22 +126,12 @@ Result<TrashEntry> read_trash_entry(Execution& execution, const Node& directory,
   return std::move(*entry);
 }
 
-// An entry expires without a change of `entry_count`. So the Retention falls back to the last of
-// the other removals, and the collector erases it if that has expired.
 void release_retention(Inode& inode, const TrashEntry& entry) {
   std::optional<Retention>& retention = inode.retention;
-  if (!retention || entry.removal.time_ns < retention->first_time_ns) return;
-  if (--retention->entry_count == 0) return retention.reset();
-  std::vector<Removal>& others = retention->other_removals;
-  if (others.size() != retention->entry_count) return others.clear();
-  auto erased = std::ranges::find(others, entry.removal.time_ns, &Removal::time_ns);
-  if (erased == others.end()) {
-    if (retention->removal.time_ns != entry.removal.time_ns) return others.clear();
-    erased = std::ranges::max_element(others, {}, &Removal::get_expiry_ns);
-    const uint64_t tree = std::exchange(retention->removal, *erased).policy.tree;
-    if (is_user_set(tree)) retention->removal.policy.tree = tree;
+  if (retention && entry.removal.time_ns >= retention->first_time_ns &&
+      --retention->entry_count == 0) {
+    retention.reset();
   }
-  others.erase(erased);
 }
 
 // The first inode key of the directory `placement` that is not below `boundary`, which lies in its
@@ -292,6 +277,10 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   release_retention(inode, entry);
   if (inode.is_directory()) extend_retention(inode, entry.removal);
   ++inode.attributes.link_count;
+  if (!inode.is_directory()) {  // The removal may have erased the hint.
+    add_entry_hint(inode,
+                   {name.directory->get_address(), std::string(split_record_key(name.key).suffix)});
+  }
   update_node(execution, node);
   execution.write_record(call.key, {});
   write_entry(execution, *name.directory, name.key, make_reference(node));

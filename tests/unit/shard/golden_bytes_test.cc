@@ -863,6 +863,21 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
 }
 
+// An earlier release refuses an inode with an unknown field that is set, so an appended field
+// takes two releases (docs/protocol.md). The other tests accept one.
+TEST(GoldenBytesTest, PartsOfInodesHaveTheFieldsOfRelease02) {
+  const auto count_fields = [](auto part) { return std::tuple_size_v<decltype(tie_fields(part))>; };
+  EXPECT_EQ(count_fields(Retention{}), 3);
+  EXPECT_EQ(count_fields(Removal{}), 3);
+  EXPECT_EQ(count_fields(TrashPolicy{}), 2);
+  EXPECT_EQ(count_fields(TreeSeal{}), 3);
+  EXPECT_EQ(count_fields(Quota{}), 4);
+  EXPECT_EQ(count_fields(FileState{}), 8);
+  EXPECT_EQ(count_fields(Registration{}), 2);
+  EXPECT_EQ(count_fields(FileLock{}), 6);
+  EXPECT_EQ(count_fields(Writer{}), 3);
+}
+
 TEST(GoldenBytesTest, Trash) {
   const auto policy = TrashPolicy{.tree = 1, .retention_seconds = 2};
   const auto removal = Removal{.time_ns = 3, .uid = 4, .policy = policy};
@@ -878,10 +893,6 @@ TEST(GoldenBytesTest, Trash) {
   inode.retention = retention;
   expect_record_bytes("44801801808001000000000002010208050304020102050600000000",
                       RemovedInode{inode});
-  expect_bytes(
-      "0f050304020102050601050304020102",
-      Retention{
-          .removal = removal, .entry_count = 5, .first_time_ns = 6, .other_removals = {removal}});
   TrashEntry extended_entry = entry;
   extended_entry.extension_seconds = 12;
   expect_record_bytes("43230801610503040201020712000000000000000000010000000000000001090a0b01620c",

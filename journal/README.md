@@ -127,6 +127,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 ## Bugs
 
+- [An abandoned import made `fsck` report lost contents](bug-abandoned-import-fails-fsck.md)
 - [In an outage, SIGABRT did not end a waiting `mkdir`](bug-abort-does-not-end-waiting-change.md)
 - [An aborted restore overwrote later files](bug-aborted-restore-overwrites-used-cluster.md)
 - [A server that was absent from a salvage kept its old replica](bug-absent-server-keeps-salvaged-replica.md)
@@ -139,10 +140,13 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)
 - [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
 - [`io_submit` ignored RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
+- [An append waited 200 ms after a truncation](bug-append-waits-for-truncation.md)
+- [An io_uring read ended at the cached size, before its own append](bug-async-read-ends-at-cached-size.md)
 - [Calls waited for seconds after two shards had reconnected](bug-backoff-ignores-connection-reset.md)
+- [A backup that release 0.2 cannot read claimed version 2](bug-backup-claims-version-2.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
 - [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
-- [Connection resets use up a client's lane tokens (open)](bug-batch-stalls-after-resets.md)
+- [Connection resets used up a client's lane tokens](bug-batch-stalls-after-resets.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
 - [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
 - [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
@@ -152,56 +156,69 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
 - [`subtree cancel` succeeded, and the move ran to its end](bug-cancel-misses-move.md)
+- [`subtree cancel` missed the queued ranges after the exporter's failover](bug-cancel-misses-queue-after-failover.md)
 - [The default memory limit ignored a cgroup of version 1](bug-cgroup-1-limit-ignored.md)
 - [A restart or a few removals filled a disk with little free space](bug-checkpoint-after-removals-fills-disk.md)
-- [A checkpoint that exceeds the free space fills the disk (open)](bug-checkpoint-exceeds-free-space.md)
+- [A checkpoint that exceeded the free space filled the disk](bug-checkpoint-exceeds-free-space.md)
 - [A remote chmod was ignored while the file was written](bug-chmod-ignored-while-file-is-written.md)
+- [A chown kept the set-group-ID bit of a file with mode 6644](bug-chown-keeps-set-group-id.md)
 - [A chown to root left a permanent writer](bug-chown-leaves-permanent-writer.md)
 - [A chown ignored CAP_FOWNER and CAP_FSETID](bug-chown-set-id-ignores-capabilities.md)
 - [A chown to root could still leave a writer](bug-chown-still-leaves-permanent-writer.md)
 - [Churn evicted a file that another user had removed too](bug-churn-evicts-linked-file.md)
 - [Churn in many trees evicted other users' removals](bug-churn-in-many-trees-evicts-others.md)
 - [A client key could end another key's session](bug-client-key-ends-other-session.md)
+- [A crashed mount's writers stayed in root's files while the oldest mount had a client key](bug-client-key-scanner-keeps-crashed-writer.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
 - [Lookups of names with one hash made a handoff arbitrarily large](bug-colliding-grants-accumulate.md)
 - [Colliding names block another user's create (open)](bug-colliding-names-block-create.md)
+- [Commands used the cluster map of a partitioned server](bug-commands-use-stale-map.md)
 - [No standby recorded commit positions](bug-commit-position-not-recorded.md)
 - [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
+- [A confined key's handle failed although its file had a link inside](bug-confined-handle-stale-after-unlink.md)
 - [A confined key saw the usage of an enclosing quota](bug-confined-key-reads-outer-quota.md)
 - [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
 - [A constructed handle bypasses search permission (open)](bug-constructed-handle-skips-search-permission.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
 - [After a correction of the clocks, a change keeps a directory's mtime (open)](bug-corrected-clock-keeps-directory-mtime.md)
+- [A crashed mount blocked its callers on a host without fusectl](bug-crashed-mount-blocks-without-fusectl.md)
 - [The new files of a crashed mount were never settled](bug-crashed-mount-escapes-quota.md)
 - [The locks of a crashed mount counted toward the limit](bug-crashed-mount-exhausts-lock-limit.md)
 - [open(O_CREAT) failed with ESTALE](bug-create-fails-with-estale.md)
 - [A create of an existing socket succeeded](bug-create-of-socket-succeeds.md)
 - [Idle shards refused the current disks after a start on old ones](bug-current-disks-refused-after-old-disks.md)
 - [A joining server with a damaged directory stopped all failovers](bug-damaged-new-server-stops-failovers.md)
+- [The dashboard gave wrong reports during faults](bug-dashboard-reports-wrongly.md)
 - [A directory rename at depth 40,000 never finished](bug-deep-directory-rename-hangs.md)
 - [An abandoned attempt took effect after later commands](bug-delayed-freeze-stops-cluster.md)
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
 - [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
 - [Locks on directories and special files are local (open)](bug-directory-locks-are-local.md)
-- [Without passthrough, the write-back of a mapping loses bytes (open)](bug-dirty-page-undoes-remote-write.md)
+- [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)
 - [Each refused connection looked up the query of every waiting probe](bug-disconnect-looks-up-every-probe.md)
 - [Creates kept failing at the disk limit after all files were removed](bug-disk-limit-outlasts-removal.md)
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
-- [A reader of a file without an object turned off passthrough (open)](bug-early-reader-disables-passthrough.md)
+- [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
 - [An empty argument meant server 0 or shard 0](bug-empty-argument-means-zero.md)
 - [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
+- [An empty disk among old copies, or an outage of etcd, prevented the suspension](bug-empty-disk-prevents-suspension.md)
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
+- [The eviction of a removed inode was not counted, and its removal stayed listed](bug-eviction-of-inode-is-not-counted.md)
 - [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
 - [Retry records of exited clients made another client time out](bug-exited-clients-fill-retry-table.md)
+- [Without passthrough, an expired holder's store overwrote the next holder's data](bug-expired-holder-written-back-through-other-mapping.md)
+- [A failed io_uring or AIO write truncated the file to the mount's cached size](bug-failed-async-write-truncates-file.md)
 - [A create that failed with ENFILE left its file](bug-failed-create-leaves-file.md)
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
 - [After a failed hole punch, a dirty page undid another mount's locked write](bug-failed-punch-discards-page-baseline.md)
+- [After a remount, a kernel file handle opened another file](bug-file-handle-opens-other-file.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
+- [A `flock` does not end with the last reference to its file (open)](bug-flock-does-not-end-with-last-reference.md)
 - [With an exclusive `flock`, `msync` stored a mixture of two records](bug-flock-hides-unlocked-store.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
 - [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
@@ -214,7 +231,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`status` was healthy while etcd refused writes](bug-full-etcd-reported-healthy.md)
 - [A stat of a directory with a future time stalls](bug-future-time-stat-stalls.md)
 - [getcwd is outdated after another mount's move (open)](bug-getcwd-outdated-after-move.md)
-- [A handle expires early after a failover (open)](bug-handle-expires-early-after-failover.md)
+- [A handle expires early after a failover](bug-handle-expires-early-after-failover.md)
 - [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
 - [After a hole punch, a dirty page undid another mount's locked byte](bug-hole-punch-discards-page-baseline.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
@@ -224,20 +241,22 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A lock call failed with EINTR after its grant](bug-interrupted-lock-stays-granted.md)
 - [In a sealed tree, an interrupted lock call kept its lock](bug-interrupted-lock-stays-in-sealed-tree.md)
 - [`status` was healthy after an interrupted `server restart`](bug-interrupted-restart-reported-healthy.md)
-- [Before Linux 6.6, another process's lock can undo a write (open)](bug-invalidation-undoes-cached-write.md)
+- [Before Linux 6.6, another process's lock undid a write](bug-invalidation-undoes-cached-write.md)
 - [A member change waited for a joining server that reached no controller](bug-joining-server-without-controllers.md)
 - [An incomplete append split the next one](bug-killed-append-splits-next-append.md)
 - [A killed creator left a permanent writer](bug-killed-creator-leaves-writer.md)
+- [A killed process cancelled a recall of mapped pages](bug-killed-fsync-cancels-recall.md)
 - [A killed mount blocked the appends of others](bug-killed-mount-keeps-append-lock.md)
 - [A killed `subtree move` left the tree half moved](bug-killed-move-stops-halfway.md)
 - [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
-- [A path that loses only large packets stalls a client (open)](bug-large-packet-loss-stalls-client.md)
+- [A shard refused retransmissions right after an outage of over an hour](bug-lagging-shard-expires-retransmission.md)
+- [A path that loses only large packets stalled a client](bug-large-packet-loss-stalls-client.md)
 - [A batch of large requests made no progress](bug-large-requests-time-out.md)
 - [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
 - [link failed while its source was replaced (open)](bug-link-misses-replaced-source.md)
 - [The test of linked inodes depended on its seed](bug-linked-inode-test-depends-on-seed.md)
 - [A listing by path failed with `ESTALE`](bug-listdir-returns-estale.md)
-- [A lock on another byte made `msync` drop stores (open)](bug-lock-drops-mapped-store.md)
+- [A lock on another byte made `msync` drop stores](bug-lock-drops-mapped-store.md)
 - [A lock call succeeded with a lock of an ended session](bug-lock-granted-to-expired-session.md)
 - [Writes to locked files failed once `RLIMIT_SIGPENDING` was used up](bug-locked-write-needs-timer.md)
 - [A partition of over 11 minutes failed a waiting call (open)](bug-long-partition-fails-fsync.md)
@@ -246,55 +265,70 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A cluster that had lost its session table accepted any data directory](bug-lost-session-table-accepts-any-directory.md)
 - [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
-- [A store to a mapping changes a sealed file after its mount has stalled (open)](bug-mapping-changes-sealed-file.md)
+- [A store to a mapping changed a sealed file after its mount had stalled](bug-mapping-changes-sealed-file.md)
 - [With passthrough, a store to a mapping outlasts its lock (open)](bug-mapping-outlasts-lock.md)
 - [LeakSanitizer reported a marker at a mount's exit](bug-marker-leaks-at-exit.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
+- [A merged write-back undid other mounts' writes, and blocked them during a pause](bug-merged-writeback-undoes-write.md)
+- [After a missed recall, a stored record is mixed with the previous one (open)](bug-missed-recall-mixes-records.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
+- [Finding the ranges of a tree took quadratic time (open)](bug-move-of-many-ranges-is-quadratic.md)
 - [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
-- [The kernel refuses calls by outdated permissions (open)](bug-new-owner-fchmod-refused.md)
+- [The kernel refuses a new owner's fchmod (open)](bug-new-owner-fchmod-refused.md)
 - [A new shard of a nearly full cluster kept two members](bug-new-shard-keeps-two-members.md)
 - [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
 - [On NFS 3, appends were lost and written files read as empty](bug-nfs3-loses-appends.md)
 - [The loser of two identical renames got EEXIST](bug-no-replace-loser-gets-eexist.md)
 - [`F_OFD_GETLK` with `F_UNLCK` found no lock](bug-ofd-query-misses-own-lock.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
+- [`rmdir` loses the removals of a trash that release 0.2 disabled (open)](bug-old-trash-period-is-not-kept.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
-- [An open file escaped the byte limit](bug-open-file-escapes-byte-quota.md)
+- [The only replacement server retried a replica that did not fit, without a pause](bug-only-replacement-retries-without-pause.md)
+- [An open file escapes the byte limit (open)](bug-open-file-escapes-byte-quota.md)
 - [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
 - [A file that is renamed before its close needs its former shard](bug-open-rename-needs-former-shard.md)
 - [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
 - [An unavailable shard stops the reclamation of all files (open)](bug-outage-stops-reclamation.md)
+- [Concurrent adoptions gave two files one object](bug-overlapping-adoptions-share-objects.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
 - [An overlay refused permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
 - [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
 - [An owner's `trash enable` broke renames in a private directory](bug-owner-enable-breaks-member-renames.md)
 - [getxattr("..") returned an outdated ACL](bug-parent-acl-is-outdated.md)
 - [A listing had a wrong inode number for ".."](bug-parent-entry-has-wrong-inode.md)
-- [".." failed with EACCES after a move](bug-parent-path-refused-after-move.md)
+- [".." failed with EACCES after a move (open)](bug-parent-path-refused-after-move.md)
 - [After a partial unlock, a dirty page undid another mount's locked write](bug-partial-unlock-loses-page-baseline.md)
 - [A partition split a large append](bug-partition-splits-large-append.md)
+- [A partition splits an untraceable caller's append (open)](bug-partition-splits-untraceable-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
+- [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
+- [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)
+- [A paused mount delays other mounts' small appends (open)](bug-paused-mount-delays-small-appends.md)
 - [A pause of the mount split a large append](bug-paused-mount-splits-append.md)
+- [A write that a pause of its mount interrupted changed a sealed file](bug-paused-write-changes-sealed-file.md)
 - [A paused write landed after its lock had expired](bug-paused-write-outlasts-lock.md)
 - [After one short pause, a server that paused repeatedly kept its shards](bug-pausing-server-never-marked.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
-- [A pin misses later directories (open)](bug-pin-misses-later-directories.md)
+- [A pin misses later directories](bug-pin-misses-later-directories.md)
 - [A pin removes another directory's pin](bug-pin-removes-other-pin.md)
-- [Two pins of one path that were made during an upgrade remove each other (open)](bug-pins-of-upgrade-remove-each-other.md)
+- [Two pins of one path that were made during an upgrade remove each other](bug-pins-of-upgrade-remove-each-other.md)
 - [A prefetched lookup can answer a later call (open)](bug-prefetch-answers-later-call.md)
 - [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
+- [A purge keeps the contents of a file whose other removal has expired (open)](bug-purge-keeps-contents-after-expiry.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
 - [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
 - [Five Python calls differed from those of `os`](bug-python-arguments-differ-from-os.md)
 - [Requests timed out in the client's own queue](bug-queued-requests-time-out.md)
+- [`quota list` printed a nonexistent path after a salvage](bug-quota-list-names-wrong-path-after-salvage.md)
+- [`quota list` printed `?` for a directory that release 0.1 had renamed](bug-quota-path-has-unknown-name.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
+- [A short outage suspended a small tree's quota for a minute](bug-quota-unenforced-after-outage.md)
 - [An unreadable block stopped every start of a server](bug-read-error-stops-recovery.md)
 - [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
@@ -305,10 +339,15 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`rebuild-map` refused drained servers of 0.2, and its advice froze the cluster](bug-rebuild-freezes-old-servers.md)
 - [Nothing used the last replica after the loss of etcd's data](bug-rebuild-ignores-last-replica.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
+- [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
 - [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
 - [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
 - [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
+- [A mount whose key had expired blocked writes for good, and did not name the key](bug-rejected-key-blocks-writes.md)
+- [A lock that was closed while the server key had expired was never released](bug-rejected-release-leaves-lock.md)
+- [A client keeps a relay that does not reach the destination (open)](bug-relay-without-link-is-kept.md)
+- [Replies to a relayed client were sent over its broken link](bug-relayed-reply-is-lost.md)
 - [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
 - [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
 - [A removed directory, FIFO or O_PATH file has no record (open)](bug-removed-inode-has-no-record.md)
@@ -317,10 +356,12 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rename to an unavailable shard blocks its source directory (open)](bug-rename-to-unavailable-shard-blocks-source.md)
 - [A renamed file kept its former ACL (open)](bug-renamed-file-keeps-old-acl.md)
 - [A renamed open file is lost after a pause of its mount (open)](bug-renamed-open-file-lost-after-pause.md)
+- [A tree that is renamed in during a scan escapes the quota (open)](bug-renamed-tree-escapes-quota.md)
 - [A repair that started just after `rebuild-map` missed the salvage](bug-repair-after-rebuild-misses-salvage.md)
 - [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
 - [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
 - [A repair freed a lock whose holder could still write](bug-repair-lock-holder-keeps-writing.md)
+- [`fsck --repair` on a healthy cluster failed the requests in flight](bug-repair-of-healthy-cluster-fails-requests.md)
 - [Short stalls caused series of failovers, and `degraded` for minutes](bug-repeated-false-failovers.md)
 - [A stalled import deleted files from the tree that its repetition had finished](bug-repeated-import-removes-files.md)
 - [The restore that a salvage advised loaded nothing](bug-repeated-restore-after-salvage-skips-load.md)
@@ -334,13 +375,18 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rolling restart undid a drain](bug-restart-undoes-drain.md)
 - [A shard stayed down after a restart while one link was broken](bug-restart-with-broken-link.md)
 - [A restore that spanned a salvage reported success without most files](bug-restore-across-salvage-loses-files.md)
+- [A restore from a pipe left the cluster fenced](bug-restore-from-pipe-leaves-fence.md)
 - [fsck called a restored file's contents surplus](bug-restore-library-file-contents.md)
+- [A restore lost the delay of the trash's expiry](bug-restore-loses-trash-delay.md)
 - [A restore merged files into a directory with another group or ACL](bug-restore-merge-widens-access.md)
 - [`trash restore FILE` moved a private file into another user's directory](bug-restore-of-absent-path-skips-merge-check.md)
 - [A restore silently omitted a directory that had been created again](bug-restore-omits-recreated-directory.md)
+- [One lookup after `abort-restore` blocked every further restore](bug-restore-refused-after-abort.md)
 - [A restore brought back a file that an import had omitted](bug-restore-revives-failed-import.md)
 - [Restored sessions did not end](bug-restored-sessions-never-end.md)
 - [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
+- [A repeated import finishes from another file system without birth times (open)](bug-resumed-import-accepts-other-file-system.md)
+- [A repeated import finished from an empty mount point](bug-resumed-import-accepts-unmounted-source.md)
 - [A resumed import opened an unfinished nested import to all users](bug-resumed-import-exposes-nested-import.md)
 - [A resumed import kept outdated links](bug-resumed-import-keeps-outdated-links.md)
 - [A resumed import left partial copies](bug-resumed-import-leaves-partial-copies.md)
@@ -348,14 +394,20 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
 - [A path through a symlink to a moved directory failed with ESTALE](bug-retry-repeats-failed-move.md)
 - [A reused directory name needs an unavailable shard (open)](bug-reused-name-needs-unavailable-shard.md)
+- [`RWF_APPEND` from io_uring overwrites another mount's append (open)](bug-ring-append-overwrites-append.md)
+- [An io_uring write with `RWF_NOAPPEND` is appended (open)](bug-ring-overwrite-is-appended.md)
+- [io_uring calls failed with EACCES after their process had dropped root](bug-ring-worker-has-former-groups.md)
 - [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
+- [Root was not squashed in some paths with "." or ".."](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
+- [A salvage after three malformed replicas emptied the shard](bug-salvage-discards-valid-log-prefix.md)
 - [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
 - [A salvage whose reply was lost reported that every shard serves](bug-salvage-fails-after-lost-reply.md)
 - [A trash entry of a lost inode hid an earlier removal](bug-salvage-keeps-dangling-trash-entries.md)
+- [A salvage left several trash entries for one directory, and cycles](bug-salvage-leaves-trash-cycle.md)
 - [A salvage lifted the fence of a restore from one shard](bug-salvage-lifts-restore-fence.md)
 - [A salvage reused the inode numbers of a lost repair](bug-salvage-reuses-inode-numbers.md)
 - [The lock of an ended mount stayed after a salvage](bug-salvage-reuses-session-ids.md)
@@ -374,22 +426,27 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A set-ID bit that is set while a file is open is removed late or wrongly (open)](bug-set-id-bit-set-during-writes.md)
 - [Set-ID bits followed uid 0 instead of CAP_FSETID](bug-set-id-ignores-capabilities.md)
 - [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
+- [After a restore, a file that was overwritten in place keeps its old mtime (open)](bug-settle-keeps-mtime-of-overwritten-file.md)
+- [`fsck --settle` left `st_blocks` 0 for a file with contents](bug-settle-keeps-zero-blocks.md)
 - [fsck reported a sealed file as settled](bug-settle-sealed-reports-clean.md)
 - [Churn of shared files evicted that of a third user](bug-shared-churn-evicts-third-users-file.md)
 - [A signal did not end a lock wait during an outage (open)](bug-signal-does-not-end-lock-wait.md)
+- [A signal failed an `O_SYNC` append that had been written](bug-signal-fails-completed-append.md)
 - [A routine signal failed a waiting `mkdir` (open)](bug-signal-fails-waiting-mkdir.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
-- [An etcd that needs over a second for every request allows no failover (open)](bug-slow-etcd-allows-no-failover.md)
+- [An etcd that needs over a second for every request allowed no failover](bug-slow-etcd-allows-no-failover.md)
 - [A rebuild never ended if the joining server was slower than the log](bug-slow-joining-server-blocks-rebuild.md)
 - [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
 - [An added server copied and discarded a replica that did not fit, without end](bug-small-server-rejoins-forever.md)
 - [A replica that took over two thirds of the memory limit never caught up](bug-snapshot-never-fits.md)
 - [Creates failed with ENOSPC while a backup received a snapshot](bug-snapshot-refuses-creates.md)
-- [Overwrites keep a large replica from catching up (open)](bug-spill-counts-overwrites.md)
-- [A snapshot that would fit the disk is not spilled (open)](bug-spill-refused-although-it-fits.md)
+- [Overwrites kept a large replica from catching up](bug-spill-counts-overwrites.md)
+- [A server paused while it loaded a spilled snapshot](bug-spill-load-pauses-server.md)
+- [A snapshot that would fit the disk was not spilled](bug-spill-refused-although-it-fits.md)
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`copy_file_range`, `sendfile` and `splice` use the cached size (open)](bug-splice-ends-at-cached-size.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
+- [A stalled reply is cached after an unseal (open)](bug-stalled-reply-outlasts-unseal.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
 - [A standby controller missed the suspension of early failovers](bug-standby-ignores-suspension.md)
@@ -399,20 +456,26 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Reads through a symlink time out while its target is written](bug-stat-through-symlink-with-writer-times-out.md)
 - [statfs and listings waited for an ancestor's shard](bug-statfs-and-listing-need-ancestor-shard.md)
 - [statfs failed below 2,047 levels](bug-statfs-fails-in-deep-directory.md)
+- [`df` of an idle mount point missed its first quota](bug-statfs-misses-first-quota.md)
 - [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
 - [open(O_CREAT | O_TRUNC) failed with ESTALE](bug-sticky-truncating-create-gives-estale.md)
 - [A stopped clock breaks the read lease](bug-stopped-clock-breaks-lease.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
+- [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)
+- [Without a recall, a store of the byte that a mapping shows is lost (open)](bug-store-of-outdated-byte-is-lost.md)
 - [`subtree move` omitted directories and reported success](bug-subtree-move-omits-directories.md)
 - [A suspension ended while the shard's members still had old disks](bug-suspension-ends-on-old-disks.md)
 - [".." in a symlink led to the former parent (open)](bug-symlink-ascends-to-former-parent.md)
 - [A relative symlink failed although its target was reachable](bug-symlink-fails-if-dentry-cannot-move.md)
 - [`sync_file_range` and `syncfs` succeed although their write-back fails (open)](bug-sync-file-range-hides-writeback-error.md)
 - [`syncfs` does not reach the mount (open)](bug-syncfs-does-not-sync.md)
+- [A renewal could release the token that it had just acquired](bug-token-wrap-disables-recalls.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
-- [Open: renames fail with EXDEV during `trash enable`](bug-trash-enable-fails-concurrent-renames.md)
+- [Renames fail with EXDEV during `trash enable` (open)](bug-trash-enable-fails-concurrent-renames.md)
+- [`trash enable` waits for a shard that owns no directory of the tree (open)](bug-trash-enable-waits-for-other-shard.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
 - [`ftruncate` zeroes another mount's locked append (open)](bug-truncation-zeroes-remote-append.md)
+- [A chmod fails if its target is replaced twice (open)](bug-twice-replaced-target-gives-estale.md)
 - [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
 - [An open file on an unavailable shard stopped the settlement of others](bug-unavailable-open-file-stops-settlements.md)
 - [256 unavailable quota roots stopped all other quotas](bug-unavailable-quotas-stop-other-scans.md)
@@ -428,13 +491,16 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
 - [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
 - [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
+- [`unseal` did not cancel a `seal` that was checking the tree](bug-unseal-misses-starting-seal.md)
 - [An unsealed tree escaped its quota](bug-unsealed-tree-escapes-quota.md)
+- [A shard with two undetected old disks discarded its returning current replica](bug-unsuspended-shard-discards-current-replica.md)
 - [A mount of 0.2 again left a permanent writer after a chown to root](bug-untagged-writer-cannot-settle.md)
-- [`RWF_APPEND` from io_uring or an untraceable caller overwrites an append (open)](bug-untraceable-append-flag-overwrites.md)
+- [`RWF_APPEND` from an untraceable caller overwrites an append (open)](bug-untraceable-append-flag-overwrites.md)
 - [An append of many buffers was split if the mount could not read the call](bug-untraceable-append-is-split.md)
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
-- [A concurrent write-back undoes a hole punch (open)](bug-write-back-undoes-hole-punch.md)
+- [A concurrent write-back undid a hole punch](bug-write-back-undoes-hole-punch.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
+- [The kernel kept the old mode of a file that was being written](bug-written-file-keeps-old-mode.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

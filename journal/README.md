@@ -65,6 +65,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Path lookups through a mount](mount-lookups.md)
 - [Two mounts against a model](mount-model-test.md)
 - [The page cache of a growing or mapped file](mount-page-cache.md)
+- [The write-back of mapped pages without passthrough](mount-page-writeback.md)
 - [Who checks permissions on a mount](mount-permissions.md)
 - [POSIX ACLs](posix-acls.md)
 - [Renames by another mount](mount-renames.md)

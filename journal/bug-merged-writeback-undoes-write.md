@@ -17,6 +17,6 @@ Found by a model that tested the mount. No release had it.
 | Random bytes over zeros (16 runs per page) | 0.12 s | 0.22 s |
 | One byte of each 64-bit counter (512 runs per page) | 0.12 s | 2.8 s |
 
-On NFS each run is a request, which was not measured but must cost far more. A write-back that takes over 10 s outlasts a recall, with the effect of [a missed one](bug-missed-recall-mixes-records.md).
+On NFS each run is a request, which was not measured but must cost far more. A recall [waits for a slow write-back](bug-slow-writeback-undoes-write.md).
 
 **Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges` and `WritebackOfManyRangesIsComplete`. The pause has no test, because no such lock remains.

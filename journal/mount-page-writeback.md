@@ -19,7 +19,7 @@ whether the program has stored it or not. A recall alone loses the write that it
 | Two changes cannot be ordered that way: a cached `write` whose page may have been read again, and the zeros after an extending truncation. Until their pages are dropped, neither the old nor the new byte counts as a store. | `UncertainBytes` |
 | A read that shows bytes beyond the kernel's size [raises that first](bug-store-beyond-cached-size.md). The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
 | A mount takes a token before it reads such a page. On a recall it takes a new token, drops the [recalled ranges](bug-recall-drops-pinned-pages.md), raises the size, and releases the old token. If the whole file is recalled, only a later read takes a new one. | `PageTokens` |
-| A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite also does so first, so that it follows their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
+| A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite and a [truncation](bug-writeback-undoes-truncation.md) also do so first, so that they follow their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
 | A write-back writes each run of changes separately, and never the bytes between them. | `FileObject` |
 
 Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLockFile`). So the servers take no part, and no format or message changes.
@@ -36,7 +36,7 @@ Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLo
 
 ## Cost
 
-- Each `write` at an offset makes two `F_OFD_GETLK` calls, and an append or truncation one. On NFS each is a request.
+- Each `write` at an offset and each truncation makes two `F_OFD_GETLK` calls, and an append one. On NFS each is a request.
 - While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series of recalls 6 ms instead of 0.05 ms.
   That mount keeps its other pages and a token, so [every write at an offset waits](bug-recall-drops-pinned-pages.md#cost). Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
 - A paused or unreachable mount with a token delays another mount's first change of that file by 10 s.
@@ -48,7 +48,7 @@ Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLo
 Without a recall, the first half still holds: a write-back keeps the other's bytes. But the mapping is outdated, and a store of the byte that it shows is not written.
 
 - A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount.
-- A recall ends after 10 s. The late mount drops its pages when it resumes.
+- A recall ends after 10 s [without progress](bug-slow-writeback-undoes-write.md). The late mount drops its pages when it resumes.
 - A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. After 50 ms such a call releases that mount's tokens, because two of them could wait for each other.
 
 ## Tests

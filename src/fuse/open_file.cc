@@ -161,6 +161,7 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
       const Status status = object.write_ranges(bytes, write.offset, changes);
       // Also after an error, which can follow some of the writes.
       remote_pages.defer_recall({write.offset, bytes.size()});
+      remote_pages.report_writeback_progress();
       return status;
     };
     const auto write_pages = [&] {
@@ -232,7 +233,9 @@ Result<WriteOutcome> OpenFile::write_to_end(Caller& caller, const Credentials& u
   return outcome;
 }
 
+// The first recall ends the write-backs of earlier stores, which could extend the object again.
 Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size) {
+  remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true);
   const auto truncate_object = [&] {
     if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));

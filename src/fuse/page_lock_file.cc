@@ -37,6 +37,12 @@ uint64_t swap_fields(uint64_t offset, int high_bit_count, int low_bit_count) {
   return (low << high_bit_count | high) << kSequenceBits | get_low_bits(offset, kSequenceBits);
 }
 
+// The offset of a recall with sequence number 1, which no token has.
+uint64_t compute_progress_offset(PageToken token) {
+  return kRecallRegion |
+         swap_fields(token - get_low_bits(token, kSequenceBits) + 1, kHashBits, kMountBits);
+}
+
 // A `range` that reaches the last page index stands for the whole file.
 std::pair<uint64_t, uint64_t> compute_interval(uint64_t inode_number, ByteRange range) {
   const uint64_t file_offset = kRangeRegion | compute_file_offset(inode_number);
@@ -83,6 +89,15 @@ std::vector<PageToken> PageLockFile::list_recalled_tokens() {
       list_locks(kRecallRegion | mount_id_ << kRecallBits, (uint64_t{1} << kRecallBits) - 1);
   for (PageToken& token : tokens) token = kTokenRegion | swap_fields(token, kMountBits, kHashBits);
   return tokens;
+}
+
+void PageLockFile::set_progress_flag(uint64_t inode_number, bool is_set) {
+  const PageToken token = compute_file_offset(inode_number) | mount_id_ << kSequenceBits;
+  std::ignore = set_lock(is_set ? F_RDLCK : F_UNLCK, compute_progress_offset(kTokenRegion | token));
+}
+
+bool PageLockFile::has_progress_flag(PageToken token) {
+  return !list_locks(compute_progress_offset(token), 1).empty();
 }
 
 void PageLockFile::add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges) {

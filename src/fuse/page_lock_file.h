@@ -36,6 +36,10 @@ class PageLockFile {
   void set_recall(PageToken token, bool is_recalled);
   // The tokens of this mount that others have recalled.
   std::vector<PageToken> list_recalled_tokens();
+  // A mount has one flag per file, which it toggles while it writes back pages for a renewal.
+  void set_progress_flag(uint64_t inode_number, bool is_set);
+  // Reads that flag of the mount and the file of `token`.
+  bool has_progress_flag(PageToken token);
   // Names the bytes that this mount's recalls concern. Calls of these two nest.
   void add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);
   void remove_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);

@@ -60,6 +60,17 @@ void PageTokens::request_renewal(uint64_t inode_number, bool releases_tokens) {
   changed_.notify_all();
 }
 
+void PageTokens::report_progress(uint64_t inode_number) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = files_.find(inode_number);
+  if (entry == files_.end() || !entry->second.is_renewing) return;
+  FileTokens& file = entry->second;
+  if (Clock::now() - file.progress_time < kProgressInterval) return;
+  file.progress_time = Clock::now();
+  file.has_progress_flag = !file.has_progress_flag;
+  locks.set_progress_flag(inode_number, file.has_progress_flag);
+}
+
 void PageTokens::add_unresponsive_token(PageToken token) {
   const std::lock_guard lock(mutex_);
   unresponsive_tokens_.insert(token);
@@ -163,6 +174,7 @@ void PageTokens::renew_token(uint64_t inode_number, FileTokens& file, bool frees
     lock.lock();
     release_token(file.previous_token);
   }
+  if (std::exchange(file.has_progress_flag, false)) locks.set_progress_flag(inode_number, false);
   file.is_renewing = false;
   if (file.reference_count == 0) files_.erase(inode_number);
 }

@@ -23,8 +23,10 @@ class PageTokens {
   using DropPages = std::function<void(uint64_t inode_number, bool frees_memory,
                                        std::span<const ByteRange> ranges)>;
 
-  // A recall ends after this time, so that a paused mount cannot block the others.
+  // A recall ends after this time without progress, so that a paused mount cannot block the others.
   static constexpr std::chrono::seconds kRecallTimeout{10};
+  // The minimum time between two reports of progress for a file.
+  static constexpr std::chrono::milliseconds kProgressInterval{500};
 
   // Renews all tokens whenever the baselines of all files exceed `max_baseline_bytes`.
   PageTokens(const DataDirectory& data, uint64_t max_baseline_bytes)
@@ -39,6 +41,8 @@ class PageTokens {
   void throttle_read() const;
   // Renews the file's token soon, if it has one. With `releases_tokens`, no recall waits for that.
   void request_renewal(uint64_t inode_number, bool releases_tokens = false);
+  // Follows each write-back. During a renewal, it restarts the timeout of the file's recalls.
+  void report_progress(uint64_t inode_number);
   // Another mount's token whose recall has timed out is unresponsive until serve_recalls sees its
   // release. So a later token with the same value is recalled again.
   void add_unresponsive_token(PageToken token);
@@ -57,6 +61,8 @@ class PageTokens {
     // A time before the first recall of `current_token`.
     std::optional<std::chrono::steady_clock::time_point> recall_time;
     bool is_renewing = false;
+    bool has_progress_flag = false;                       // Only during a renewal.
+    std::chrono::steady_clock::time_point progress_time;  // Of the last toggle of that flag.
     std::optional<PageToken> current_token;
     std::optional<PageToken> previous_token;  // Until the renewal has ended.
   };

@@ -36,6 +36,8 @@ void RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_o
   std::erase_if(tokens, [&](PageToken token) { return tokens_.is_token_unresponsive(token); });
   // The sum of the intervals, so that a pause of this mount does not count.
   std::chrono::microseconds wait_time{0};
+  std::chrono::microseconds progress_time{0};  // The `wait_time` when a progress flag last changed.
+  std::map<PageToken, bool> progress_flags;
   for (auto interval = kMinPollInterval; !tokens.empty();
        interval = std::min(2 * interval, kMaxPollInterval)) {
     // Repeated, because another thread of this mount can withdraw the same recall.
@@ -44,7 +46,13 @@ void RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_o
     wait_time += interval;
     if (wait_time > kDeadlockTimeout && std::exchange(blocks_own_pages, false))
       tokens_.request_renewal(inode_number_, /*releases_tokens=*/true);
-    const bool is_expired = wait_time > PageTokens::kRecallTimeout;
+    if (wait_time - progress_time > PageTokens::kProgressInterval) {
+      for (const PageToken token : tokens) {
+        const bool is_set = tokens_.locks.has_progress_flag(token);
+        if (std::exchange(progress_flags[token], is_set) != is_set) progress_time = wait_time;
+      }
+    }
+    const bool is_expired = wait_time - progress_time > PageTokens::kRecallTimeout;
     std::erase_if(tokens, [&](PageToken token) {
       if (tokens_.locks.is_token_held(token)) {
         if (!is_expired) return false;

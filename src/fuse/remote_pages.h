@@ -23,6 +23,7 @@ class RemotePages {
   // A write-back cannot wait for a recall, because it can be a part of the answer to one.
   void defer_recall(ByteRange range);
   void run_deferred_recall(bool blocks_own_pages = false);
+  void report_writeback_progress() { tokens_.report_progress(inode_number_); }
 
  private:
   struct DeferredRecall {

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
@@ -139,6 +140,19 @@ class MountPageWritebackTest : public MountObjectTest {
     std::string contents(kFileSize, 'a');
     write_text(first / name, contents);
     return contents;
+  }
+  bool has_page_tokens() const {
+    const fs::path cluster_directory = fs::directory_iterator(get_data_directory())->path();
+    const FileDescriptor file = open_file(cluster_directory / "import.lock", O_RDWR);
+    struct flock lock {
+      .l_type = F_WRLCK, .l_start = off_t{2} << 61, .l_len = off_t{1} << 61
+    };
+    check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
+    return lock.l_type != F_UNLCK;
+  }
+  // Changes every second byte, so that the write-back consists of `size` / 2 writes.
+  static void store_scattered_bytes(const SharedMapping& mapping, size_t size) {
+    for (size_t offset = 0; offset < size; offset += 2) mapping.store_byte('X', offset);
   }
   static void check_contents(const fs::path& path, const std::string& expected) {
     const std::string contents = read_small_file(path, SIZE_MAX);
@@ -279,11 +293,18 @@ TEST_F(MountPageWritebackTest, StoreToAppendedByteDuringTruncationIsWrittenBack)
   const SharedMapping remote(second / "file");
   ASSERT_EQ(remote.load_byte(), 'a');
   std::future<int> truncation;
+  // The append lock delays the truncation until `second` has a token after the first recall.
+  FileDescriptor append_lock = open_file(object, O_RDWR);
+  const struct flock lock { .l_type = F_WRLCK };
+  ASSERT_EQ(fcntl(append_lock.get(), F_OFD_SETLKW, &lock), 0);
+  truncation =
+      std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 4); });
+  ASSERT_TRUE(wait_until([&] { return !has_page_tokens(); }));
+  ASSERT_EQ(remote.load_byte(), 'a');
   {
     signal_mount(second, SIGSTOP);
     const absl::Cleanup resume_mount = [&] { signal_mount(second, SIGCONT); };
-    truncation =
-        std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 4); });
+    append_lock = {};
     ASSERT_TRUE(wait_until([&] { return fs::file_size(object) == 4; }));
     write_text(open_file(object, O_WRONLY | O_APPEND), "bbbb");
     ASSERT_EQ(mapping.load_byte(6), 'b');
@@ -363,6 +384,73 @@ TEST_F(MountPageWritebackTest, WritebackOfManyRangesIsComplete) {
   }
   file.sync_mapping();
   check_contents(second / "file", expected);
+}
+
+TEST_F(MountPageWritebackTest, TruncationFollowsRemoteWritebackInProgress) {
+  constexpr size_t kSize = 512 << 10;
+  write_text(first / "file", std::string(kSize, 'a'));
+  const SharedMapping object(find_object(first / "file"));
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const SharedMapping mapping(first / "file", kSize);
+  store_scattered_bytes(mapping, kSize);
+  auto writeback =
+      std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
+  ASSERT_TRUE(wait_until([&] { return object.load_byte() == 'X'; }));
+  ASSERT_EQ(ftruncate(remote.get(), 0), 0);
+  ASSERT_EQ(writeback.get(), 0);
+  EXPECT_EQ(fs::file_size(find_object(first / "file")), 0);
+}
+
+// Pauses that are shorter than the timeout of a recall make the write-back longer than it.
+TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackThatExceedsRecallTimeout) {
+  constexpr size_t kSize = 4 << 20;
+  write_text(first / "file", std::string(kSize, 'a'));
+  const SharedMapping object(find_object(first / "file"), kSize);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const SharedMapping mapping(first / "file", kSize);
+  store_scattered_bytes(mapping, kSize);
+  auto writeback =
+      std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
+  ASSERT_TRUE(wait_until([&] { return object.load_byte(kSize / 32) == 'X'; }));
+  auto write =
+      std::async(std::launch::async, [&] { return pwrite(remote.get(), "B", 1, kSize - 2); });
+  for (size_t step = 1; step < 15; ++step) {
+    while (object.load_byte(step * kSize / 16) != 'X' &&
+           writeback.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
+    }
+    // signal_mount would wait for the thread of the renewal, which cannot stop in the kernel.
+    ASSERT_EQ(kill(get_mount_pid(first), SIGSTOP), 0);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    signal_mount(first, SIGCONT);
+  }
+  ASSERT_EQ(write.get(), 1);
+  ASSERT_EQ(writeback.get(), 0);
+  EXPECT_EQ(object.load_byte(kSize - 2), 'B');
+}
+
+// Each store changes every second byte of a word.
+TEST_F(MountPageWritebackTest, WritebackOfAlignedWordIsAtomic) {
+  constexpr size_t kSize = 4096;
+  constexpr uint64_t kIncrement = 0x0001000100010001;
+  write_text(first / "file", std::string(kSize, '\0'));
+  const SharedMapping object(find_object(first / "file"), kSize);
+  const SharedMapping mapping(first / "file", kSize);
+  const auto get_words = [](const SharedMapping& source) {
+    return std::span(static_cast<uint64_t*>(source.get_address()), kSize / sizeof(uint64_t));
+  };
+  std::atomic<bool> has_torn_word = false;
+  auto writebacks = std::async(std::launch::async, [&] {
+    for (uint64_t round = 1; round < 5000 && !has_torn_word; ++round) {
+      for (uint64_t& word : get_words(mapping)) std::atomic_ref(word).store(round * kIncrement);
+      check_system_call(msync(mapping.get_address(), kSize, MS_SYNC), "msync");
+    }
+  });
+  while (writebacks.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    for (uint64_t& word : get_words(object))
+      if (std::atomic_ref(word).load() % kIncrement != 0) has_torn_word = true;
+  }
+  writebacks.get();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_torn_word));
 }
 
 // The write to the object stands for a mount of release 0.2, which recalls no pages.

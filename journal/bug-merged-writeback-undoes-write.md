@@ -1,22 +1,23 @@
-# A merged write-back undid other mounts' writes, and blocked them during a pause
+# A merged write-back undoes writes that take no page lock (open)
 
-Found by a model that tested the mount. No release had it.
+Found by a model that tested the mount.
 
 **Symptom.** Without passthrough, a [write-back](mount-page-writeback.md) with over two runs of changes undid locked, synced writes between those runs:
-167 of 18,856 stores of a mount with passthrough, and 253 of 56,708 `pwrite` calls of a mount of 0.2. A mount that paused in such a write-back blocked other mounts' `write` and `stat` until it resumed.
+167 of 18,856 stores of a mount with passthrough, and 253 of 56,708 `pwrite` calls of a mount of 0.2. Two runs in one aligned 64-bit word are merged too, and a merge covers whole words.
 
-**Cause.** To save requests, the mount read, merged and wrote the whole span under a lock of its pages. Those two writers never take that lock, and the others waited for it without a timeout.
+**Cause.** To save requests, the mount reads, merges and writes the whole span under a lock of its pages. Those two writers never take that lock.
 
-**Fix.** The merge and its locks are gone. `FileObject::write_ranges` writes each run separately, and no other byte.
+**Attempt.** 511a925 removed the merge and wrote each run separately. That fixed this bug and [the wait for a paused merge](bug-paused-merge-blocks-writes.md), but it [tore aligned words](bug-writeback-tears-aligned-word.md), and it was too slow. So it was reverted.
+One `msync` each, with a low optimisation level, and for NFS in an emulated guest:
 
-**Cost.** One `pwrite` per run. An `msync` of 16 MiB on local storage, in one measurement with a low optimisation level:
+| Storage | Change | Whole spans | One write per run |
+| --- | --- | --- | --- |
+| Local | 16 MiB, every byte | 0.10 s | 0.12 s |
+| Local | 16 MiB, random bytes over zeros (16 runs per page) | 0.12 s | 0.22 s |
+| Local | 16 MiB, one byte of each 64-bit counter (512 runs per page) | 0.12 s | 2.8 s |
+| NFS | 4 MiB, random bytes | 0.21 s | Unfinished after 200 s |
+| NFS | 4 MiB, counters | 0.20 s | About 40 minutes, extrapolated from 9.7 s for 16 KiB |
 
-| Change | With the merge | Without |
-| --- | --- | --- |
-| Every byte | 0.10 s | 0.12 s |
-| Random bytes over zeros (16 runs per page) | 0.12 s | 0.22 s |
-| One byte of each 64-bit counter (512 runs per page) | 0.12 s | 2.8 s |
+The NFS figures for whole spans are of a build before that commit. Stores through a mapping of the object could serve local storage, but not NFS. That was not built.
 
-On NFS each run is a request, which was not measured but must cost far more. A recall [waits for a slow write-back](bug-slow-writeback-undoes-write.md).
-
-**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges` and `WritebackOfManyRangesIsComplete`. The pause has no test, because no such lock remains.
+**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges` expects the failure.

@@ -6,7 +6,7 @@ Found by a model that tested the mount.
 
 **Cause.** The write's [recall](mount-page-writeback.md) ended after 10 s, although the holder of the token was still writing back.
 
-**Fix.** During a renewal, each write-back of the file toggles a progress flag, at most every 0.5 s. The flag is one more OFD lock on `import.lock`. A recall ends only after 10 s without a toggle.
-So a change can wait for as long as the write-back takes. A single request of the kernel that takes over 10 s still counts as a pause.
+**Fix.** During a renewal, each write of a write-back of the file toggles a progress flag, at most every 0.5 s. The flag is one more OFD lock on `import.lock`. A recall ends only after 10 s without a toggle.
+So a change can wait for as long as the write-back takes. A single write to the storage that takes over 10 s still counts as a pause.
 
 **Tests.** `MountPageWritebackTest.WriteFollowsRemoteWritebackThatExceedsRecallTimeout`.

@@ -1,12 +1,13 @@
-# A write-back tears an aligned word (open)
+# A write-back tore an aligned word
 
-Found by a model that tested the mount.
+Found by a model that tested the mount. No release had it.
 
-**Symptom.** Without passthrough, a program replaces `0x0001000100010001` with `0x0002000200020002` in one store. During the write-back, another mount can read a mixture of both, and a crash of the mount makes that permanent.
+**Symptom.** Without passthrough, a program replaced `0x0001000100010001` with `0x0002000200020002` in one store. During the write-back, another mount could read a mixture of both, and a crash of the mount made that permanent.
 
-**Cause.** The word has four runs of changed bytes, and [each is a write of its own](bug-merged-writeback-undoes-write.md).
+**Cause.** The word has four runs of changed bytes, and each was a write of its own.
 
-**Why it is open.** One write for the word includes its unchanged bytes. Four stores of single bytes leave the same page, and then the bytes between them can belong to another writer, as in `MountPageWritebackTest.WritebackKeepsWriteWithoutRecall`.
-Reading them from the object first brings back the removed merge, which undoes the writes of mappings with passthrough and of mounts of 0.2. A compare-and-swap on a mapping of the object could serve local storage, but not NFS. It was not built.
+**Fix.** The [merge](bug-merged-writeback-undoes-write.md) is back. It also applies to just two runs that share an aligned 64-bit word, and it writes whole words.
 
-**Tests.** `MountPageWritebackTest.WritebackOfAlignedWordIsAtomic` expects the failure.
+**Limit.** If the storage refuses the lock of the pages, or other mounts hold it during 100 attempts, the runs are still written separately.
+
+**Tests.** `MountPageWritebackTest.WritebackOfAlignedWordIsAtomic`.

@@ -4,7 +4,7 @@ Found by a model that tested the mount.
 
 **Symptom.** Without passthrough, a file that one mount truncated during another mount's `msync` grew again.
 
-**Cause.** A write-back checks the object's size once, and then writes [each run of changes](bug-merged-writeback-undoes-write.md). A truncation recalled the pages only after it had taken effect.
+**Cause.** A write-back checks the object's size once, and then writes its changes. A truncation recalled the pages only after it had taken effect.
 
 **Fix.** A truncation also recalls them first, as an overwrite and a zeroing `fallocate` do. That costs one more `F_OFD_GETLK` call.
 

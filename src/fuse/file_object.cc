@@ -168,32 +168,6 @@ Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uin
   return size;
 }
 
-// On local storage, the timer of run_change costs more than a small write, so a batch shares one.
-// Elsewhere a change may have no timer, and so each write needs its own check of the lease.
-Status FileObject::write_ranges(std::string_view bytes, uint64_t offset,
-                                std::span<const ByteRange> ranges) {
-  const size_t max_batch_size = data_.get_storage_kind() == StorageKind::kLocal ? 256 : 1;
-  predicted_size_ = kUnknownSize;
-  while (!ranges.empty()) {
-    const auto batch = ranges.first(std::min(ranges.size(), max_batch_size));
-    const auto write_batch = [&](int descriptor) {
-      for (ByteRange range : batch) {
-        while (range.size > 0) {  // The kernel does not continue a short write-back.
-          const iovec vector{const_cast<char*>(&bytes[range.offset - offset]), range.size};
-          const ssize_t size = pwritev2(descriptor, &vector, 1, range.offset, 0);
-          RETURN_IF_ERROR(get_call_status(size));
-          range.offset += size;
-          range.size -= size;
-        }
-      }
-      return Status{};
-    };
-    RETURN_IF_ERROR(run_change(write_batch, /*may_stay_cached=*/true));
-    ranges = ranges.subspan(batch.size());
-  }
-  return flush_writes();
-}
-
 Status FileObject::set_size(uint64_t size) {
   predicted_size_ = kUnknownSize;
   // NFS omits a truncation to its cached size.

@@ -7,7 +7,6 @@
 
 #include "fuse/data_directory.h"
 #include "fuse/file_registration.h"
-#include "fuse/page_baselines.h"
 
 namespace canopy::fuse {
 
@@ -51,9 +50,6 @@ class FileObject {
   void set_writing_session(SessionId session) { writing_session_ = session; }
   // Appends without an `offset`, which requires an AppendLock.
   Result<size_t> write_bytes(std::string_view bytes, std::optional<uint64_t> offset);
-  // Writes and flushes the `ranges` of `bytes`, which begin at `offset`. The bytes between the
-  // ranges are never written, because no lock excludes all of their writers.
-  Status write_ranges(std::string_view bytes, uint64_t offset, std::span<const ByteRange> ranges);
   // Requires an AppendLock.
   Status set_size(uint64_t size);
   Status set_mtime(Nanoseconds time_ns) const;

@@ -157,12 +157,7 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
                                            const KernelWrite& write, PageCache* cache) {
   if (write.path == WritePath::kWriteback) {
     const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
-      if (changes.empty()) return Status{};
-      const Status status = object.write_ranges(bytes, write.offset, changes);
-      // Also after an error, which can follow some of the writes.
-      remote_pages.defer_recall({write.offset, bytes.size()});
-      remote_pages.report_writeback_progress();
-      return status;
+      return remote_pages.write_changes(caller, bytes, write.offset, changes);
     };
     const auto write_pages = [&] {
       return pages.write_pages(write.bytes, write.offset, write_changes);
@@ -193,12 +188,20 @@ Result<size_t> OpenFile::write_through_pages(const KernelWrite& write, PageCache
 // The first recall orders other mounts' earlier stores before this write.
 Result<WriteOutcome> OpenFile::write_at_offset(Caller& caller, const Credentials& user,
                                                const KernelWrite& write, PageCache* cache) {
-  remote_pages.recall_pages({write.offset, write.bytes.size()},
-                            /*blocks_own_pages=*/write.path == WritePath::kCached);
+  const bool is_shared =
+      remote_pages.recall_pages({write.offset, write.bytes.size()},
+                                /*blocks_own_pages=*/write.path == WritePath::kCached);
   WriteOutcome outcome;
-  const auto write_object = [&]() -> Result<size_t> {
+  const auto write_range = [&] {
     ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
-    return outcome.size = size;
+    outcome.size = size;
+    return Status{};
+  };
+  const auto write_object = [&]() -> Result<size_t> {
+    RETURN_IF_ERROR(is_shared ? remote_pages.run_range_change(
+                                    caller, {write.offset, write.bytes.size()}, write_range)
+                              : write_range());
+    return outcome.size;
   };
   RETURN_IF_ERROR(change_contents(
       caller, &user, [&] { return write_through_pages(write, cache, write_object).get_status(); },
@@ -251,9 +254,12 @@ Status OpenFile::allocate_range(Caller& caller, PageCache& cache, const Credenti
   const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
   if (is_zeroing) remote_pages.recall_pages({offset, length});
   const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
+  const auto zero_object = [&] {
+    return remote_pages.run_range_change(caller, {offset, length}, allocate);
+  };
   RETURN_IF_ERROR(change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    return is_zeroing ? pages.zero_range(cache, {offset, length}, allocate) : allocate();
+    return is_zeroing ? pages.zero_range(cache, {offset, length}, zero_object) : allocate();
   }));
   remote_pages.recall_pages({offset, length});
   return {};

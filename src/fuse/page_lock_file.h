@@ -15,7 +15,7 @@
 namespace canopy::fuse {
 
 // A shared lock on one byte, which tells that its mount may cache pages of one file. Files can
-// share their tokens, which only causes needless recalls and waits.
+// share their tokens and ranges, which only causes needless recalls and waits.
 using PageToken = uint64_t;
 
 inline constexpr ByteRange kWholeFile{0, UINT64_MAX};
@@ -46,6 +46,10 @@ class PageLockFile {
   // The ranges that other mounts name, rounded to pages. An empty result means the whole file, and
   // is also the result of an error.
   std::vector<ByteRange> list_recalled_ranges(uint64_t inode_number);
+
+  // Applies F_RDLCK, F_WRLCK or F_UNLCK to the pages of a range. Fails with EAGAIN for a conflict.
+  // The threads of a mount share these locks.
+  Status set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length, int16_t type);
 
  private:
   using Interval = std::pair<uint64_t, uint64_t>;  // Of offsets in the lock file. Half-open.

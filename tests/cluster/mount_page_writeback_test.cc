@@ -150,7 +150,18 @@ class MountPageWritebackTest : public MountObjectTest {
     check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
     return lock.l_type != F_UNLCK;
   }
-  // Changes every second byte, so that the write-back consists of `size` / 2 writes.
+  // Locks the pages of all files, as another mount does during a change (F_RDLCK) or a merge
+  // (F_WRLCK). See kLockedRangeRegion in page_lock_file.cc.
+  static FileDescriptor lock_all_pages(const fs::path& object_path, int16_t type) {
+    fs::path directory = object_path.parent_path();
+    while (directory.has_relative_path() && !fs::exists(directory / "import.lock"))
+      directory = directory.parent_path();
+    FileDescriptor file = open_file(directory / "import.lock", O_RDWR);
+    const struct flock lock { .l_type = type, .l_start = off_t{3} << 60, .l_len = off_t{1} << 60 };
+    check_system_call(fcntl(file.get(), F_OFD_SETLKW, &lock), "fcntl");
+    return file;
+  }
+  // Changes every second byte, so that a write-back without a merge has `size` / 2 writes.
   static void store_scattered_bytes(const SharedMapping& mapping, size_t size) {
     for (size_t offset = 0; offset < size; offset += 2) mapping.store_byte('X', offset);
   }
@@ -358,8 +369,9 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   create_file("file");
   const MappedFile file(first / "file");
   const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
+  std::atomic<bool> has_lost_write = false;
   auto writebacks = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 500; ++round) {
+    for (int round = 0; round < 50000 && !has_lost_write; ++round) {
       for (const size_t offset : {0, 2048, 3072})
         file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
       file.sync_mapping();
@@ -368,11 +380,26 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   for (uint64_t counter = 0;
        writebacks.wait_for(std::chrono::seconds(0)) != std::future_status::ready; ++counter) {
     uint64_t stored_counter = 0;
-    ASSERT_EQ(pwrite(object.get(), &counter, sizeof counter, 1024), sizeof counter);
     ASSERT_EQ(pread(object.get(), &stored_counter, sizeof counter, 1024), sizeof counter);
-    ASSERT_EQ(stored_counter, counter);
+    if (counter > 0 && stored_counter != counter - 1) has_lost_write = true;
+    ASSERT_EQ(pwrite(object.get(), &counter, sizeof counter, 1024), sizeof counter);
   }
   writebacks.get();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lost_write));
+}
+
+// The lock stands for a mount that is paused inside a merge. The timeout of a recall is 10 s.
+TEST_F(MountPageWritebackTest, WriteCompletesDuringPausedMerge) {
+  create_file("file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const MappedFile file(first / "file");
+  ASSERT_EQ(file.load_bytes(0, 1), "a");
+  FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_WRLCK);
+  auto write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "B", 1, 0); });
+  const std::future_status status = write.wait_for(std::chrono::seconds(12));
+  lock = FileDescriptor();
+  ASSERT_EQ(write.get(), 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status, std::future_status::ready));
 }
 
 TEST_F(MountPageWritebackTest, WritebackOfManyRangesIsComplete) {
@@ -392,6 +419,7 @@ TEST_F(MountPageWritebackTest, TruncationFollowsRemoteWritebackInProgress) {
   const SharedMapping object(find_object(first / "file"));
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   const SharedMapping mapping(first / "file", kSize);
+  const FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_RDLCK);  // No merge.
   store_scattered_bytes(mapping, kSize);
   auto writeback =
       std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
@@ -408,6 +436,7 @@ TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackThatExceedsRecallTimeo
   const SharedMapping object(find_object(first / "file"), kSize);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   const SharedMapping mapping(first / "file", kSize);
+  const FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_RDLCK);  // No merge.
   store_scattered_bytes(mapping, kSize);
   auto writeback =
       std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
@@ -450,7 +479,7 @@ TEST_F(MountPageWritebackTest, WritebackOfAlignedWordIsAtomic) {
       if (std::atomic_ref(word).load() % kIncrement != 0) has_torn_word = true;
   }
   writebacks.get();
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_torn_word));
+  EXPECT_FALSE(has_torn_word);
 }
 
 // The write to the object stands for a mount of release 0.2, which recalls no pages.

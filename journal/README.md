@@ -271,7 +271,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [LeakSanitizer reported a marker at a mount's exit](bug-marker-leaks-at-exit.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
-- [A merged write-back undid other mounts' writes, and blocked them during a pause](bug-merged-writeback-undoes-write.md)
+- [A merged write-back undoes writes that take no page lock (open)](bug-merged-writeback-undoes-write.md)
 - [After a missed recall, a stored record is mixed with the previous one (open)](bug-missed-recall-mixes-records.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
@@ -308,6 +308,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
 - [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
+- [A mount that pauses in a merge blocks other mounts' writes (open)](bug-paused-merge-blocks-writes.md)
 - [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)
 - [A paused mount delays other mounts' small appends (open)](bug-paused-mount-delays-small-appends.md)
 - [A pause of the mount split a large append](bug-paused-mount-splits-append.md)
@@ -438,6 +439,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An etcd that needs over a second for every request allowed no failover](bug-slow-etcd-allows-no-failover.md)
 - [A rebuild never ended if the joining server was slower than the log](bug-slow-joining-server-blocks-rebuild.md)
 - [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
+- [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)
 - [An added server copied and discarded a replica that did not fit, without end](bug-small-server-rejoins-forever.md)
 - [A replica that took over two thirds of the memory limit never caught up](bug-snapshot-never-fits.md)
 - [Creates failed with ENOSPC while a backup received a snapshot](bug-snapshot-refuses-creates.md)
@@ -503,5 +505,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
 - [A concurrent write-back undid a hole punch](bug-write-back-undoes-hole-punch.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
+- [A write-back tore an aligned word](bug-writeback-tears-aligned-word.md)
+- [A write-back undoes another mount's truncation](bug-writeback-undoes-truncation.md)
 - [The kernel kept the old mode of a file that was being written](bug-written-file-keeps-old-mode.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

@@ -62,14 +62,14 @@ Result<Response> Reclaimer::wait_for_page(Caller& caller, PendingResponse& pendi
 
 Result<OrphanPage> Reclaimer::fetch_orphan_page(Caller& caller) {
   std::erase_if(overdue_pages_, [](const auto& entry) { return is_ready(entry.second); });
-  for (const auto& [shard, cursor] : shard_cursors_) {
-    if (cursor.empty()) return OrphanPage{};
-    if (overdue_pages_.contains(shard)) continue;
+  for (const ShardCursor& entry : shard_cursors_) {
+    if (entry.cursor.empty()) return OrphanPage{};
+    if (overdue_pages_.contains(entry.shard)) continue;
     PendingResponse pending =
-        services_.metadata.start_request(make_mount_request(cursor, ListOrphans{}));
+        services_.metadata.start_request(make_mount_request(entry.cursor, ListOrphans{}));
     Result<Response> result = wait_for_page(caller, pending);
     if (result.get_status().error == ETIMEDOUT) {
-      overdue_pages_.emplace(shard, std::move(pending));
+      overdue_pages_.emplace(entry.shard, std::move(pending));
       continue;
     }
     ASSIGN_OR_RETURN(response, std::move(result));

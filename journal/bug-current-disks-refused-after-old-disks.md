@@ -11,6 +11,6 @@ begins an epoch that no process may lead, in the map version that registers the 
 Such a shard may lack unrecorded writes too. Recording only commits that change the namespace was rejected, because it would miss lost generations and channel sequences.
 
 **Cost and limits.** Suspended shards do not serve, so `backup create --skip-shards` must skip them too. Other shards continue, so only the named servers get their current
-directories back. With over three servers, a shard whose members all start before the last server of the refusing shard is not suspended.
+directories back. With over three servers, a shard whose members all start [over 10 s before](bug-early-shard-is-not-suspended.md) the last server of the refusing shard is not suspended.
 
 **Tests.** `DisasterRecoveryTest`: `AcceptsCurrentDisksAfterRefusingOldOnes`, `SuspendsOnlyShardsWithOldDisks` and `SalvageEndsSuspension`.

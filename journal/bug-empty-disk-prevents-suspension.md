@@ -14,7 +14,7 @@ So their replicas are not superseded, which is the only way in which the current
 **Fix.** `has_old_disks` is now the candidate's condition: no log has the last known commit, and a seal quorum is intact. A server without a replica counts as an empty one.
 A suspension needs intact disks only to begin, and a restart on an empty disk does not count toward the majority that ends it.
 
-**Cost and limits.** If a server restarts on an empty disk while the others still run on old copies, or within 2 s of their power loss, it must restart once more; `status` names that step.
-A shard that has started before the refusal, or beside a shard with only one intact replica, has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
+**Cost and limits.** If a server restarts on an empty disk while the others still run on old copies, it must restart once more; `status` names that step.
+A shard that has started [long before the refusal](bug-early-shard-is-not-suspended.md), or beside a shard with only one intact replica, has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
 
-**Tests.** `DisasterRecoveryTest`: `EmptyDiskAmongOldOnesDoesNotPreventSuspension` and `OutageOfEtcdDoesNotDelaySuspension`. `canopy_simulator --recovery` has both faults.
+**Tests.** `DisasterRecoveryTest`: `EmptyDiskAmongOldOnesDoesNotPreventSuspension` and `OutageOfEtcdDoesNotDelaySuspension`. `canopy_simulator --recovery` has both faults, and `spec/failover.pml` has the empty disk.

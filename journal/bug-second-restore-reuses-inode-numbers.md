@@ -18,4 +18,7 @@ evidence, and a mount cannot use it: a library may create files before the first
 The two other cases have the same proof. The second restore knows only its backup and the time, while the first continuation may have allocated any number of inodes, or have started from a newer backup with any higher counter.
 So no function of those two inputs exceeds it. `SecondRestoreStartsAboveAFirstThatOutranTheClock` and `RestoreOfOlderBackupStartsAboveThatOfNewerOne` are expected to fail.
 
+A random input, such as the new cluster's id, does not help either. Whichever counter the second restore draws, some first continuation has used it, and leaves the same backup and time. A random offset would
+only make these three cases less likely, and would add a chance of a collision to the ordinary case, in which the clock now excludes it.
+
 **Test.** `RecoveryInodeNumberTest`: `SecondRestoreOfOneBackupStartsAboveTheFirst`, `RestoresDifferIfTheBackupIsOfARecentlyRestoredCluster` and `SettlementSkipsSurplusObjectsIfTheClockWentBack`.

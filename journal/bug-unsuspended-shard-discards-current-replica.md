@@ -10,7 +10,8 @@ and server 0 deleted its current replica "from before a salvage".
 **Fix.** A restarting shard is suspended if any member is on a refused server. Its entry in the map lists those members, and the suspension lasts until one has restarted, or two if there are several.
 So the documented procedure still needs no other restart. The log message no longer claims a salvage.
 
-**Cost and limit.** While one shard refuses its disks, more of its neighbours are down, even if their other two disks are current. The map has one more field during a suspension.
-A shard that shares no server with a refusing one, or that starts before it, has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
+**Cost and limit.** While one shard refuses its disks, more of its neighbours are down, even if their other two disks are current. The map has one more field during a suspension,
+so controllers of release 0.2 refuse it and ask for their upgrade. That keeps them from ending the suspension, but only upgraded controllers perform failovers meanwhile. On real processes, they resumed when it ended.
+A shard that shares no server with a refusing one, or that starts [long before it](bug-early-shard-is-not-suspended.md), has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
 
 **Tests.** `DisasterRecoveryTest`: `ShardWithTwoUndetectedOldDisksWaitsForItsCurrentDisk`, and `SuspendsOnlyShardsWithOldDisks`, which expected the narrower rule before.

@@ -276,23 +276,34 @@ end:
   od
 }
 
-/* REFUSED_SERVERS is the set of members whose old disks another shard refuses. */
+/* REFUSED_SERVERS is the set of members whose old disks another shard refuses. It does so before a
+ * provisional suspension ends. Those in EMPTY_SERVERS start on an empty disk instead, and their
+ * current one may be lost. */
 #ifdef REFUSED_SERVERS
+#ifndef EMPTY_SERVERS
+#define EMPTY_SERVERS 0
+#endif
 short current_disks[3];
-byte old_servers;       /* Those of REFUSED_SERVERS that run on an old disk. */
+byte old_servers;       /* Those of REFUSED_SERVERS that the operator has not restarted. */
 byte restarted_servers; /* ShardPlanner::list_restarted_servers. */
+byte lost_servers;      /* Those that have restarted on an empty disk. */
 bool is_suspended;
 
 /* ShardPlanner::needs_suspension. */
 #ifdef NO_AWAITED_RESTARTS
 #define AWAITS_RESTARTS false
-#else
+#elif defined(NO_INTACT_RESTARTS)
 #define AWAITS_RESTARTS (restarted_servers != REFUSED_SERVERS && !HAS_TWO(restarted_servers))
+#else
+#define AWAITS_RESTARTS \
+  (restarted_servers != REFUSED_SERVERS && !HAS_TWO(restarted_servers & ~lost_servers))
 #endif
+/* ShardPlanner::has_old_disks of the other shard. A restart on an empty disk does not end it. */
+#define IS_REFUSED ((old_servers | lost_servers) == REFUSED_SERVERS)
 #ifdef NO_SUSPENSION
 #define NEEDS_SUSPENSION false
 #else
-#define NEEDS_SUSPENSION (old_servers == REFUSED_SERVERS || (is_suspended && AWAITS_RESTARTS))
+#define NEEDS_SUSPENSION (IS_REFUSED || (is_suspended && AWAITS_RESTARTS))
 #endif
 
 /* Starts all servers on old disks, and then puts back the refused ones, one at a time. */
@@ -312,7 +323,8 @@ end:
       epochs[map_epoch].voters = map_members;
       FOR_EACH(server, 3)
         current_disks[server] = self.disk;
-        self.disk = self.disk & (BIT(choice) - 1);
+        self.is_intact = !CONTAINS(EMPTY_SERVERS, server);
+        self.disk = (self.is_intact -> self.disk & (BIT(choice) - 1) : 0);
         restart_process()
       END_FOR;
       old_servers = REFUSED_SERVERS;
@@ -324,14 +336,19 @@ end:
   :: atomic {
        old_servers != 0;
        select (server : 0 .. 2);
+       select (choice : 0 .. 1); /* Whether the disk of a server in EMPTY_SERVERS is lost. */
        d_step {
          WHEN(CONTAINS(old_servers, server))
            old_servers = old_servers & ~BIT(server);
+           /* The worst case: the other servers are down, so no refusal cancels this restart. */
            restarted_servers = restarted_servers | BIT(server);
-           self.disk = current_disks[server];
+           lost_servers = lost_servers | (EMPTY_SERVERS & (choice << server));
+           self.is_intact = !CONTAINS(lost_servers, server);
+           self.disk = (self.is_intact -> current_disks[server] : 0);
            restart_process()
          END_WHEN;
-         server = 0
+         server = 0;
+         choice = 0
        }
      }
   :: old_servers == 0 -> break

@@ -344,6 +344,14 @@ class Controller::Components {
     const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
     if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
     monitor_.discard_superseded_reports(map_);
+    // The added servers may hold all data, even if every initial one is empty.
+    if (map_.version == 0 && last_server_count_ > settings_.initial_server_count) {
+      missing_server_cause_ = fmt::format(
+          "etcd has lost a cluster map with {} servers; start them all and see `canopy controller "
+          "rebuild-map`, or restart this controller to create an empty cluster",
+          last_server_count_);
+      return;
+    }
     std::optional<Plan> plan =
         plan_next_map(map_, monitor_, settings_, now_ns >= commit_record_deadline_ns_);
     if (map_.version == 0) missing_server_cause_ = describe_missing_servers();
@@ -519,6 +527,7 @@ class Controller::Components {
     }
     map_ = std::move(next);
     stored_ = current;
+    if (map_.version > 0) last_server_count_ = map_.servers.size();
     if (map_.version <= previous_version) return;
     network_.set_revoked_keys(map_.revoked_key_ids);
     const ControllerMessage update = make_map_update(map_, previous_version);
@@ -545,7 +554,8 @@ class Controller::Components {
   ClusterMap map_;
   // The revision alone does not identify `map_`, because a replaced etcd repeats revisions.
   VersionedValue stored_;
-  Nanoseconds map_wall_ns_ = 0;  // When etcd last confirmed `map_`.
+  Nanoseconds map_wall_ns_ = 0;   // When etcd last confirmed `map_`.
+  size_t last_server_count_ = 0;  // Of the last map, even if etcd has lost it since.
   ControllerStatus status_;
   ServerMonitor monitor_;
   MapPublisher publisher_;

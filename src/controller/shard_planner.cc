@@ -207,6 +207,36 @@ std::vector<ServerId> ShardPlanner::list_old_disk_servers(ShardId shard, bool is
   return exclude_servers(entry.members, remaining);
 }
 
+// The reports of the other members outlast their power loss. An empty disk shows nothing by itself,
+// so each of them must have reported since the registration of `server`.
+bool ShardPlanner::is_refusal_confirmed(ServerId server) const {
+  const auto has_seen_registration = [&](ServerId member) {
+    return monitor_.find_report(member)->map_version >= map_.servers[server].changed_version;
+  };
+  for (ShardId shard = 0; shard < map_.shards.size(); ++shard) {
+    const std::vector<ServerId>& members = map_.shards[shard].members;
+    if (!contains_server(members, server) || !has_old_disks(shard, /*is_absent_old=*/false))
+      continue;
+    const ReplicaReport* replica = monitor_.find_replica(server, shard);
+    if ((replica != nullptr && replica->is_intact) ||
+        absl::c_all_of(members, has_seen_registration)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A provisional suspension begins only with a change of a member's entry, such as its registration,
+// so that no controller renews one that another has ended.
+bool ShardPlanner::counts_absent_members(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  if (is_suspended(entry))
+    return !is_provisionally_suspended(entry) || monitor_.is_suspension_recent(shard);
+  return absl::c_any_of(entry.members, [&](ServerId member) {
+    return map_.servers[member].changed_version == map_.version;
+  });
+}
+
 std::vector<ServerId> ShardPlanner::list_restarted_servers(const ShardEntry& entry) const {
   return filter_servers(entry.old_disk_servers, [&](ServerId member) {
     return map_.servers[member].is_up &&
@@ -227,7 +257,7 @@ bool ShardPlanner::needs_suspension(ShardId shard) const {
   // The candidate of a shard with old disks refuses them itself, and names them.
   if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
     return false;
-  if (!list_old_disk_servers(shard, /*is_absent_old=*/is_suspended(entry)).empty()) return true;
+  if (!list_old_disk_servers(shard, counts_absent_members(shard)).empty()) return true;
   // One current disk ends the other shard's refusal, but the members still have their old ones.
   if (!is_suspended(entry) || has_unrepaired_salvage(map_)) return false;
   const std::vector<ServerId> restarted = list_restarted_servers(entry);
@@ -241,12 +271,16 @@ bool ShardPlanner::needs_suspension(ShardId shard) const {
 
 ShardPlanner::Decision ShardPlanner::plan_suspension(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
-  std::vector<ServerId> servers = list_old_disk_servers(shard, /*is_absent_old=*/false);
+  std::vector<ServerId> servers =
+      filter_servers(list_old_disk_servers(shard, /*is_absent_old=*/false),
+                     [&](ServerId member) { return is_refusal_confirmed(member); });
   if (!is_suspended(entry)) {
     raise_epoch(entry, entry.primary);
     entry.primary_incarnation = 0;
     entry.old_disk_servers = std::move(servers);
-    return "suspended, because its servers have old copies of their data directories";
+    return is_provisionally_suspended(entry)
+               ? "suspended until other servers show whether its data directories are old copies"
+               : "suspended, because its servers have old copies of their data directories";
   }
   const std::vector<ServerId> awaited =
       exclude_servers(entry.old_disk_servers, list_restarted_servers(entry));

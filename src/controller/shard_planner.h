@@ -32,6 +32,10 @@ class ShardPlanner {
   bool has_old_disks(ShardId shard, bool is_absent_old) const;
   // The members that belong to other shards that have old disks.
   std::vector<ServerId> list_old_disk_servers(ShardId shard, bool is_absent_old) const;
+  // Whether a shard has refused the disk of the process that runs as `server` now.
+  bool is_refusal_confirmed(ServerId server) const;
+  // Whether members that are absent from other shards count as old disks for `shard`.
+  bool counts_absent_members(ShardId shard) const;
   // Those of `entry.old_disk_servers` that are up, and whose server entries have changed after it.
   std::vector<ServerId> list_restarted_servers(const ShardEntry& entry) const;
   // Whether the shard recovers from a restart of all members, of which any has an old disk.

@@ -45,9 +45,14 @@ inline bool has_unrepaired_salvage(const ClusterMap& map) {
 }
 
 // Whether a controller has left the entry's epoch without a primary, because some of its members
-// have old copies of their data directories.
+// have or may have old copies of their data directories.
 inline bool is_suspended(const ShardEntry& entry) {
   return !entry.members.empty() && entry.primary_incarnation == 0;
+}
+
+// Whether the suspension has a timeout, because no shard has refused a member's disk yet.
+inline bool is_provisionally_suspended(const ShardEntry& entry) {
+  return is_suspended(entry) && entry.old_disk_servers.empty();
 }
 
 // The servers that hold a replica.

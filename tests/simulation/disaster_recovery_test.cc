@@ -82,6 +82,63 @@ class DisasterRecoveryTest : public OperatorFixture {
     cluster->run_for(3 * kSecond);  // Until the controller knows the committed position.
     return copies;
   }
+
+  // Puts back the disks of shard 0. Server `first` starts while the controller still has the last
+  // reports of the others.
+  void start_on_current_disks_after_power_loss(const DiskCopies& current_disks, ServerId first) {
+    for (ServerId server = 0; server < options.server_count; ++server)
+      cluster->crash_server(server, CrashKind::kPowerLoss);
+    for (const ServerId server : {0, 1, 2})
+      cluster->get_disk(server).restore_snapshot(current_disks[server]);
+    const uint64_t incarnation = cluster->get_cluster_map().servers[first].incarnation;
+    cluster->restart_server(first);
+    wait_until(
+        [&] { return cluster->get_cluster_map().servers[first].incarnation != incarnation; });
+    for (ServerId server = 0; server < options.server_count; ++server) {
+      if (server != first) cluster->restart_server(server);
+    }
+  }
+
+  // Shard 4 is on servers 4, 5 and 0. Only shard 0 is known to have committed after the copies.
+  // Stops all servers, gives them the copies, and returns their current disks.
+  DiskCopies replace_disks_after_unrecorded_write() {
+    start_with_client(6);
+    cluster->require_success(make_mkdir("/d"));
+    cluster->move_subtree("/d", 4);
+    cluster->run_for(3 * kSecond);
+    const DiskCopies old_disks = copy_disks();
+    cluster->get_network().block_link(make_server_node(4), make_controller_node(0));
+    create_files(1);
+    cluster->require_success(make_create("/d/unrecorded"));
+    cluster->run_for(kSecond);
+    DiskCopies current_disks = copy_disks();
+    replace_disks(old_disks);
+    heal_partitions();
+    return current_disks;
+  }
+
+  // Starts the members of shard 4 `delay_ns` before the other servers, and then puts back the disks
+  // that shard 0 refuses. Returns the names in "/d".
+  std::vector<std::string> list_names_after_staggered_start(Nanoseconds delay_ns) {
+    const DiskCopies current_disks = replace_disks_after_unrecorded_write();
+    for (const ServerId server : {0, 4, 5}) cluster->restart_server(server);
+    cluster->run_for(delay_ns);
+    for (const ServerId server : {1, 2, 3}) cluster->restart_server(server);
+    cluster->run_for(20 * kSecond);
+    for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
+    for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
+    cluster->run_for(10 * kSecond);
+    return cluster->list_directory("/d");
+  }
+
+  // Only servers 3 to 5 have replicas afterwards.
+  void replace_initial_servers() {
+    start_with_client(3);
+    create_files(1);
+    for (int index = 0; index < 3; ++index) cluster->add_server();
+    wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
+    for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+  }
 };
 
 TEST_F(DisasterRecoveryTest, RebuildCountsNoReplicaOfFormerMember) {
@@ -283,25 +340,85 @@ TEST_F(DisasterRecoveryTest, SuspendsOnlyShardsWithOldDisks) {
   EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
 }
 
-// Shard 4 is on servers 4, 5 and 0. Only shard 0 is known to have committed after the copies.
 TEST_F(DisasterRecoveryTest, ShardWithTwoUndetectedOldDisksWaitsForItsCurrentDisk) {
-  start_with_client(6);
-  cluster->require_success(make_mkdir("/d"));
-  cluster->move_subtree("/d", 4);
-  cluster->run_for(3 * kSecond);
-  const DiskCopies old_disks = copy_disks();
-  cluster->get_network().block_link(make_server_node(4), make_controller_node(0));
-  create_files(1);
-  cluster->require_success(make_create("/d/unrecorded"));
-  cluster->run_for(kSecond);
-  const DiskCopies current_disks = copy_disks();
-  replace_disks(old_disks);
-  heal_partitions();
+  const DiskCopies current_disks = replace_disks_after_unrecorded_write();
   restart_all_servers();
   for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
   for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
   wait_until_restored();
   EXPECT_THAT(cluster->list_directory("/d"), ElementsAre("unrecorded"));
+}
+
+TEST_F(DisasterRecoveryTest, SuspendsShardThatStartsBeforeTheRefusingOne) {
+  EXPECT_THAT(list_names_after_staggered_start(5 * kSecond), ElementsAre("unrecorded"));
+}
+
+TEST_F(DisasterRecoveryTest, SuspendsShardThatStartsLongBeforeTheRefusingOne) {
+  const std::vector<std::string> names = list_names_after_staggered_start(15 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(names, ElementsAre("unrecorded")));
+}
+
+TEST_F(DisasterRecoveryTest, ProvisionalSuspensionEndsWithoutTheAbsentServers) {
+  start_with_client(6);
+  cluster->run_for(3 * kSecond);
+  cluster->crash_server(0);
+  create_files(1);
+  cluster->run_for(3 * kSecond);
+  for (ServerId server = 1; server < 6; ++server) cluster->crash_server(server);
+  for (const ServerId server : {0, 4, 5}) cluster->restart_server(server);
+  cluster->run_for(3 * kSecond);
+  const auto [servers, controllers] = client->fetch_process_statuses(kSecond);
+  EXPECT_THAT(assess_health(cluster->get_cluster_map(), servers, controllers),
+              testing::Contains(testing::Field(&HealthFinding::cause,
+                                               HasSubstr("shard 4 does not serve: it waits"))));
+  wait_until([&] {
+    const auto status =
+        cluster->find_replica_status(cluster->get_cluster_map().shards[4].primary, 4);
+    return status && status->state == ReplicaState::kServing;
+  });
+}
+
+TEST_F(DisasterRecoveryTest, RestartOnEmptyDiskJustAfterPowerLossEndsSuspension) {
+  DiskCopies old_disks = start_and_copy_old_disks(6);
+  DiskCopies current_disks = copy_disks();
+  old_disks[0] = current_disks[0] = {};
+  replace_disks(old_disks);
+  restart_all_servers();
+  ASSERT_THAT(cluster->get_cluster_map().shards[4].old_disk_servers, ElementsAre(0));
+  start_on_current_disks_after_power_loss(current_disks, 0);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
+TEST_F(DisasterRecoveryTest, RestartOnEmptyDiskDuringRefusalDoesNotEndSuspension) {
+  const DiskCopies current_disks = replace_disks_after_unrecorded_write();
+  cluster->get_disk(0).wipe();
+  restart_all_servers();
+  restart_with_disk(0, {});
+  cluster->run_for(3 * kSecond);
+  for (const ServerId server : {1, 2, 0}) {
+    restart_with_disk(server, current_disks[server]);
+    cluster->run_for(3 * kSecond);
+  }
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/d"), ElementsAre("unrecorded"));
+}
+
+TEST_F(DisasterRecoveryTest, RestartOnLaggingDiskJustAfterPowerLossEndsSuspension) {
+  start_with_client(6);
+  cluster->run_for(3 * kSecond);
+  const DiskCopies old_disks = copy_disks();
+  cluster->get_network().block_link(make_server_node(0), make_server_node(2));
+  create_files(1);
+  cluster->run_for(kSecond);
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  heal_partitions();
+  restart_all_servers();
+  ASSERT_THAT(cluster->get_cluster_map().shards[2].old_disk_servers, ElementsAre(2));
+  start_on_current_disks_after_power_loss(current_disks, 2);
+  cluster->run_for(20 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(cluster->is_healthy()));
 }
 
 TEST_F(DisasterRecoveryTest, SuspensionLastsWhileDisksAreReplacedOneByOne) {
@@ -361,12 +478,27 @@ TEST_F(DisasterRecoveryTest, SalvageEndsSuspension) {
   wait_until_restored();
 }
 
+TEST_F(DisasterRecoveryTest, ControllerThatKnowsOfAddedServersStartsNoEmptyCluster) {
+  replace_initial_servers();
+  for (ServerId server = 0; server < 6; ++server) cluster->crash_server(server);
+  cluster->run_for(kSecond);
+  cluster->get_etcd().lose_data();
+  cluster->run_for(5 * kSecond);
+  for (const ServerId server : {0, 1, 2}) restart_with_disk(server, {});
+  cluster->run_for(10 * kSecond);
+  ASSERT_EQ(cluster->get_cluster_map().version, 0);
+  const auto [servers, controllers] = client->fetch_process_statuses(kSecond);
+  EXPECT_THAT(controllers.at(0)->problem, HasSubstr("a cluster map with 6 servers"));
+
+  for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
+  cluster->run_for(3 * kSecond);
+  call_controller(*client, RebuildMap{6, {}, true});
+  repair_cluster(*client);
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
+}
+
 TEST_F(DisasterRecoveryTest, StartsNoEmptyClusterIfInitialServersAndEtcdHaveLostTheirData) {
-  start_with_client(3);
-  create_files(1);
-  for (int index = 0; index < 3; ++index) cluster->add_server();
-  wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
-  for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+  replace_initial_servers();
   lose_etcd_data();
   for (const ServerId server : {0, 1, 2}) cluster->get_disk(server).wipe();
   restart_all_servers();

@@ -88,9 +88,6 @@ class RecoveryRound {
         old_disks[server] = {};
         if (random_.draw_percent(50)) current_disks[server] = {};
       }
-      // A shard is suspended only if it starts after the one that refuses its disks.
-      start_servers(refused, old_disks);
-      cluster_.run_for(3 * kSecond);
       start_servers(draw_server_order(), old_disks);
       cluster_.run_for(3 * kSecond);
     }
@@ -99,9 +96,6 @@ class RecoveryRound {
       if (is_etcd_down) cluster_.run_for(5 * kSecond);
       disturb_suspension(old_disks);
       crash_servers(draw_server_order());
-      // A restart on an empty disk counts only once the reports of the stopped servers have
-      // expired.
-      if (has_empty_disk) cluster_.run_for(3 * kSecond);
     }
     start_servers(draw_server_order(), current_disks);
   }

@@ -61,6 +61,17 @@ void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& status
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
   if (primary != nullptr && primary->state == ReplicaState::kServing)
     return assess_enforced_capacity(*primary, entry, statuses, findings);
+  // A process of release 0.2 drops `old_disk_servers`, so the advice covers both suspensions.
+  if (is_provisionally_suspended(entry)) {
+    findings.push_back(
+        {Health::kUnavailable,
+         fmt::format("shard {} does not serve: it waits for another shard on its servers, whose "
+                     "data directories may be old copies",
+                     shard),
+         "start all servers, or wait for 10 s; if a shard then refuses its data directories, "
+         "follow its instruction"});
+    return;
+  }
   if (is_suspended(entry)) {
     findings.push_back(
         {Health::kUnavailable,

@@ -9,7 +9,7 @@ requests, or another write, even to another file, covered that offset.
 
 **Fix.** The mount reads all submitted requests, and considers those whose descriptor refers to the file. The kernel executes them in order. The first write at an offset whose
 bytes equal those of the FUSE request has sent it, unless an earlier append has the same bytes and the kernel's size is that offset. Otherwise an append has.
-A call that mixes appends with writes of identical bytes to that same offset of one file can still be misread.
+A call that mixes appends with writes of identical bytes to that same offset of one file [can still be misread](bug-aio-write-is-mistaken-for-another.md).
 
 **Cost.** Each write of a call with an append reads all its requests again, and each write of `io_submit` reads at least their headers.
 

@@ -51,6 +51,11 @@ class CachedPages {
   // These two enclose each description through which a mapping can dirty pages.
   void add_mappable_description(PageCache& cache);
   void remove_mappable_description();
+  // If so, other mounts recall the pages that they change.
+  bool has_mappable_description() {
+    const std::shared_lock lock(cache_mutex_);
+    return mappable_count_ > 0;
+  }
   // Writes back and drops all pages. With `frees_memory`, also their baselines.
   void drop_pages(PageCache& cache, bool frees_memory = false);
 

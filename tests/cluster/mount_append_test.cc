@@ -9,6 +9,7 @@
 
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -90,13 +91,19 @@ iocb make_write(const FileDescriptor& file, std::string_view text, int flags) {
   return request;
 }
 
-void submit_writes(iocb first_write, iocb second_write, size_t first_write_count = 1) {
-  std::vector requests(first_write_count, &first_write);
-  requests.push_back(&second_write);
+void submit_writes(std::vector<iocb> writes) {
+  std::vector<iocb*> requests(writes.size());
+  std::ranges::transform(writes, requests.begin(), [](iocb& write) { return &write; });
   aio_context_t context = 0;
   ASSERT_EQ(syscall(SYS_io_setup, requests.size(), &context), 0);
   EXPECT_EQ(syscall(SYS_io_submit, context, requests.size(), requests.data()), requests.size());
   ASSERT_EQ(syscall(SYS_io_destroy, context), 0);  // Waits for the writes.
+}
+
+void submit_writes(iocb first_write, iocb second_write, size_t first_write_count = 1) {
+  std::vector writes(first_write_count, first_write);
+  writes.push_back(second_write);
+  submit_writes(std::move(writes));
 }
 
 TEST_F(MountAppendTest, AsynchronousAppendFollowsRemoteAppend) {
@@ -130,6 +137,46 @@ TEST_F(MountAppendTest, AsynchronousAppendAfterManyRequestsIsAppended) {
   write_text(open_file(second / "log", O_WRONLY | O_APPEND), "b;");
   submit_writes(make_write(sink, "a;", 0), make_write(file, "a;", RWF_APPEND), 1500);
   EXPECT_EQ(read_small_file(second / "log"), "b;a;");
+}
+
+TEST_F(MountAppendTest, LargeAsynchronousAppendPrecedesWriteOfSameBytes) {
+  const std::string text(2 << 20, 'a');
+  const std::string remote_text(3 << 20, 'b');
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), remote_text);
+  submit_writes(make_write(file, text, RWF_APPEND), make_write(file, text, 0));
+  const std::string log = read_small_file(second / "log", SIZE_MAX);
+  ASSERT_EQ(log.size(), remote_text.size() + text.size());
+  EXPECT_TRUE(log == text + remote_text.substr(text.size()) + text);
+}
+
+TEST_F(MountAppendTest, AsynchronousAppendsOfTwoSizesPrecedeWriteOfSameBytes) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "each part of a cached write raises the size";
+  const std::string text(2 << 20, 'a');
+  const std::string remote_text(3 << 20, 'b');
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), remote_text);
+  submit_writes({make_write(file, text, RWF_APPEND), make_write(file, "c", RWF_APPEND),
+                 make_write(file, text, 0)});
+  const size_t size = std::filesystem::file_size(second / "log");
+  ASSERT_GT(size, remote_text.size());
+  EXPECT_KNOWN_BUG(EXPECT_EQ(size, remote_text.size() + text.size() + 1));
+}
+
+TEST_F(MountAppendTest, AsynchronousWriteOfChangingBufferKeepsItsOffset) {
+  constexpr size_t kRoundCount = 20;
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT);
+  std::atomic<uint64_t> counter = 0;
+  const std::string_view header(reinterpret_cast<const char*>(&counter), sizeof counter);
+  const std::string record(header.size(), 'a');
+  write_text(file, header);
+  const std::jthread incrementer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ++counter;
+  });
+  for (size_t round = 0; round < kRoundCount; ++round)
+    submit_writes(make_write(file, header, 0), make_write(file, record, RWF_APPEND));
+  EXPECT_EQ(read_small_file(second / "log").substr(header.size()),
+            std::string(kRoundCount * record.size(), 'a'));
 }
 
 TEST_F(MountAppendTest, AsynchronousWriteWithNoAppendFlagKeepsItsOffset) {

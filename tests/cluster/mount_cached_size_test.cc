@@ -242,14 +242,52 @@ TEST_F(MountCachedSizeTest, ProxiedStoreBeyondCachedSizeIsWrittenBack) {
   EXPECT_EQ(read_small_file(second / "file"), "aaaabbXb");
 }
 
-TEST_F(MountCachedSizeTest, CopyFileRangeIncludesRemoteAppend) {
+// Copies `source` from `offset` to its end into a new file of `mount`, and returns that copy.
+std::string copy_to_end(const FileDescriptor& source, off_t offset, const fs::path& mount) {
+  const FileDescriptor copy = open_file(mount / "copy", O_WRONLY | O_CREAT | O_TRUNC);
+  for (ssize_t size = 1; size > 0;) {
+    size = copy_file_range(source.get(), &offset, copy.get(), nullptr, 4096, 0);
+    check_system_call(size, "copy_file_range");
+  }
+  return read_small_file(mount / "copy");
+}
+
+TEST_F(MountCachedSizeTest, CopyFileRangeShowsRemoteChanges) {
+  for (const fs::path& mount : {first, add_proxied_mount()}) {
+    for (const int flags : {O_RDONLY, O_RDWR}) {
+      const std::string name = fmt::format("{}-{}", mount.filename().native(), flags);
+      SCOPED_TRACE(name);
+      write_text(second / name, "aaaa");
+      const FileDescriptor source = open_file(mount / name, flags);
+      write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
+      EXPECT_EQ(copy_to_end(source, 0, mount), "aaaabbbb");
+      write_text(open_file(second / name, O_WRONLY), "CC");
+      EXPECT_EQ(copy_to_end(source, 0, mount), "CCaabbbb");
+    }
+  }
+}
+
+TEST_F(MountCachedSizeTest, CopyFileRangeWithinFileIncludesStoreToMapping) {
+  for (const fs::path& mount : {first, add_proxied_mount()}) {
+    const std::string name = mount.filename();
+    write_text(second / name, "aaaa");
+    const SharedMapping mapping(mount / name);
+    write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
+    mapping.store_byte('X', 0);
+    const int file = mapping.get_descriptor();
+    off_t source_offset = 0;
+    off_t destination_offset = 5;
+    EXPECT_EQ(copy_file_range(file, &source_offset, file, &destination_offset, 2, 0), 2);
+    EXPECT_EQ(read_small_file(second / name), "XaaabXab") << name;
+  }
+}
+
+TEST_F(MountCachedSizeTest, CopyFileRangeFromCachedSizeIncludesRemoteAppend) {
   const FileDescriptor source = open_file(first / "file", O_RDONLY);
-  const FileDescriptor copy = open_file(first / "copy", O_WRONLY | O_CREAT);
   append_remotely();
-  const ssize_t size = copy_file_range(source.get(), nullptr, copy.get(), nullptr, 4096, 0);
-  ASSERT_GE(size, 4);
-  ASSERT_EQ(copy_file_range(source.get(), nullptr, copy.get(), nullptr, 4096, 0), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(size, 8));
+  const std::string copy = copy_to_end(source, 4, first);
+  ASSERT_THAT(copy, AnyOf("bbbb", ""));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(copy, "bbbb"));
 }
 
 TEST_F(MountCachedSizeTest, SendfileIncludesRemoteAppend) {
@@ -267,6 +305,23 @@ TEST_F(MountCachedSizeTest, SendfileIncludesRemoteAppend) {
     ASSERT_EQ(sendfile(copy.get(), source.get(), nullptr, 4096), 0);
     EXPECT_KNOWN_BUG(EXPECT_EQ(size, 8));
   }
+}
+
+TEST_F(MountCachedSizeTest, SendfileShowsRemoteOverwrite) {
+  if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
+    GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
+  const FileDescriptor source = open_file(add_proxied_mount() / "file", O_RDONLY);
+  const auto send_contents = [&] {
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = 0;
+    check_system_call(sendfile(copy.get(), source.get(), &offset, 4096), "sendfile");
+    return read_small_file(fmt::format("/proc/self/fd/{}", copy.get()));
+  };
+  ASSERT_EQ(send_contents(), "aaaa");
+  write_text(open_file(second / "file", O_WRONLY), "BB");
+  const std::string contents = send_contents();
+  ASSERT_THAT(contents, AnyOf("BBaa", "aaaa"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "BBaa"));
 }
 
 }  // namespace

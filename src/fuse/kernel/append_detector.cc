@@ -25,8 +25,10 @@ std::optional<std::chrono::milliseconds> AppendDetector::classify_write(pid_t th
   const std::optional<OpenPart> previous = std::exchange(open_part_, std::nullopt);
   const bool is_adjacent =
       previous && previous->thread == thread && previous->end_offset == write.offset;
+  const bool is_same_thread = last_call_ && last_call_->thread == thread;
   const std::optional<WriteCall> call =
-      read_write_call(thread, {file, write.bytes, write.offset, write.is_append});
+      read_write_call(thread, {file, write.bytes, write.offset, write.is_append,
+                               is_same_thread ? appended_size_ : 0, is_adjacent});
   // A signal or an unreadable buffer ends a call without a request.
   if (call != std::exchange(last_call_, call)) appended_size_ = 0;
   if (call && (call->flags & RWF_APPEND) != 0) write.is_append = true;

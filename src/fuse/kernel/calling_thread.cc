@@ -282,7 +282,8 @@ std::optional<uint64_t> find_cached_size(pid_t thread, uint32_t descriptor, cons
 //
 // The kernel executes them in order, and the offset of an append is at least the end of each
 // earlier write. So the first write at an offset that matches `request` has sent it, unless an
-// earlier append has the same bytes and would get that offset.
+// earlier append has the same bytes and would get that offset. Another thread can change a buffer
+// during its write, so if no bytes match, the offsets alone decide.
 void describe_submitted_write(const std::vector<iocb>& writes, const WriteRequest& request,
                               WriteCall& call) {
   const auto is_append = [&](const iocb& write) {
@@ -296,7 +297,10 @@ void describe_submitted_write(const std::vector<iocb>& writes, const WriteReques
   std::map<uint32_t, std::optional<uint64_t>> cached_sizes;  // By descriptor.
   std::set<uint64_t> append_sizes;
   bool has_append = false;
-  bool has_matching_append = false;
+  bool has_append_with_bytes = false;
+  bool has_append_at_offset = false;
+  bool has_matching_append = false;  // With both.
+  bool has_write_at_offset = false;  // That precedes each append at that offset.
   for (const iocb& write : writes) {
     const auto [entry, is_new] = cached_sizes.try_emplace(write.aio_fildes);
     if (is_new) entry->second = find_cached_size(call.thread, write.aio_fildes, request.file);
@@ -307,16 +311,26 @@ void describe_submitted_write(const std::vector<iocb>& writes, const WriteReques
     if (size < request.bytes.size()) continue;
     const auto offset = static_cast<uint64_t>(write.aio_offset);
     if (is_append(write)) {
+      const bool is_at_offset = entry->second == request.offset || request.appended_size > 0;
       has_append = true;
-      has_matching_append =
-          has_matching_append ||
-          (entry->second == request.offset && has_bytes(call.thread, buffers, 0, request.bytes));
+      has_append_at_offset |= is_at_offset || request.may_continue_append;
+      if (!has_matching_append && (is_at_offset || !has_append_with_bytes) &&
+          has_bytes(call.thread, buffers, request.appended_size, request.bytes)) {
+        has_append_with_bytes = true;
+        has_matching_append = is_at_offset;
+      }
     } else if (!has_matching_append && offset <= request.offset &&
-               request.offset - offset <= size - request.bytes.size() &&
-               has_bytes(call.thread, buffers, request.offset - offset, request.bytes)) {
-      call.flags = kNoAppendFlag;
-      return;
+               request.offset - offset <= size - request.bytes.size()) {
+      if (has_bytes(call.thread, buffers, request.offset - offset, request.bytes)) {
+        call.flags = kNoAppendFlag;
+        return;
+      }
+      has_write_at_offset |= !has_append_at_offset;
     }
+  }
+  if (has_write_at_offset && !has_append_with_bytes) {
+    call.flags = kNoAppendFlag;
+    return;
   }
   if (has_append) call.flags = RWF_APPEND;
   if (append_sizes.size() == 1) call.size = *append_sizes.begin();

@@ -79,6 +79,9 @@ struct WriteRequest {
   std::string_view bytes;
   uint64_t offset = 0;
   bool has_append_mode = false;  // O_APPEND.
+  // Of the earlier parts, if the previous request has left an append of known size incomplete.
+  uint64_t appended_size = 0;
+  bool may_continue_append = false;  // One of unknown size.
 };
 
 struct WriteCall {

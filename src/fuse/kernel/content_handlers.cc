@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/sealed_replies.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -190,6 +191,20 @@ Status handle_lseek(KernelRequest& request, uint64_t /*inode_number*/, off_t off
   return send_reply(request, fuse_reply_lseek, result);
 }
 
+// After EOPNOTSUPP, unlike ENOSYS, the kernel splices the range from the source's cached pages, and
+// sends this request again for the next call. It has cut `size` at the source's cached size.
+Status handle_copy_file_range(KernelRequest& request, uint64_t inode_number, off_t offset,
+                              fuse_file_info* info, fuse_ino_t /*destination_node*/,
+                              off_t /*destination_offset*/, fuse_file_info* /*destination_info*/,
+                              size_t size, int /*flags*/) {
+  OpenFile& source = *get_file_description(info).file;
+  if (source.is_lost() || find_sealed_inode(request, inode_number)) return {EOPNOTSUPP};
+  if (source.pages.may_have_pages() && !source.pages.has_mappable_description())
+    request.invalidate_pages(inode_number, offset, size);
+  std::ignore = source.pages.raise_size(request);
+  return {EOPNOTSUPP};
+}
+
 }  // namespace
 
 Credentials get_writer(KernelRequest& request, const FileDescription& description) {
@@ -216,6 +231,7 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.fsync = dispatch_request<handle_fsync>;
   handlers.fallocate = dispatch_request<handle_fallocate>;
   handlers.lseek = dispatch_request<handle_lseek>;
+  handlers.copy_file_range = dispatch_request<handle_copy_file_range>;
 }
 
 }  // namespace canopy::fuse

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cluster/mount_fixture.h"
+#include "fuse/page_tokens.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -126,6 +127,32 @@ TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {
   const off_t size = seek_after_truncation(/*can_trace=*/false);
   ASSERT_THAT(size, AnyOf(1, 8));
   EXPECT_KNOWN_BUG(EXPECT_EQ(size, 1));
+}
+
+// The truncation's handler pauses after its reply. A growth that waited for it could not end within
+// kRecallTimeout of the truncation's start.
+TEST_F(MountRequestOrderTest, GrowthDoesNotWaitForHandlerOfCompletedTruncation) {
+  const fs::path mount = add_hooked_mount(
+      FUSE_SETATTR,
+      "[ $1 = replied ] && [ -e armed ] && mv armed paused && wait_for_file grown_$(cat paused)",
+      /*can_trace=*/true, {"--passthrough", "off"});
+  for (const std::string name : {"append", "fallocate"}) {
+    write_text(second / name, "old");
+    const FileDescriptor remote = open_file(second / name, O_WRONLY | O_APPEND);
+    const FileDescriptor mappable = open_file(mount / name, O_RDWR);
+    const FileDescriptor file = open_file(mount / name, O_WRONLY | O_APPEND);
+    write_text(get_marker("armed"), name);
+    const auto deadline = std::chrono::steady_clock::now() + fuse::PageTokens::kRecallTimeout;
+    ASSERT_EQ(ftruncate(file.get(), 0), 0);
+    ASSERT_TRUE(wait_until([&] { return !fs::exists(get_marker("armed")); }));
+    write_text(remote, "remote");
+    EXPECT_EQ(
+        get_errno(name == "append" ? write(file.get(), "x", 1) : fallocate(file.get(), 0, 0, 7)),
+        0);
+    EXPECT_TRUE(std::chrono::steady_clock::now() < deadline) << name;
+    write_text(get_scratch().get_path() / ("grown_" + name), "");
+    EXPECT_EQ(fs::file_size(mount / name), 7) << name;
+  }
 }
 
 // The reply that the name is absent has a timeout, which starts when the caller processes it. The

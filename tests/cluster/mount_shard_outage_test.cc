@@ -106,7 +106,7 @@ TEST_F(MountShardOutageTest, ReclaimsOtherFiles) {
   signal_servers(SIGSTOP);
   ASSERT_EQ(count_objects(), 2);
   ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
-  // The manual states 15 s; the usual delay is below 7 s.
+  // The usual delay is below 7 s. MountTimeoutTest bounds its scans and timeouts exactly.
   for (int second_count = 0; second_count < 15 && count_objects() != 1; ++second_count)
     std::this_thread::sleep_for(std::chrono::seconds(1));
   ASSERT_EQ(count_objects(), 1);

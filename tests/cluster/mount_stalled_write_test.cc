@@ -37,6 +37,10 @@ class MountStalledWriteTest : public MountObjectTest {
     return wait_until([&] { return fs::file_size(pause_path_) > 0; });
   }
 
+  // Appends "new" to "old" through a mount that stalls before the write until the file is sealed.
+  // Stores the append's errno in `error`, and the bytes of the object in `contents`.
+  void append_during_seal(const Arguments& command_prefix, int& error, std::string& contents);
+
  private:
   fs::path pause_path_ = get_scratch().get_path() / "pause";
 };
@@ -62,11 +66,12 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
 }
 
-TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
+void MountStalledWriteTest::append_during_seal(const Arguments& command_prefix, int& error,
+                                               std::string& contents) {
   remove_mount(first);  // The oldest mount removes expired writers, at the pace of its renewals.
   remove_mount(second);
   const fs::path other = add_mount("other", {"--session-timeout", "2"});
-  const fs::path stalling = add_stalling_mount({});
+  const fs::path stalling = add_stalling_mount(command_prefix);
   run_script(other, "mkdir tree; printf old > tree/file");
   // Starts first, because the exec of a child would wait for the flush of `file`.
   Subprocess sealer({"bash", "-c",
@@ -77,7 +82,6 @@ TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
                      CANOPY_PROGRAM, "--config", get_client_configuration(), "subtree", "seal",
                      "/tree"});
   const FileDescriptor file = open_file(stalling / "tree/file", O_WRONLY | O_APPEND);
-  int error = 0;
   {
     std::jthread writer;
     const FileDescriptor stall = begin_stall();
@@ -85,8 +89,23 @@ TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
     ASSERT_TRUE(wait_for_stalled_write());
     EXPECT_EQ(sealer.wait_for_exit().exit_code, 0);
   }
+  contents = read_small_file(find_object(other / "tree/file"));
+}
+
+TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
+  int error = 0;
+  std::string contents;
+  ASSERT_NO_FATAL_FAILURE(append_during_seal({}, error, contents));
   EXPECT_EQ(error, EROFS);
-  EXPECT_EQ(read_small_file(find_object(other / "tree/file")), "old");
+  EXPECT_EQ(contents, "old");
+}
+
+TEST_F(MountStalledWriteTest, StalledWriteDoesNotChangeSealedFile) {
+  int error = 0;
+  std::string contents;
+  ASSERT_NO_FATAL_FAILURE(append_during_seal({"prlimit", "--sigpending=0"}, error, contents));
+  ASSERT_THAT(contents, testing::AnyOf("old", "oldnew"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "old"));
 }
 
 TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {

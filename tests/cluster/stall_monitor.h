@@ -15,8 +15,8 @@
 namespace canopy {
 
 // Pings server 0 from its own thread. The destructor fails the test if the server's main thread has
-// computed for the failure timeout without answering, or has slept for that long although its
-// heartbeat timer was due. Both measurements are lower bounds, whenever this thread is scheduled.
+// computed or slept without answering for the shortest timeout of a failover. Both measurements are
+// lower bounds, whenever this thread is scheduled.
 class StallMonitor {
  public:
   StallMonitor(const std::filesystem::path& client_configuration, pid_t server_pid)
@@ -38,8 +38,11 @@ class StallMonitor {
   ~StallMonitor() {
     thread_ = {};
     EXPECT_TRUE(node_.disconnects.empty());
-    EXPECT_LT(max_busy_ns_, (kHasSanitizers ? 10 : 1) * ReplicationSettings().failure_timeout_ns);
-    EXPECT_LT(max_sleep_ns_, ReplicationSettings().failure_timeout_ns);
+    const ReplicationSettings settings;
+    const Nanoseconds limit_ns =
+        kHasSanitizers ? settings.failure_timeout_ns : settings.get_min_busy_timeout_ns();
+    EXPECT_LT(max_busy_ns_, (kHasSanitizers ? 10 : 1) * limit_ns);
+    EXPECT_LT(max_sleep_ns_, limit_ns);
   }
 
  private:

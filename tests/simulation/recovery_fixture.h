@@ -41,9 +41,16 @@ class RecoveryFixture : public ReplicationFixture {
   }
 
   void run_repair() {
+    const uint64_t map_version = cluster->get_cluster_map().version;
     repair_cluster(*client);
     // A mutation with the logical time from before the repair could fail with kOutcomeUnknown.
     cluster->require_success(make_stat("/"));
+    // Unlike `fsck --repair`, this must also repair a clean cluster. Only a repair gives the rows a
+    // generation of at least 2^24 times the version of the map.
+    for (const ShardStatus& status : client->call_all_shards(GetShardStatus{})) {
+      for (const RangeRow& row : status.owned_rows)
+        EXPECT_GT(row.ownership.generation, map_version << 24);
+    }
   }
   DiskCopies copy_disks(const std::vector<ServerId>& servers = {0, 1, 2, 3, 4, 5}) {
     cluster->run_for(kSecond);

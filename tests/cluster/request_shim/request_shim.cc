@@ -1,6 +1,6 @@
 // For LD_PRELOAD: makes a mount run the shell script CANOPY_HOOK_SCRIPT after it has received a
-// FUSE request with the opcode CANOPY_HOOK_OPCODE, and again before it replies. The script gets
-// "request" or "reply" as $1, and the name of a lookup as $2.
+// FUSE request with the opcode CANOPY_HOOK_OPCODE, and again before and after it replies. The
+// script gets "request", "reply" or "replied" as $1, and the name of a lookup as $2.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -62,8 +62,11 @@ extern "C" ssize_t writev(int descriptor, const iovec* buffers, int count) {
   fuse_out_header header{};
   if (request_id != 0 && count > 0 && buffers->iov_len == sizeof header) {
     std::memcpy(&header, buffers->iov_base, sizeof header);
-    if (header.unique == request_id) run_hook_script("reply");
   }
-  return reinterpret_cast<decltype(&writev)>(dlsym(RTLD_NEXT, "writev"))(descriptor, buffers,
-                                                                         count);
+  const bool is_hooked = request_id != 0 && header.unique == request_id;
+  if (is_hooked) run_hook_script("reply");
+  const auto next = reinterpret_cast<decltype(&writev)>(dlsym(RTLD_NEXT, "writev"));
+  const ssize_t size = next(descriptor, buffers, count);
+  if (is_hooked && size >= 0) run_hook_script("replied");
+  return size;
 }

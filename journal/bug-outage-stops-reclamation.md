@@ -9,4 +9,4 @@ An omitted orphan is only reclaimed later. The scan of the entries no longer blo
 
 **Still open.** A mount that cannot register an open file stops the reclamation. That file may have been renamed to any other shard and removed there, so its acknowledgement would have to list such files.
 
-**Tests.** `MountShardOutageTest.ReclaimsOtherFiles`. `ReclaimsOtherFilesWhileOneIsOpenOnTheShard` is expected to fail.
+**Tests.** `MountTimeoutTest.UnavailableShardAddsOneTimeoutAndNoScanToReclamation`, `MountShardOutageTest.ReclaimsOtherFiles`. `ReclaimsOtherFilesWhileOneIsOpenOnTheShard` is expected to fail.

@@ -16,4 +16,4 @@ The set of [tokens](mount-page-writeback.md) whose recall had timed out belonged
 
 ## Tests
 
-`PageTokensTest.TokenIsUnresponsiveUntilItsRelease` covers the set. No test waits for the 10 s.
+`PageTokensTest.TokenIsUnresponsiveUntilItsRelease` covers the set. `MountTimeoutTest.WriteAfterReopenDoesNotRecallUnresponsiveToken` fails if it belongs to the open file.

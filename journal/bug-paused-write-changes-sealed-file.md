@@ -13,4 +13,4 @@ Found by a model that tested the mount.
 **What remains.** As for locks, nothing stops a write that stalls inside the kernel. On a network file system, a write at an offset to a file without locks has the check but no expiring descriptor, whose close would flush each write.
 A pause between that check and the system call can still change a sealed file.
 
-**Tests.** `MountStalledWriteTest.PausedWriteDoesNotChangeSealedFile`, `SettlementTest.LaterPartOfAnAppendWaitsIfItsSessionMayHaveEnded`.
+**Tests.** `MountStalledWriteTest.PausedWriteDoesNotChangeSealedFile`, `SettlementTest.LaterPartOfAnAppendWaitsIfItsSessionMayHaveEnded`. `MountStalledWriteTest.StalledWriteDoesNotChangeSealedFile` is expected to fail.

@@ -11,10 +11,14 @@ A review of release 0.2 listed the tests that had been changed after a failure, 
 | `DivisionSeparatesHotSlots` (76934f5) | At least 6 of 9 importers instead of all, because that commit removed the rules for large slots. | Exact again: the load of each importer, at most 90 samples instead of 110. **It uses 7 importers, not 9.** The highest load is that of one indivisible slot, so two more would not lower it. |
 | The random workload (1239238) | The publishers' directories are created before the faults start. | Unchanged. No check was relaxed: twenty concurrent `mkdir` calls under one listing gave the checker no verdict. The other workers still create directories under faults. |
 | `UnfinishedScrapesDoNotStallServer` (80ea7c9) | One of three attempts must have no failover. | One attempt, under a `StallMonitor`. The old test was wrong, because a loaded machine causes [failovers at any time](flaky-tests.md). |
+| `ReclaimsOtherFiles` (ad5d80d) | 15 s instead of 8 s. It then passed even if every scan waited for the unavailable shard. | `MountTimeoutTest` counts the scans and the timeouts, and fails for that. |
+| `RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade` (311cc3d) | It no longer stores two pins of one path without placements. | Unchanged. No release stores that pair: the command of 0.2 removes the earlier pin, and the current one embeds the placement. |
+| `StartsNoNewClusterOnDamagedDisks` (5a88908) | The rebuild needs `--absent`. | Unchanged. A rebuild cannot tell a drained server's damaged disk from a lost replica. The test asserts that refusal, and all that it asserted before. |
 | The operations guide (80ea7c9) | It ran without `adaptive_failover`. | [The default is back](bug-repeated-false-failovers.md). |
 
-`StallMonitor` pings the server and reads its main thread's scheduler statistics. It fails a test if that thread computes for 400 ms without answering (4 s with sanitizers), or sleeps that long; time on the run queue
-does not count. The three cases of `ClientLimitsTest` that stop etcd use it too. All four tests fail with a sleep of 450 ms in a request's handler, and those three also with a busy loop.
+`StallMonitor` pings the server and reads its main thread's scheduler statistics. It fails a test if that thread computes or sleeps without answering for 80 ms, the shortest timeout of a failover (with sanitizers, 4 s and 400 ms); time on the run queue
+does not count. The three cases of `ClientLimitsTest` that stop etcd use it too. All four tests fail with a sleep of 450 ms in a request's handler, and those three also with a busy loop. Two were also tried with a sleep of 150 ms, and fail.
+In 105 runs, most on two overloaded cores, the longest computation took 31 ms and no sleep was seen.
 
 ## Safeguards without a test
 

@@ -10,19 +10,34 @@ namespace canopy {
 
 namespace {
 
-// Leaves the records in `writer`, which it does not commit.
+// Whether the trash's clock decides when `record`, or its Retention, expires.
+bool has_removal(Record& record) {
+  const Inode* inode = find_any_inode(record);
+  return inode != nullptr ? inode->retention.has_value()
+                          : std::holds_alternative<TrashEntry>(record);
+}
+
+// Leaves the records in `writer`, which it does not commit. `trash_delay_ns` is 0 if no record has
+// a removal, so that release 0.2 can restore the backup.
 SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::path& file,
                               const std::set<ShardId>& skipped_shards,
                               std::optional<BackupWriter>& writer) {
-  return read_snapshot(
+  bool is_delay_needed = false;
+  SnapshotResult snapshot = read_snapshot(
       client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
-        // A forwarding record expires by the uptime of its own cluster.
-        if (table == Table::kInode && std::holds_alternative<Forwarding>(decode_record(value)))
-          return;
+        // The Retention of an inline directory only covers trash entries, which have inode keys.
+        if (table == Table::kInode) {
+          Record record = decode_record(value);
+          // A forwarding record expires by the uptime of its own cluster.
+          if (std::holds_alternative<Forwarding>(record)) return;
+          is_delay_needed |= has_removal(record);
+        }
         writer->add_record(table, key, value);
       },
       skipped_shards);
+  if (!is_delay_needed) snapshot.trash_delay_ns = 0;
+  return snapshot;
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# Release 0.2 could not restore the backup of a cluster without a trash
+
+Found by a model that checked the fix of [the backup's version](bug-backup-claims-version-2.md).
+
+**Symptom.** After a full stop of 70 s, the backup of a cluster that never had a trash had version 3. That blocked the return to 0.2.
+
+**Cause.** Each shard records the delay of the trash's expiry whether or not it has a removal, and the backup stored any delay.
+
+**Fix.** The backup omits the delay unless it has a trash entry or a separate inode with a retention. The delay protects only removals from before the step of the clock.
+
+**Test.** `RecoveryTrashTest.BackupHasTheDelayOnlyIfItHasARemoval`.

@@ -10,5 +10,8 @@ Found by a model that tested the operator's tools.
 found that release 0.2 refuses an inode with an unknown field that is set: its `fsck` and backups failed, and its server ended after it had become the primary.
 By [the protocol's rules](../docs/protocol.md#adding-a-field), such a field takes two releases: one that reads it, and a later one that sets it.
 
+The existing fields cannot decide it. Let the first removal have had a period of 7 days in one history, and 10 in another. The inode, the second entry and its directory are then the same in both, and
+nothing in them names the first entry. On day 8 the purge must erase the inode in one, and keep it in the other. Only a scan of the whole trash tells them apart, as a repair does.
+
 **Tests.** `TrashClockTest.PurgeErasesInodeWhoseOtherRemovalHasExpired` is expected to fail. `GoldenBytesTest.PartsOfInodesHaveTheFieldsOfRelease02` and `two_builds_test.sh`,
 when run with the previous release, now show such a field.

@@ -33,6 +33,24 @@ TEST_F(RecoveryTrashTest, RestoreKeepsTheDelayAfterAStepOfTheClock) {
   EXPECT_EQ(list_trash(get_context(), "/", {}).size(), 1);
 }
 
+// Release 0.2 cannot restore a backup with a delay.
+TEST_F(RecoveryTrashTest, BackupHasTheDelayOnlyIfItHasARemoval) {
+  const auto fetch_backup_delay_ns = [&] {
+    std::filesystem::remove(backup_file);
+    create_backup(*client, backup_file);
+    return read_backup_file(backup_file, [](Table, auto, auto) {}).trash_delay_ns;
+  };
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  create_file("/b/file");
+  shift_wall_clocks(3600 * kSecond);
+  EXPECT_EQ(fetch_backup_delay_ns(), 0);
+  set_trash_policy(context, "/b", kSecondsPerDay);
+  EXPECT_EQ(fetch_backup_delay_ns(), 0);
+  cluster->require_success(make_unlink("/b/file"));
+  EXPECT_GT(fetch_backup_delay_ns(), 0);
+}
+
 TEST_F(RecoveryTrashTest, ListsRemovalWhoseInodeIsOnUnavailableShard) {
   const TrashContext context{
       *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
@@ -95,6 +113,57 @@ TEST_F(SalvagedTrashTest, BreaksCycleOfRemovedDirectories) {
   salvage_from_disks(copies);
   EXPECT_THAT(list_paths(), testing::ElementsAre(testing::StartsWith("/lost+found/#")));
   EXPECT_THAT(run_fsck(*client).problems, testing::IsEmpty());
+}
+
+// The inode is on shard 0, and its name "/b/file" on shard 3.
+class SalvagedRetentionTest : public RecoveryFixture {
+ protected:
+  SalvagedRetentionTest() {
+    create_file("/file");
+    write_file("/file", "contents");
+    cluster->require_success(make_link("/file", "/b/file"));
+    cluster->require_success(make_unlink("/file"));
+    set_trash_policy(context, "/", kSecondsPerDay);
+  }
+  // Includes the orphans whose contents the trash retains.
+  size_t count_retained_inodes() {
+    create_backup(*client, backup_file);
+    size_t retained_count = 0;
+    read_backup_file(backup_file, [&](Table table, std::string_view, std::string_view value) {
+      if (table != Table::kInode) return;
+      Record record = decode_record(value);
+      const Inode* inode = find_any_inode(record);
+      if (inode != nullptr && !inode->is_directory() && inode->retention) ++retained_count;
+    });
+    std::filesystem::remove(backup_file);
+    return retained_count;
+  }
+
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+};
+
+TEST_F(SalvagedRetentionTest, PurgeReleasesFileWhoseEarlierRemovalWasLost) {
+  const DiskCopies copies = copy_disks({3, 4, 5});
+  cluster->require_success(make_unlink("/b/file"));
+  salvage_from_disks(copies);
+  cluster->require_success(make_unlink("/b/file"));
+  ASSERT_EQ(count_retained_inodes(), 1);
+  purge_trash(context, "/");
+  EXPECT_EQ(count_retained_inodes(), 0);
+}
+
+TEST_F(SalvagedRetentionTest, PurgeKeepsFileForRemovalWhoseRestoreWasLost) {
+  cluster->require_success(make_link("/b/file", "/link"));
+  for (const char* path : {"/b/file", "/link"}) cluster->require_success(make_unlink(path));
+  const DiskCopies copies = copy_disks({3, 4, 5});
+  ASSERT_EQ(restore_from_trash(context, "/b/file").restored_count, 1);
+  salvage_from_disks(copies);
+  cluster->require_success(make_unlink(fmt::format(
+      "/lost+found/#{}", list_trash(context, "/link").at(0).entry.address.inode_number)));
+  purge_trash(context, "/lost+found");
+  purge_trash(context, "/link");
+  EXPECT_EQ(restore_from_trash(context, "/b/file").restored_count, 1);
 }
 
 TEST_F(RecoveryTrashTest, QuotaListNamesRootThatSalvageMovesToLostAndFound) {

@@ -61,6 +61,7 @@ class TreeRepairPlanner {
     }
     repair_trash_policies();
     repair_trash_entries();
+    repair_retentions();
     if (has_seals_) repair_seals(scan);
     erase_unused_holders();
     mark_lost_data_directory_id();
@@ -323,6 +324,37 @@ class TreeRepairPlanner {
         repair_.writes[key] = encode_record(entry);
       }
     }
+  }
+
+  // Makes the Retention of each non-directory count its trash entries. With a higher count a purge
+  // would keep the contents, and with a lower one erase those of another entry. An inode without
+  // names and entries keeps its Retention, and so its contents, until that expires.
+  void repair_retentions() {
+    std::map<std::string, std::vector<Nanoseconds>> removal_times;  // By inode key.
+    for (const auto& [key, entry] : trash_entries_) {
+      removal_times[make_inode_key(entry.address.key, entry.address.inode_number)].push_back(
+          entry.removal.time_ns);
+    }
+    const auto repair_retention = [&](const std::string& key, Inode& inode) {
+      if (inode.is_directory() || !inode.retention) return;
+      if (const auto times = removal_times.find(key); times != removal_times.end()) {
+        Retention& retention = *inode.retention;
+        const Nanoseconds first_time_ns = std::ranges::min(times->second);
+        if (retention.entry_count == times->second.size() &&
+            retention.first_time_ns <= first_time_ns) {
+          return;
+        }
+        retention.entry_count = times->second.size();
+        retention.first_time_ns = first_time_ns;
+      } else if (inode.attributes.link_count > 0) {
+        inode.retention.reset();
+      } else {
+        return;
+      }
+      repair_.writes[key] = encode_record(inode);
+    };
+    for (auto& [key, node] : nodes_) repair_retention(key, node.inode);
+    for (auto& [key, inode] : removed_inodes_) repair_retention(key, inode);
   }
 
   // Gives the added directories, and those below them, the policy of their parent. One that would

@@ -11,11 +11,12 @@ That query waits for 2 s at most, and only once per outage, so writes outside qu
 At first each open file waited those 2 s, which a model that tested recovery found. Now, while one query is late, the mount's other files wait 50 ms.
 So during one shard's outage, a slow response of another shard delays a quota that the mount does not know yet.
 
-For another mount's rename, the server stores the new name in the inode's entry hint, if either directory has a quota or the file has a writer. The mount asks about both the file and its last known directory.
+For another mount's rename, the server stores the new name in the inode's entry hint, if either directory has a quota or the file has a `FileState`: a mount or an import has created, written or registered it. The second link of such a file stores its name too, because an unlink of the first may follow. The mount asks about both the file and its last known directory.
 The answer for the file counts if the hint is still its only name.
 
-**Cost.** Two reads per second for each file that is being written, and the hint in such a renamed file.
+**Cost.** Two reads per second for each file that is being written, and the hint in each such file that was linked or moved to another directory: the name and the directory's key.
 
-**Open.** A `link` and `unlink` store no hint, and neither does the rename of an unwritten file outside quotas: a hint in every such inode would cost all pipelines memory.
+**Open.** A link by handle does not know the first name, and further names would displace the hints of confined keys. So no hint leads to a remaining first or third name.
+Nor does one lead to a file without a `FileState` that was moved outside quotas, which would cost every library's rename memory.
 
-**Tests.** `MountOpenFileQuotaTest`; `AppliesAfterAnotherMountRelinksTheFile` is expected to fail.
+**Tests.** `MountOpenFileQuotaTest`; `AppliesAfterAnotherMountRemovesTheOpenedLink` is expected to fail.

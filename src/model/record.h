@@ -53,9 +53,9 @@ struct Inode {
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
   // A renamed or restored directory's name, with the trash id of its last restore in place of the
-  // parent's inode number. Otherwise a name that a confined key gave the inode, or a rename that
-  // may have changed its quota; it may be outdated. A vector, because an empty one is smaller than
-  // a std::optional.
+  // parent's inode number. Otherwise a name that a confined key gave the inode, or a rename or
+  // link that may have changed its quota; it may be outdated. A vector, because an empty one is
+  // smaller than a std::optional.
   std::vector<EntryAddress> entry_hint;
   // Directories only.
   std::string placement;

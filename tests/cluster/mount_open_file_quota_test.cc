@@ -80,6 +80,26 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRelinksTheFile) {
   fs::create_hard_link(second / "project/staging/log", second / "project/log");
   ASSERT_EQ(fs::remove_all(second / "project/staging"), 2);
   exceed_byte_limit();
+  EXPECT_TRUE(is_write_refused(file));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRenamesTheFileBeforeTheQuota) {
+  write_text(second / "log", "");
+  const FileDescriptor file = open_file(first / "log", O_WRONLY);
+  fs::rename(second / "log", second / "project/log");
+  set_byte_limit();
+  exceed_byte_limit();
+  std::this_thread::sleep_for(kCheckInterval);
+  EXPECT_TRUE(is_write_refused(file));
+}
+
+TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheOpenedLink) {
+  set_byte_limit();
+  write_text(second / "project/log", "");
+  fs::create_hard_link(second / "project/log", second / "project/staging/log");
+  const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
+  ASSERT_EQ(fs::remove_all(second / "project/staging"), 2);
+  exceed_byte_limit();
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
   read_attributes(first / "project/log");
   EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));

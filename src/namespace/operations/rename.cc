@@ -72,10 +72,9 @@ void update_moved_entry_hint(const OperationContext& context, Side& source,
   const Node& from = source.get_directory();
   const Node& to = destination.get_directory();
   if (inode.is_directory()) return;
-  const bool may_change_quota =
-      from.get_inode_number() != to.get_inode_number() &&
-      (from.inode.attributes.quota_flags != 0 || to.inode.attributes.quota_flags != 0 ||
-       inode.attributes.writer_count > 0);
+  const bool may_change_quota = from.get_inode_number() != to.get_inode_number() &&
+                                (from.inode.attributes.quota_flags != 0 ||
+                                 to.inode.attributes.quota_flags != 0 || inode.file_state);
   if (context.resolver.is_confined() || !inode.entry_hint.empty() ||
       (S_ISREG(inode.attributes.mode) && may_change_quota)) {
     replace_entry_hint(inode, from, source.parent.name,

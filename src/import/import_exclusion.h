@@ -14,8 +14,9 @@ std::string read_birth_time(const std::filesystem::path& path);
 std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root);
 // Throws std::runtime_error if `root` has neither the inode nor the mtime in `mark`, like the mount
 // point of the unmounted source. Either one alone can change between two runs. An inode is
-// identified by its number, and by its birth time if both runs have one.
-void check_marked_root(std::string_view mark, const SourceEntry& root);
+// identified by its number, and by its birth time if both runs have one. Returns false if only
+// the number matches, which the root of another file system can have too.
+[[nodiscard]] bool check_marked_root(std::string_view mark, const SourceEntry& root);
 // Also accepts a `mark` without an id.
 inline std::string_view get_marked_source(std::string_view mark) {
   return mark.substr(0, mark.find('\0'));

@@ -666,6 +666,14 @@ TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithTheSameInodeNumber)
 TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithoutBirthTime) {
   replace_source();
   set_mark_field(kBirthTimeIndex, "");
+  EXPECT_THAT([&] { run_import(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("none of the imported names")));
+}
+
+TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithAnImportedName) {
+  replace_source();
+  write_file("file", "other contents");
+  set_mark_field(kBirthTimeIndex, "");
   bool is_refused = false;
   try {
     run_import();

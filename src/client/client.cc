@@ -14,6 +14,17 @@ namespace {
 // Keeps deadlines within the range of Nanoseconds.
 constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::years(100);
 
+// Keeps `thread` allocated until the process ends, and reachable for leak checkers.
+void retain_until_exit(std::unique_ptr<ClientThread> thread) {
+  struct Node {
+    std::unique_ptr<ClientThread> thread;
+    const Node* next = nullptr;
+  };
+  static std::atomic<const Node*> head = nullptr;
+  auto* node = new Node{std::move(thread)};
+  node->next = head.exchange(node);
+}
+
 }  // namespace
 
 Credentials get_process_credentials() {
@@ -91,7 +102,11 @@ ClusterConnection::ClusterConnection(const std::filesystem::path& configuration_
 
 ClusterConnection::~ClusterConnection() {
   // A child shares the parent's sockets. It must not end their TLS sessions or reuse their nonces.
-  if (thread_->is_inherited()) std::ignore = thread_.release();
+  if (thread_->is_inherited()) {
+    std::ignore = thread_.release();
+  } else if (thread_->close()) {
+    retain_until_exit(std::move(thread_));  // For the next calls of threads that outlast an `exit`.
+  }
 }
 
 Client ClusterConnection::make_client(Credentials credentials) {

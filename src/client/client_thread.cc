@@ -4,39 +4,51 @@ namespace canopy {
 
 ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
                            Nanoseconds request_timeout_ns)
-    : runtime_(configuration, TlsContext(configuration.tls), request_timeout_ns) {
-  runtime_.wait_for_cluster_map(connect_timeout_ns);
+    : runtime_(std::make_unique<ClientRuntime>(configuration, TlsContext(configuration.tls),
+                                               request_timeout_ns)) {
+  runtime_->wait_for_cluster_map(connect_timeout_ns);
   thread_ = std::thread([this] { run_until_closed(); });
 }
 
-ClientThread::~ClientThread() {
-  // Not held during the join, because a callback may begin a call.
-  std::unique_lock(blocking_calls_).unlock();
-  runtime_.get_loop().post([this] { is_closing_ = true; });
+bool ClientThread::close() {
+  if (runtime_ == nullptr) return false;
+  bool has_other_callers = blocking_calls_.close();
+  runtime_->get_loop().post([this] { is_closing_ = true; });
   thread_.join();
+  has_other_callers |= submissions_.close();
+  runtime_.reset();
+  return has_other_callers;
+}
+
+std::optional<CallGate::Call> ClientThread::begin_blocking_call() {
+  if (is_current_thread()) return std::nullopt;  // A callback's calls do not block.
+  return std::optional<CallGate::Call>(std::in_place, blocking_calls_);
 }
 
 void ClientThread::run_until_closed() {
+  thread_id_ = std::this_thread::get_id();
   const auto is_closed = [&] { return is_closing_ && outstanding_count_ == 0; };
   while (!is_closed()) {
     try {
-      runtime_.run_until(is_closed, kNoDeadline);
+      runtime_->run_until(is_closed, kNoDeadline);
     } catch (const ConfigurationError&) {
-      runtime_.get_core().abandon_requests();  // `get_last_network_error` reports the cause.
+      runtime_->get_core().abandon_requests();  // `get_last_network_error` reports the cause.
     }
   }
+  thread_id_ = std::thread::id();  // A later thread may get the same id.
 }
 
 void ClientThread::submit_request(std::shared_ptr<LocationCache> cache, Request request,
                                   ResponseCallback callback) {
+  const CallGate::Call call(submissions_);
   ++outstanding_count_;
   ResponseCallback complete = [this, callback = std::move(callback)](Response response) {
     callback(std::move(response));
     --outstanding_count_;
   };
-  runtime_.get_loop().post([this, cache = std::move(cache), request = std::move(request),
-                            complete = std::move(complete)]() mutable {
-    runtime_.get_core().submit_request(cache, std::move(request), std::move(complete));
+  runtime_->get_loop().post([this, cache = std::move(cache), request = std::move(request),
+                             complete = std::move(complete)]() mutable {
+    runtime_->get_core().submit_request(cache, std::move(request), std::move(complete));
   });
 }
 
@@ -53,12 +65,12 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
     responses[index] = std::move(response);
     if (--remaining_count == 0) std::shared_ptr(completion)->set_value();
   };
-  runtime_.get_loop().post([&] {
+  runtime_->get_loop().post([&] {
     for (size_t index = 0; index < requests.size(); ++index) {
-      runtime_.get_core().submit_request(cache, std::move(requests[index]),
-                                         [&store_response, index](Response response) {
-                                           store_response(index, std::move(response));
-                                         });
+      runtime_->get_core().submit_request(cache, std::move(requests[index]),
+                                          [&store_response, index](Response response) {
+                                            store_response(index, std::move(response));
+                                          });
     }
   });
   future.wait();
@@ -76,10 +88,10 @@ std::future<std::vector<Response>> ClientThread::start_requests(
   batch->responses.resize(requests.size());
   std::future<std::vector<Response>> future = batch->completion.get_future();
   if (requests.empty()) batch->completion.set_value({});
-  runtime_.get_loop().post(
+  runtime_->get_loop().post(
       [this, batch, cache = std::move(cache), requests = std::move(requests)]() mutable {
         for (size_t index = 0; index < requests.size(); ++index) {
-          runtime_.get_core().submit_request(
+          runtime_->get_core().submit_request(
               cache, std::move(requests[index]), [batch, index](Response response) {
                 batch->responses[index] = std::move(response);
                 if (++batch->response_count == batch->responses.size())
@@ -91,12 +103,12 @@ std::future<std::vector<Response>> ClientThread::start_requests(
 }
 
 std::string ClientThread::get_last_network_error() {
-  if (is_current_thread()) return runtime_.get_last_network_error();
+  if (is_current_thread()) return runtime_->get_last_network_error();
   const auto call = begin_blocking_call();
   const auto result = std::make_shared<std::promise<std::string>>();
   std::future<std::string> future = result->get_future();
-  runtime_.get_loop().post(
-      [this, result] { result->set_value(runtime_.get_last_network_error()); });
+  runtime_->get_loop().post(
+      [this, result] { result->set_value(runtime_->get_last_network_error()); });
   return future.get();
 }
 

@@ -1,24 +1,22 @@
 // Orders the OpenSSL calls of the library's threads with a fork or an exit of the program.
 #pragma once
 
-#include <shared_mutex>
-
 namespace canopy {
 
-// While one exists, fork and OPENSSL_cleanup wait. So a child process inherits no lock that OpenSSL
-// has taken, of its own or of libc. Guards may be nested. No callback of the program may run under
-// one.
+// While one exists, fork and OPENSSL_cleanup on other threads wait. So a child process inherits no
+// lock that OpenSSL has taken, of its own or of libc. Guards may be nested. No callback of the
+// program may run under one.
 class OpenSslGuard {
  public:
   OpenSslGuard();
+  ~OpenSslGuard();
+  OpenSslGuard(const OpenSslGuard&) = delete;
+  OpenSslGuard& operator=(const OpenSslGuard&) = delete;
 
   // False after OPENSSL_cleanup: no OpenSSL function may be called then.
   bool is_usable() const;
   // Throws ConnectionError unless is_usable.
   void require_usable() const;
-
- private:
-  std::shared_lock<std::shared_mutex> lock_;
 };
 
 }  // namespace canopy

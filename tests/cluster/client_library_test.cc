@@ -222,6 +222,22 @@ TEST_F(ClientLibraryTest, DestructorWaitsForABlockingCall) {
   EXPECT_THAT(responses.get(), Each(Field(&Response::error, 0)));
 }
 
+// As when `exit` destroys a static connection. The threads stay blocked until the process ends.
+TEST_F(ClientLibraryTest, DestructorDoesNotWaitForLaterCalls) {
+  constexpr int kThreadCount = 16;
+  const auto started_count = std::make_shared<std::atomic<int>>(0);
+  for (int index = 0; index < kThreadCount; ++index) {
+    std::thread([client = connection->make_client(), started_count]() mutable {
+      client.get_attributes("/left");
+      ++*started_count;
+      while (client.set_mode("/left", 0755).error == 0) continue;
+      ADD_FAILURE() << "a call has failed";
+    }).detach();
+  }
+  ASSERT_TRUE(wait_until([&] { return *started_count == kThreadCount; }));
+  connection.reset();
+}
+
 TEST_F(ClientLibraryTest, ListsADirectoryThatIsBeingReplaced) {
   Client client = connection->make_client();
   ASSERT_EQ(client.make_directory("/left/current").error, 0);

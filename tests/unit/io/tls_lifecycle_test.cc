@@ -6,6 +6,7 @@
 #include <atomic>
 #include <thread>
 
+#include "io/openssl_guard.h"
 #include "io/tls_session.h"
 #include "support/temporary_directory.h"
 
@@ -76,6 +77,21 @@ TEST_F(TlsLifecycleTest, CleanupWaitsForAHandshakeStepAndFailsLaterOnes) {
       execlp("true", "true", nullptr);
     }
     _exit(2);
+  };
+  EXPECT_EXIT(clean_up(), testing::ExitedWithCode(0), "");
+}
+
+// As from a signal handler that has interrupted a handshake.
+TEST_F(TlsLifecycleTest, ForkAndCleanupDoNotWaitForTheirOwnThread) {
+  const auto clean_up = [] {
+    alarm(30);
+    {
+      const OpenSslGuard guard;
+      if (fork() == 0) _exit(execlp("true", "true", nullptr));
+      OPENSSL_cleanup();
+      if (guard.is_usable()) _exit(1);
+    }
+    execlp("true", "true", nullptr);
   };
   EXPECT_EXIT(clean_up(), testing::ExitedWithCode(0), "");
 }

@@ -1,6 +1,7 @@
 // `canopy server run` and `canopy controller run`.
 //
-// Neither has a shutdown path: all that they acknowledge is durable, so a signal simply ends them.
+// All that they acknowledge is durable, so any signal may end them at once. After SIGTERM, a
+// controller first records the committed positions, which reveal old disks.
 #include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
@@ -13,6 +14,7 @@
 #include "cli/monitoring/metrics.h"
 #include "cli/prefaulted_heap.h"
 #include "cli/quota_monitor_thread.h"
+#include "cli/termination_handler.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"
@@ -143,6 +145,8 @@ void run_controller(const ControllerConfiguration& configuration) {
   network.listen_on(configuration.listen_address);
   const auto metrics = serve_metrics(configuration.metrics_address, loop, controller);
   const auto dashboard = serve_dashboard(configuration, context, loop, controller);
+  const TerminationHandler termination_handler(
+      [&] { loop.post([&] { controller.record_commits(TerminationHandler::end_process); }); });
   spdlog::info("controller {} of cluster {:016x} is listening on {}", configuration.id,
                context.get_cluster_id(), configuration.listen_address);
   loop.run(controller);

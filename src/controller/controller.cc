@@ -72,6 +72,10 @@ class Controller::Components {
     return status;
   }
 
+  void record_commits(std::function<void()> on_completion) {
+    on_commits_recorded_ = std::move(on_completion);
+  }
+
   void handle_message(const Peer& sender, std::string_view message) {
     Decoder decoder(message);
     const auto type = decoder.read<MessageType>();
@@ -113,7 +117,9 @@ class Controller::Components {
                  answer_overdue_calls(status_calls_, now_ns));
     if (is_request_pending_) return std::min(check_deadline_ns_, status_deadline_ns);
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
-    if (call_) {
+    if (on_commits_recorded_) {
+      write_commit_record();
+    } else if (call_) {
       execute_call(*call_);
       call_.reset();
     } else if (now_ns >= read_deadline_ns_) {
@@ -372,9 +378,25 @@ class Controller::Components {
     write_map(std::move(*plan));
   }
 
+  // A lost swap is repeated in a later turn. A standby stays one, because it is about to exit.
+  void write_commit_record() {
+    const auto finish_record = [this] { std::exchange(on_commits_recorded_, nullptr)(); };
+    if (!failure_cause_.empty()) return finish_record();
+    if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
+    std::optional<Plan> plan = plan_commit_record(map_, monitor_);
+    if (!plan) return finish_record();
+    swap_map(std::move(*plan), [finish_record](bool is_written) {
+      if (is_written) finish_record();
+    });
+  }
+
   void write_map(
       Plan plan, Completion on_completion = [](bool) {}) {
     plan.map.active_controller = settings_.index;
+    swap_map(std::move(plan), std::move(on_completion));
+  }
+
+  void swap_map(Plan plan, Completion on_completion) {
     mark_trace_point("controller.begin_swap");
     is_request_pending_ = true;
     store_.compare_and_swap(
@@ -560,9 +582,10 @@ class Controller::Components {
   ServerMonitor monitor_;
   MapPublisher publisher_;
 
-  std::optional<Call> call_;          // Waits for the running etcd request.
-  StatusCalls status_calls_;          // Wait for the next etcd request.
-  StatusCalls checked_status_calls_;  // Wait for the running one.
+  std::optional<Call> call_;                   // Waits for the running etcd request.
+  StatusCalls status_calls_;                   // Wait for the next etcd request.
+  StatusCalls checked_status_calls_;           // Wait for the running one.
+  std::function<void()> on_commits_recorded_;  // Of the running call of record_commits.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
   std::string failure_cause_;         // Of the last request.
@@ -594,6 +617,10 @@ void Controller::handle_disconnect(NodeId node, std::string_view /*cause*/) {
 }
 
 Nanoseconds Controller::finish_turn() { return components_->finish_turn(); }
+
+void Controller::record_commits(std::function<void()> on_completion) {
+  components_->record_commits(std::move(on_completion));
+}
 
 const ClusterMap& Controller::get_cluster_map() const { return components_->get_map(); }
 

@@ -78,6 +78,10 @@ class Controller : public Process {
   void handle_disconnect(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override;
 
+  // Call it before the process exits, because only this controller may know the last commits.
+  // Calls `on_completion` in a later turn, once etcd has them or a request to etcd has failed.
+  void record_commits(std::function<void()> on_completion);
+
   // The latest map that this controller has read or written; version 0 before that.
   const ClusterMap& get_cluster_map() const;
   // Whether this controller wrote that map.

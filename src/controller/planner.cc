@@ -185,4 +185,11 @@ std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& mo
   return plan;
 }
 
+std::optional<Plan> plan_commit_record(const ClusterMap& map, const ServerMonitor& monitor) {
+  Plan plan{.map = map, .events = {"recorded the committed positions"}};
+  ++plan.map.version;
+  if (!record_commits(plan, monitor, /*records_all_commits=*/true)) return std::nullopt;
+  return plan;
+}
+
 }  // namespace canopy

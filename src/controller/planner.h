@@ -25,5 +25,7 @@ void freeze_shards(ClusterMap& map, uint64_t repair_id);
 // `records_all_commits`, a later committed position is a change too.
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
                                   const ControllerSettings& settings, bool records_all_commits);
+// Changes only the committed positions. Returns std::nullopt if `map` has them all.
+std::optional<Plan> plan_commit_record(const ClusterMap& map, const ServerMonitor& monitor);
 
 }  // namespace canopy

@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "cli/cluster/cluster_layout.h"
 #include "client/client_runtime.h"
@@ -112,6 +113,21 @@ TEST_F(ControlPlaneTest, StatusNamesServerThatNewClusterWaitsFor) {
   start_processes("server", {0, 1});
   start_processes("controller", {0, 1, 2});
   wait_for_status("all of its 3 servers run; waiting for server 2");
+}
+
+TEST_F(ControlPlaneTest, ControllersRecordCommitsOnSigterm) {
+  start_cluster(3);
+  int file_count = 0;
+  // A periodic record can precede the stop, and the primary's report can follow it.
+  EXPECT_TRUE(wait_until([&] {
+    check_canopy({"fs", "create", fmt::format("/file-{}", file_count++)});
+    std::this_thread::sleep_for(std::chrono::milliseconds(600));
+    Daemon::stop_all(get_layout().get_controllers());
+    start_processes("controller", {0, 1, 2});
+    const std::string log =
+        read_log("controller-0") + read_log("controller-1") + read_log("controller-2");
+    return log.find("recorded the committed positions") != std::string::npos;
+  }));
 }
 
 TEST_F(ControlPlaneTest, ServersRefuseChangesOnFullDisksAndResume) {

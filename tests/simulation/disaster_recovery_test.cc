@@ -131,6 +131,17 @@ class DisasterRecoveryTest : public OperatorFixture {
     return cluster->list_directory("/d");
   }
 
+  // As SIGTERM does.
+  void stop_controller(uint32_t index) {
+    SimulatedHost& host = cluster->get_host(make_controller_node(index));
+    bool is_recorded = false;
+    host.post_task(0, [&] {
+      static_cast<Controller*>(host.get_process())->record_commits([&] { is_recorded = true; });
+    });
+    wait_until([&] { return is_recorded; });
+    cluster->crash_controller(index);
+  }
+
   // Only servers 3 to 5 have replicas afterwards.
   void replace_initial_servers() {
     start_with_client(3);
@@ -255,6 +266,30 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfControllerOutlivesServers)
   cluster->restart_controller(0);
   restart_all_servers();
   EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
+}
+
+TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterOrderlyStop) {
+  const DiskCopies old_disks = start_and_copy_old_disks();
+  stop_controller(0);
+  replace_disks(old_disks);
+  cluster->restart_controller(0);
+  restart_all_servers();
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
+}
+
+TEST_F(DisasterRecoveryTest, StoppingStandbyRecordsCommitsWithoutTakeover) {
+  options.controller_count = 2;
+  start_and_copy_old_disks();
+  const ClusterMap map = cluster->get_cluster_map();
+  stop_controller(1 - map.active_controller);
+  EXPECT_GT(get_entry().committed_index, map.shards[0].committed_index);
+  EXPECT_EQ(cluster->get_cluster_map().active_controller, map.active_controller);
+}
+
+TEST_F(DisasterRecoveryTest, ControllerStopsDuringOutageOfEtcd) {
+  start_and_copy_old_disks();
+  set_etcd_down(true);
+  EXPECT_NO_THROW(stop_controller(0));
 }
 
 TEST_F(DisasterRecoveryTest, AcceptsCurrentDisksAfterRefusingOldOnes) {

@@ -124,13 +124,25 @@ void ClientRuntime::handle_message(const Peer& sender, std::string_view message)
 
 void ClientRuntime::handle_disconnect(NodeId node, std::string_view cause) {
   last_network_error_ = fmt::format("{}: {}", format_node(node), cause);
+  if (node.kind == NodeKind::kController) failed_controllers_.insert(node);
   core_.handle_disconnect(node, cause);
 }
 
 void ClientRuntime::handle_rejection(NodeId node, std::string_view cause) {
   handle_disconnect(node, cause);
+  // Another server or cluster may have taken over the address of a drained server. Without a map,
+  // any server can be a drained one, so a controller's answer is awaited.
+  const ClusterMap& map = core_.get_cluster_map();
+  if (node.kind == NodeKind::kServer && node.index < map.servers.size() &&
+      map.servers[node.index].is_drained()) {
+    return;
+  }
   rejecting_nodes_.insert(node);
   if (rejecting_nodes_.size() < rejection_limit_) return;
+  if (map.version == 0 && failed_controllers_.size() < core_.get_settings().controller_count &&
+      std::ranges::count(rejecting_nodes_, NodeKind::kController, &NodeId::kind) == 0) {
+    return;
+  }
   rejection_ = "cannot connect to " + last_network_error_;
   loop_.stop();
 }

@@ -59,7 +59,8 @@ class ClientRuntime : private Process {
   std::function<Nanoseconds()> finish_turn_;
   // One rejection is not conclusive: a stale address may belong to another cluster.
   const size_t rejection_limit_;
-  std::set<NodeId> rejecting_nodes_;  // Since the last message.
+  std::set<NodeId> rejecting_nodes_;     // Since the last message.
+  std::set<NodeId> failed_controllers_;  // With which any connection has failed.
   std::string rejection_;
   std::string last_network_error_;
 };

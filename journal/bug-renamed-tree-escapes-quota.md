@@ -10,4 +10,6 @@ Found by a model that tested quotas.
 
 **Open.** The subdirectories still escape during that scan. Closing that needs every create to read all its ancestors, also outside quotas, or the rename to fail although the manual promises its success.
 
+There is no third way. A create in such a subdirectory reads records that the rename has not changed, and which are the same as outside any quota. So either it reads further, or the rename changes each directory of the tree before it returns, which is unbounded work.
+
 **Tests.** `QuotaMonitorTest.SetCoversTreeThatIsRenamedInDuringItsScan`; `LimitAppliesInTreeThatIsRenamedInDuringTheScan`, whose first check is expected to fail.

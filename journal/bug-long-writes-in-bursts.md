@@ -17,6 +17,18 @@ Traces of the two tests show no held message, backoff or unfair queue:
   With 5,000 files the longest write takes 331 ms instead of 951 ms.
 - **Hard links.** No request is retransmitted. The longest latency grows steadily to 928 ms, while the shortest stays below 75 ms. At 8,000 links/s it levels off, at up to 392 ms.
 
+**`many-processes` runs out of CPU time.** Nine runs of 2ce281c on an otherwise idle machine with 32 vCPUs sampled `/proc/stat` and the `schedstat` of each server's main thread
+every 0.5 s, and matched the samples with the history of `bench replay`. The servers logged at debug level, and steal time was up to 21% of a sample.
+
+| `LOAD_PERCENT` | Longest write of each run, ms | Writes over 300 ms | Least idle time of a sample during the load |
+| --- | --- | --- | --- |
+| 5 | 145, 107, 84 | 0 | 18% |
+| 10 | 146, 194, 191 | 0 | 11% |
+| 25 | 1,081, 1,753, 821 | 5,063, 24,313, 2,092 | 3% |
+
+Every slow write was due in a sample with at most 7% idle time and over 190 runnable threads, in which the median server waited 280 to 410 ms for a CPU. On average such a write
+was queued for 180 to 290 ms in its client, and its call took another 180 to 215 ms. The controllers logged no failover in those three runs. Single requests were not traced through the servers.
+
 **Two pauses add up.** A listing whose shard stalls pauses writes for 240 ms, and a backup command that stalls holds replies for 250 ms. A write that meets one after the other misses the bound.
 Halving both would fail listings and backups on slow networks. The single writes of 1,117 ms [during a checkpoint](full-size.md#not-explained), 524 ms [in a spread directory](populated-directories.md) and 7.5 s with ACLs remain
 unexplained; they were not measured again.

@@ -1,23 +1,29 @@
-# A merged write-back undoes writes that take no page lock (open)
+# A merged write-back undid other mounts' writes
 
-Found by a model that tested the mount.
+Found by two models that tested the mount. Release 0.2 wrote back whole pages, which [undid more](bug-dirty-page-undoes-remote-write.md).
 
 **Symptom.** Without passthrough, a [write-back](mount-page-writeback.md) with over two runs of changes undid locked, synced writes between those runs:
-167 of 18,856 stores of a mount with passthrough, and 253 of 56,708 `pwrite` calls of a mount of 0.2. Two runs in one aligned 64-bit word are merged too, and a merge covers whole words.
+167 of 18,856 stores of a mount with passthrough, and 253 of 56,708 `pwrite` calls of a mount of 0.2. It also undid a current mount's `pwrite` that had seen no token,
+because it had waited for the cluster since, or because a truncation had released the token.
 
-**Cause.** To save requests, the mount reads, merges and writes the whole span under a lock of its pages. Those two writers never take that lock.
+**Cause.** To save requests, the mount read, merged and wrote the whole span under a lock of its pages. None of those writers took that lock, and the first two cannot.
 
-**Attempt.** 511a925 removed the merge and wrote each run separately. That fixed this bug and [the wait for a paused merge](bug-paused-merge-blocks-writes.md), but it [tore aligned words](bug-writeback-tears-aligned-word.md), and it was too slow. So it was reverted.
-One `msync` each, with a low optimisation level, and for NFS in an emulated guest:
+**Fix.** The merge and its locks are gone. `FileObject::write_ranges` changes no byte between the runs.
 
-| Storage | Change | Whole spans | One write per run |
-| --- | --- | --- | --- |
-| Local | 16 MiB, every byte | 0.10 s | 0.12 s |
-| Local | 16 MiB, random bytes over zeros (16 runs per page) | 0.12 s | 0.22 s |
-| Local | 16 MiB, one byte of each 64-bit counter (512 runs per page) | 0.12 s | 2.8 s |
-| NFS | 4 MiB, random bytes | 0.21 s | Unfinished after 200 s |
-| NFS | 4 MiB, counters | 0.20 s | About 40 minutes, extrapolated from 9.7 s for 16 KiB |
+- On local storage, it stores them through a mapping of the object, with a compare-and-swap for each partly changed word. A SIGBUS, or the [expiry of the descriptor](bug-paused-write-outlasts-lock.md),
+  replaces that mapping by anonymous memory. Then one write per run follows, which reports the storage's error or waits for the lease.
+- On NFS each run is one request, and 64 of them are in flight together. Without an AIO context they are sequential, as on the other network file systems.
 
-The NFS figures for whole spans are of a build before that commit. Stores through a mapping of the object could serve local storage, but not NFS. That was not built.
+**Cost.** A WRITE of NFS has one contiguous range, so no exact write-back needs fewer requests than it has runs. With `O_DIRECT`, the server also syncs each.
+Each 64 of them add a GETATTR. The times are those of one `msync` in an emulated guest on a loaded machine, which completed 250 to 1,300 of them per second.
 
-**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges` expects the failure.
+| Change | WRITE requests with the merge | Now | Time with the merge | Now |
+| --- | --- | --- | --- | --- |
+| 4 MiB, random bytes over zeros (16 runs per page) | 11 | 16,445 | 0.21 s | 65 s |
+| 16 KiB, one byte of each 64-bit counter (512 runs per page) | 1 | 2,048 | | 4.8 s |
+| 4 MiB of such counters | 10 | 524,288, by calculation | 0.20 s | Not measured |
+
+Meanwhile the session stays open, and other mounts can `stat` and read the file. Their changes of it [wait for the write-back](bug-slow-writeback-undoes-write.md).
+On a network file system, separate writes also [tear an aligned word](bug-writeback-tears-aligned-word.md).
+
+**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges`, `WritesCompleteAndAreKeptDuringPausedWriteback`, `PausedWritebackDoesNotOverwriteTheNextHolder`, and `ScatteredWriteTest`.

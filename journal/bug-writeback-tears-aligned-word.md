@@ -1,13 +1,14 @@
-# A write-back tore an aligned word
+# A write-back to a network file system tears an aligned word (open)
 
-Found by a model that tested the mount. No release had it.
+Found by a model that tested the mount. It is fixed for local storage. Release 0.2 wrote whole pages, which tore no word but [undid other mounts' writes](bug-dirty-page-undoes-remote-write.md).
 
-**Symptom.** Without passthrough, a program replaced `0x0001000100010001` with `0x0002000200020002` in one store. During the write-back, another mount could read a mixture of both, and a crash of the mount made that permanent.
+**Symptom.** Without passthrough, a program replaces `0x0001000100010001` with `0x0002000200020002` in one store. Until the `msync` returns, another mount can read a mixture of both, and a crash of the mount makes that permanent.
 
-**Cause.** The word has four runs of changed bytes, and each was a write of its own.
+**Cause.** The word has four runs of changed bytes, and each is a write of its own.
 
-**Fix.** The [merge](bug-merged-writeback-undoes-write.md) is back. It also applies to just two runs that share an aligned 64-bit word, and it writes whole words.
+**Fix for local storage.** Each aligned 64-bit word changes in [one atomic instruction](bug-merged-writeback-undoes-write.md) on a mapping of the object.
 
-**Limit.** If the storage refuses the lock of the pages, or other mounts hold it during 100 attempts, the runs are still written separately.
+**Why it is open.** Four stores of single bytes leave the same page, and then the bytes between them can belong to another writer, as in `MountPageWritebackTest.WritebackKeepsWriteWithoutRecall`.
+One write for the word includes those bytes, because a WRITE of NFS has neither a mask nor a condition. Reading them first under a lock was built and removed: a mount of 0.2 takes no such lock, and lost synced writes.
 
-**Tests.** `MountPageWritebackTest.WritebackOfAlignedWordIsAtomic`.
+**Tests.** `MountPageWritebackTest.WritebackOfAlignedWordIsAtomic` covers the fix, and `WritebackOfAlignedWordToNetworkStorageIsAtomic` expects the failure.

@@ -20,9 +20,9 @@ whether the program has stored it or not. A recall alone loses the write that it
 | A read that shows bytes beyond the kernel's size [raises that first](bug-store-beyond-cached-size.md). The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
 | A mount takes a token before it reads such a page. On a recall it takes a new token, drops the [recalled ranges](bug-recall-drops-pinned-pages.md), raises the size, and releases the old token. If the whole file is recalled, only a later read takes a new one. | `PageTokens` |
 | A `write`, truncation or `fallocate` recalls the other mounts' tokens before its reply. An overwrite and a [truncation](bug-writeback-undoes-truncation.md) also do so first, so that they follow their stores. Stores are followed by a recall at `msync`, `close` or an unlock. | `RemotePages` |
-| A write-back with over two runs of changes, or two in one aligned word, reads, merges and writes them under an exclusive lock of its pages. The other changes take that lock shared, a `write` only if it has seen a token. | `RemotePages` |
+| A write-back changes no byte between its runs of changes, and so needs no lock. It stores them through a mapping of a local object, and otherwise writes each run. | `FileObject`, `store_ranges` |
 
-Tokens, recalls and those locks are OFD locks on `import.lock` in the data directory (`PageLockFile`). So the servers take no part, and no format or message changes.
+Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLockFile`). So the servers take no part, and no format or message changes.
 
 ## Options
 
@@ -31,7 +31,7 @@ Tokens, recalls and those locks are OFD locks on `import.lock` in the data direc
 | Baselines without recalls | Not built. It [mixes the records](bug-lock-drops-mapped-store.md) of programs that overwrite a region in turns, which 0.2 serves correctly. |
 | Recalls through the servers | Not built. A commit per token, a new message, and no effect until all servers are upgraded. |
 | Tokens on the object | An append locks the whole object, also in 0.2, and would wait for every mapping. |
-| One write per run of changes | Built and [reverted](bug-merged-writeback-undoes-write.md): over 1,000 times slower on NFS. It remains the fallback while another mount holds the lock. |
+| A read, merge and write of the whole span under a lock | Built and [removed](bug-merged-writeback-undoes-write.md). It needs few requests, but undoes the writes that take no such lock. |
 | A token from each open on | It would make `sendfile` and `copy_file_range` [exact](bug-splice-ends-at-cached-size.md). But each append would wait for every `tail -f`, and 10 s for a paused one. |
 
 ## Cost
@@ -39,18 +39,17 @@ Tokens, recalls and those locks are OFD locks on `import.lock` in the data direc
 - Each `write` at an offset and each truncation makes two `F_OFD_GETLK` calls, and an append one. On NFS each is a request.
 - While another mount has a token, a change waits for its poll, which comes every 0.25 to 50 ms. On a loaded machine the first `write` took 25 ms, and each of a series of recalls 6 ms instead of 0.05 ms.
   That mount keeps its other pages and a token, so [every write at an offset waits](bug-recall-drops-pinned-pages.md#cost). Before Linux 6.6, a `read` or a large `write` through `O_RDWR` takes a token too.
-- A paused or unreachable mount with a token delays another mount's first change of that file by 10 s. One that is paused inside a merge [delays changes of those pages](bug-paused-merge-blocks-writes.md) until it resumes.
+- A paused or unreachable mount with a token delays another mount's first change of that file by 10 s.
+- On NFS, a write-back takes [one request per run of changes](bug-merged-writeback-undoes-write.md): up to 512 per page for an array of small 64-bit numbers.
 - Baselines take as much memory as the pages, except those of zeros. At an eighth of the memory, the mount drops all of both, and from a quarter on it delays page faults.
 
 ## Limits
 
 Without a recall, the first half still holds: a write-back keeps the other's bytes. But the mapping is outdated, and a store of the byte that it shows is not written.
 
-- A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount. Neither takes the lock of a merge, which [can undo their writes](bug-merged-writeback-undoes-write.md).
+- A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount.
 - A recall ends after 10 s [without progress](bug-slow-writeback-undoes-write.md). The late mount drops its pages when it resumes.
 - A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. After 50 ms such a call releases that mount's tokens, because two of them could wait for each other.
-
-A `write` that has seen no token takes no lock, which saves NFS three requests. It can be undone only if, between its check and its effect, another mount faults the page, stores to it and begins a merge.
 
 ## Tests
 

@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <csignal>
 
+#include "fuse/mapped_store.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -18,8 +20,10 @@ std::atomic<int> path_descriptor = -1;
 
 void expire_descriptor(int /*signal*/) {
   const int saved_errno = errno;
-  if (const int descriptor = expiring_descriptor.exchange(-1); descriptor >= 0)
+  if (const int descriptor = expiring_descriptor.exchange(-1); descriptor >= 0) {
     syscall(SYS_dup3, path_descriptor.load(), descriptor, O_CLOEXEC);
+    revoke_mapped_stores();
+  }
   errno = saved_errno;
 }
 

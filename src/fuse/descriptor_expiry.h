@@ -10,7 +10,8 @@
 namespace canopy::fuse {
 
 // While an instance exists, a descriptor becomes unusable after a timeout: each system call that
-// the creating thread starts on it from then on fails with EBADF. At most one instance per thread.
+// the creating thread starts on it from then on fails with EBADF, and its store_ranges changes no
+// further byte. At most one instance per thread.
 class DescriptorExpiry {
  public:
   DescriptorExpiry() = default;

@@ -7,7 +7,9 @@
 
 #include <array>
 
+#include "fuse/concurrent_writes.h"
 #include "fuse/descriptor_expiry.h"
+#include "fuse/mapped_store.h"
 #include "fuse/nfs_append.h"
 #include "io/tls_network.h"
 
@@ -166,6 +168,53 @@ Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uin
   }
   RETURN_IF_ERROR(result);
   return size;
+}
+
+// The kernel does not continue a short write-back.
+Status FileObject::write_all_bytes(std::string_view bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    ASSIGN_OR_RETURN(size, write_bytes(bytes, offset));
+    bytes.remove_prefix(size);
+    offset += size;
+  }
+  return {};
+}
+
+// If the stores or the concurrent writes fail, the separate writes repeat them and find the error.
+Status FileObject::write_ranges(std::string_view bytes, uint64_t offset,
+                                std::span<const ByteRange> ranges,
+                                absl::FunctionRef<void()> report_progress) {
+  predicted_size_ = kUnknownSize;
+  const auto try_write = [&](auto write, std::span<const ByteRange> batch) -> Result<bool> {
+    bool is_written = false;
+    RETURN_IF_ERROR(run_change([&](int descriptor) {
+      is_written = write(descriptor, bytes, offset, batch);
+      return Status{};
+    }));
+    report_progress();
+    return is_written;
+  };
+  if (data_.get_storage_kind() == StorageKind::kLocal) {
+    ASSIGN_OR_RETURN(is_stored, try_write(store_ranges, ranges));
+    if (is_stored) return {};
+  }
+  while (!ranges.empty()) {
+    const auto batch = ranges.first(std::min(ranges.size(), kMaxConcurrentWriteCount));
+    ranges = ranges.subspan(batch.size());
+    ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
+    if (data_.get_storage_kind() == StorageKind::kNfs && batch.size() > 1 &&
+        batch.back().get_end_offset() <= state.size) {
+      ASSIGN_OR_RETURN(is_written, try_write(write_ranges_concurrently, batch));
+      if (is_written) continue;
+    }
+    for (const ByteRange range : batch) {
+      if (range.offset >= state.size) return flush_writes();
+      const uint64_t size = std::min(range.size, state.size - range.offset);
+      RETURN_IF_ERROR(write_all_bytes(bytes.substr(range.offset - offset, size), range.offset));
+      report_progress();
+    }
+  }
+  return flush_writes();
 }
 
 Status FileObject::set_size(uint64_t size) {

@@ -7,6 +7,7 @@
 
 #include "fuse/data_directory.h"
 #include "fuse/file_registration.h"
+#include "fuse/page_baselines.h"
 
 namespace canopy::fuse {
 
@@ -50,6 +51,11 @@ class FileObject {
   void set_writing_session(SessionId session) { writing_session_ = session; }
   // Appends without an `offset`, which requires an AppendLock.
   Result<size_t> write_bytes(std::string_view bytes, std::optional<uint64_t> offset);
+  // Writes and flushes the ascending `ranges` of `bytes`, which begin at `offset`, up to the
+  // object's size. The bytes between the ranges are never written, because no lock excludes all of
+  // their writers. Calls `report_progress` after each wait for the storage.
+  Status write_ranges(std::string_view bytes, uint64_t offset, std::span<const ByteRange> ranges,
+                      absl::FunctionRef<void()> report_progress);
   // Requires an AppendLock.
   Status set_size(uint64_t size);
   Status set_mtime(Nanoseconds time_ns) const;
@@ -73,6 +79,7 @@ class FileObject {
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
   Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
+  Status write_all_bytes(std::string_view bytes, uint64_t offset);
   // Calls `change` with a descriptor of the object. `may_stay_cached` is set for a write that a
   // network file system need not flush yet.
   Status run_change(absl::FunctionRef<Status(int)> change, bool may_stay_cached = false);

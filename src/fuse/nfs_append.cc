@@ -1,6 +1,5 @@
 #include "fuse/nfs_append.h"
 
-#include <linux/aio_abi.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,39 +8,30 @@
 #include <atomic>
 #include <cstring>
 
+#include "fuse/aio_context.h"
+
 namespace canopy::fuse {
 namespace {
 
 // A write at an offset takes no lock, and so could change the size before each attempt.
 constexpr int kMaxConfirmationCount = 8;
 
-struct AioContext {
-  AioContext() = default;
-  AioContext(const AioContext&) = delete;
-  AioContext& operator=(const AioContext&) = delete;
-  ~AioContext() {
-    if (id != 0) syscall(SYS_io_destroy, id);
+// Callers would repeat a write that fails with io_setup's EAGAIN, so this fails with EIO.
+Status open_append_context(AioContext& context) {
+  static std::atomic<bool> has_logged = false;
+  if (context.id != 0) return {};
+  if (context.open_context(1)) {
+    has_logged = false;
+    return {};
   }
-
-  // Callers would repeat a write that fails with io_setup's EAGAIN, so this fails with EIO.
-  Status open_context() {
-    static std::atomic<bool> has_logged = false;
-    if (id != 0) return {};
-    if (syscall(SYS_io_setup, 1, &id) == 0) {
-      has_logged = false;
-      return {};
-    }
-    if (!has_logged.exchange(true)) {
-      spdlog::error(
-          "appends to NFS fail, because io_setup failed: {}; raise fs.aio-max-nr, or allow the AIO "
-          "system calls",
-          std::strerror(errno));
-    }
-    return {EIO};
+  if (!has_logged.exchange(true)) {
+    spdlog::error(
+        "appends to NFS fail, because io_setup failed: {}; raise fs.aio-max-nr, or allow the AIO "
+        "system calls",
+        std::strerror(errno));
   }
-
-  aio_context_t id = 0;
-};
+  return {EIO};
+}
 
 }  // namespace
 
@@ -65,13 +55,8 @@ Result<uint64_t> confirm_size(int descriptor, uint64_t cached_size) {
 // reference to the file description until it has completed.
 Result<size_t> write_retaining_lock(int descriptor, std::string_view bytes, uint64_t offset) {
   thread_local AioContext context;
-  RETURN_IF_ERROR(context.open_context());
-  iocb request{};
-  request.aio_lio_opcode = IOCB_CMD_PWRITE;
-  request.aio_fildes = descriptor;
-  request.aio_buf = reinterpret_cast<uintptr_t>(bytes.data());
-  request.aio_nbytes = bytes.size();
-  request.aio_offset = offset;
+  RETURN_IF_ERROR(open_append_context(context));
+  iocb request = make_write_request(descriptor, bytes, offset);
   iocb* requests = &request;
   RETURN_IF_ERROR(get_call_status(syscall(SYS_io_submit, context.id, 1L, &requests)));
   io_event event{};

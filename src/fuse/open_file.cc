@@ -157,7 +157,12 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
                                            const KernelWrite& write, PageCache* cache) {
   if (write.path == WritePath::kWriteback) {
     const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
-      return remote_pages.write_changes(caller, bytes, write.offset, changes);
+      if (changes.empty()) return Status{};
+      const Status status = object.write_ranges(bytes, write.offset, changes,
+                                                [&] { remote_pages.report_writeback_progress(); });
+      // Also after an error, which can follow some of the writes.
+      remote_pages.defer_recall({write.offset, bytes.size()});
+      return status;
     };
     const auto write_pages = [&] {
       return pages.write_pages(write.bytes, write.offset, write_changes);
@@ -171,8 +176,11 @@ Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& us
   // The last part recalls the ranges of all parts, but it may never come.
   remote_pages.defer_recall(write.is_append ? kWholeFile
                                             : ByteRange{write.offset, write.bytes.size()});
-  if (write.part.is_last)
-    remote_pages.run_deferred_recall(/*blocks_own_pages=*/write.path == WritePath::kCached);
+  // The write has taken effect, so a failure is left to the next fsync, which repeats the recall.
+  if (write.part.is_last) {
+    std::ignore =
+        remote_pages.run_deferred_recall(/*blocks_own_pages=*/write.path == WritePath::kCached);
+  }
   if (write.is_continued) last_append_time_ = std::chrono::steady_clock::now();
   return outcome;
 }
@@ -188,20 +196,12 @@ Result<size_t> OpenFile::write_through_pages(const KernelWrite& write, PageCache
 // The first recall orders other mounts' earlier stores before this write.
 Result<WriteOutcome> OpenFile::write_at_offset(Caller& caller, const Credentials& user,
                                                const KernelWrite& write, PageCache* cache) {
-  const bool is_shared =
-      remote_pages.recall_pages({write.offset, write.bytes.size()},
-                                /*blocks_own_pages=*/write.path == WritePath::kCached);
+  RETURN_IF_ERROR(remote_pages.recall_pages({write.offset, write.bytes.size()},
+                                            /*blocks_own_pages=*/write.path == WritePath::kCached));
   WriteOutcome outcome;
-  const auto write_range = [&] {
-    ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
-    outcome.size = size;
-    return Status{};
-  };
   const auto write_object = [&]() -> Result<size_t> {
-    RETURN_IF_ERROR(is_shared ? remote_pages.run_range_change(
-                                    caller, {write.offset, write.bytes.size()}, write_range)
-                              : write_range());
-    return outcome.size;
+    ASSIGN_OR_RETURN(size, object.write_bytes(write.bytes, write.offset));
+    return outcome.size = size;
   };
   RETURN_IF_ERROR(change_contents(
       caller, &user, [&] { return write_through_pages(write, cache, write_object).get_status(); },
@@ -238,37 +238,32 @@ Result<WriteOutcome> OpenFile::write_to_end(Caller& caller, const Credentials& u
 
 // The first recall ends the write-backs of earlier stores, which could extend the object again.
 Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size) {
-  remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true);
+  RETURN_IF_ERROR(remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true));
   const auto truncate_object = [&] {
     if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
     ASSIGN_OR_RETURN(guard, acquire_append_lock(caller, /*is_exclusive=*/false));
     return pages.set_size(size, [&] { return object.set_size(size); });
   };
   RETURN_IF_ERROR(change_contents(caller, &user, truncate_object, /*replaces_contents=*/size == 0));
-  remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true);
-  return {};
+  return remote_pages.recall_pages(kWholeFile, /*blocks_own_pages=*/true);
 }
 
 Status OpenFile::allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
                                 uint64_t offset, uint64_t length) {
   const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
-  if (is_zeroing) remote_pages.recall_pages({offset, length});
+  if (is_zeroing) RETURN_IF_ERROR(remote_pages.recall_pages({offset, length}));
   const auto allocate = [&] { return object.allocate_range(mode, offset, length); };
-  const auto zero_object = [&] {
-    return remote_pages.run_range_change(caller, {offset, length}, allocate);
-  };
   RETURN_IF_ERROR(change_contents(caller, &user, [&] {
     if ((mode & FALLOC_FL_KEEP_SIZE) != 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    return is_zeroing ? pages.zero_range(cache, {offset, length}, zero_object) : allocate();
+    return is_zeroing ? pages.zero_range(cache, {offset, length}, allocate) : allocate();
   }));
-  remote_pages.recall_pages({offset, length});
-  return {};
+  return remote_pages.recall_pages({offset, length});
 }
 
 // With passthrough, any store may have reached the object.
-void OpenFile::publish_stores() {
+Status OpenFile::publish_stores() {
   if (writer.is_mappable()) remote_pages.defer_recall(kWholeFile);
-  remote_pages.run_deferred_recall();
+  return remote_pages.run_deferred_recall();
 }
 
 Status OpenFile::sync_object(Caller& caller) {
@@ -279,7 +274,7 @@ Status OpenFile::sync_object(Caller& caller) {
 
 Status OpenFile::sync_contents(Caller& caller) {
   RETURN_IF_ERROR(sync_object(caller));
-  publish_stores();
+  RETURN_IF_ERROR(publish_stores());
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
   return registration.confirm_locks(caller);
 }

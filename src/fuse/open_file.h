@@ -89,8 +89,9 @@ class OpenFile {
   // fallocate(2).
   Status allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
                         uint64_t offset, uint64_t length);
-  // Makes the mappings on other mounts show the stores that have been written back.
-  void publish_stores();
+  // Makes the mappings on other mounts show the stores that have been written back. A close or an
+  // unlock can ignore a failure, because the next open or lock drops those pages.
+  Status publish_stores();
   // Makes completed writes durable.
   Status sync_object(Caller& caller);
   // fsync(2). Its success also proves that the file's locks were held until the call.

@@ -13,9 +13,8 @@ namespace {
 // An offset has two bits for its region, and then these fields. All mounts must agree on them.
 //   A token:   file hash, mount id, sequence number.
 //   A recall:  mount id, file hash, sequence number.
-//   A range:   one bit (clear if it is recalled, set if it is locked), file hash, page index.
-constexpr uint64_t kRecalledRangeRegion = uint64_t{2} << 60;
-constexpr uint64_t kLockedRangeRegion = uint64_t{3} << 60;
+//   A range:   file hash, page index.
+constexpr uint64_t kRangeRegion = uint64_t{1} << 61;
 constexpr uint64_t kTokenRegion = uint64_t{2} << 61;
 constexpr uint64_t kRecallRegion = uint64_t{3} << 61;
 constexpr int kHashBits = 30;
@@ -23,7 +22,7 @@ constexpr int kMountBits = 21;
 constexpr int kSequenceBits = 10;
 constexpr int kTokenIndexBits = kMountBits + kSequenceBits;
 constexpr uint64_t kRangePageSize = 4096;  // The same on all hosts.
-constexpr uint64_t kRangePageCount = uint64_t{1} << (kTokenIndexBits - 1);
+constexpr uint64_t kRangePageCount = uint64_t{1} << kTokenIndexBits;
 
 uint64_t get_low_bits(uint64_t value, int bit_count) { return value % (uint64_t{1} << bit_count); }
 
@@ -44,14 +43,9 @@ uint64_t compute_progress_offset(PageToken token) {
          swap_fields(token - get_low_bits(token, kSequenceBits) + 1, kHashBits, kMountBits);
 }
 
-uint64_t compute_first_page_offset(uint64_t region, uint64_t inode_number) {
-  return region | compute_file_offset(inode_number) >> 1;
-}
-
 // A `range` that reaches the last page index stands for the whole file.
-std::pair<uint64_t, uint64_t> compute_interval(uint64_t region, uint64_t inode_number,
-                                               ByteRange range) {
-  const uint64_t file_offset = compute_first_page_offset(region, inode_number);
+std::pair<uint64_t, uint64_t> compute_interval(uint64_t inode_number, ByteRange range) {
+  const uint64_t file_offset = kRangeRegion | compute_file_offset(inode_number);
   const uint64_t last_index =
       (range.offset + std::max<uint64_t>(range.size, 1) - 1) / kRangePageSize;
   return {file_offset + std::min(range.offset / kRangePageSize, kRangePageCount - 1),
@@ -84,9 +78,9 @@ std::vector<PageToken> PageLockFile::list_tokens(uint64_t inode_number) {
 
 bool PageLockFile::is_token_held(PageToken token) { return !list_locks(token, 1).empty(); }
 
-void PageLockFile::set_recall(PageToken token, bool is_recalled) {
-  std::ignore = set_lock(is_recalled ? F_RDLCK : F_UNLCK,
-                         kRecallRegion | swap_fields(token, kHashBits, kMountBits));
+Status PageLockFile::set_recall(PageToken token, bool is_recalled) {
+  return set_lock(is_recalled ? F_RDLCK : F_UNLCK,
+                  kRecallRegion | swap_fields(token, kHashBits, kMountBits));
 }
 
 std::vector<PageToken> PageLockFile::list_recalled_tokens() {
@@ -106,13 +100,15 @@ bool PageLockFile::has_progress_flag(PageToken token) {
   return !list_locks(compute_progress_offset(token), 1).empty();
 }
 
-void PageLockFile::add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges) {
+Status PageLockFile::add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges) {
   const std::lock_guard lock(interval_mutex_);
+  Status status;
   for (const ByteRange range : ranges) {
     const auto [begin_offset, end_offset] =
-        *recalled_intervals_.insert(compute_interval(kRecalledRangeRegion, inode_number, range));
-    std::ignore = set_lock(F_RDLCK, begin_offset, end_offset - begin_offset);
+        *recalled_intervals_.insert(compute_interval(inode_number, range));
+    if (status.is_ok()) status = set_lock(F_RDLCK, begin_offset, end_offset - begin_offset);
   }
+  return status;
 }
 
 // All threads share one lock owner, so only the parts that no other interval covers are unlocked.
@@ -121,8 +117,7 @@ void PageLockFile::remove_recalled_ranges(uint64_t inode_number,
   const std::lock_guard lock(interval_mutex_);
   for (const ByteRange range : ranges) {
     auto [offset, end_offset] =
-        recalled_intervals_.extract(compute_interval(kRecalledRangeRegion, inode_number, range))
-            .value();
+        recalled_intervals_.extract(compute_interval(inode_number, range)).value();
     for (const Interval& other : recalled_intervals_) {
       if (other.first >= end_offset) break;
       if (other.first > offset) std::ignore = set_lock(F_UNLCK, offset, other.first - offset);
@@ -133,7 +128,7 @@ void PageLockFile::remove_recalled_ranges(uint64_t inode_number,
 }
 
 std::vector<ByteRange> PageLockFile::list_recalled_ranges(uint64_t inode_number) {
-  const uint64_t file_offset = compute_first_page_offset(kRecalledRangeRegion, inode_number);
+  const uint64_t file_offset = kRangeRegion | compute_file_offset(inode_number);
   bool has_failed = false;
   std::vector<ByteRange> ranges;
   for (const auto& [begin_offset, end_offset] :
@@ -143,13 +138,6 @@ std::vector<ByteRange> PageLockFile::list_recalled_ranges(uint64_t inode_number)
                       (end_offset - begin_offset) * kRangePageSize});
   }
   return ranges;
-}
-
-Status PageLockFile::set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length,
-                                    int16_t type) {
-  const auto [begin_offset, end_offset] =
-      compute_interval(kLockedRangeRegion, inode_number, {offset, length});
-  return set_lock(type, begin_offset, end_offset - begin_offset);
 }
 
 int PageLockFile::get_descriptor() {

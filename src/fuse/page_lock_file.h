@@ -15,7 +15,7 @@
 namespace canopy::fuse {
 
 // A shared lock on one byte, which tells that its mount may cache pages of one file. Files can
-// share their tokens and ranges, which only causes needless recalls and waits.
+// share their tokens, which only causes needless recalls and waits.
 using PageToken = uint64_t;
 
 inline constexpr ByteRange kWholeFile{0, UINT64_MAX};
@@ -33,23 +33,20 @@ class PageLockFile {
   bool is_token_held(PageToken token);
 
   // Asks the mount that holds `token` to release it, or withdraws that request.
-  void set_recall(PageToken token, bool is_recalled);
+  Status set_recall(PageToken token, bool is_recalled);
   // The tokens of this mount that others have recalled.
   std::vector<PageToken> list_recalled_tokens();
   // A mount has one flag per file, which it toggles while it writes back pages for a renewal.
   void set_progress_flag(uint64_t inode_number, bool is_set);
   // Reads that flag of the mount and the file of `token`.
   bool has_progress_flag(PageToken token);
-  // Names the bytes that this mount's recalls concern. Calls of these two nest.
-  void add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);
+  // Names the bytes that this mount's recalls concern. Calls of these two nest, and the second
+  // must follow the first even if that fails.
+  Status add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);
   void remove_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);
   // The ranges that other mounts name, rounded to pages. An empty result means the whole file, and
   // is also the result of an error.
   std::vector<ByteRange> list_recalled_ranges(uint64_t inode_number);
-
-  // Applies F_RDLCK, F_WRLCK or F_UNLCK to the pages of a range. Fails with EAGAIN for a conflict.
-  // The threads of a mount share these locks.
-  Status set_range_lock(uint64_t inode_number, uint64_t offset, uint64_t length, int16_t type);
 
  private:
   using Interval = std::pair<uint64_t, uint64_t>;  // Of offsets in the lock file. Half-open.

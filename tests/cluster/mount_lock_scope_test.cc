@@ -141,7 +141,7 @@ TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
   const fs::path pause_path = get_scratch().get_path() / "pause";
   const fs::path paused = add_mount("paused", {"--passthrough", "off"},
                                     {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
-                                     "CANOPY_PAUSE_BEFORE_WRITE_FILE=" + pause_path.native()});
+                                     "CANOPY_PAUSE_FILE=" + pause_path.native()});
   write_text(first / "file", "aaaa");
   const SharedMapping mapping(paused / "file");
   ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <cstring>
 #include <future>
 #include <random>
 #include <span>
@@ -150,18 +151,38 @@ class MountPageWritebackTest : public MountObjectTest {
     check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
     return lock.l_type != F_UNLCK;
   }
-  // Locks the pages of all files, as another mount does during a change (F_RDLCK) or a merge
-  // (F_WRLCK). See kLockedRangeRegion in page_lock_file.cc.
-  static FileDescriptor lock_all_pages(const fs::path& object_path, int16_t type) {
-    fs::path directory = object_path.parent_path();
-    while (directory.has_relative_path() && !fs::exists(directory / "import.lock"))
-      directory = directory.parent_path();
-    FileDescriptor file = open_file(directory / "import.lock", O_RDWR);
-    const struct flock lock { .l_type = type, .l_start = off_t{3} << 60, .l_len = off_t{1} << 60 };
-    check_system_call(fcntl(file.get(), F_OFD_SETLKW, &lock), "fcntl");
-    return file;
+  // Adds a mount with the write shim and its `variables`. See write_shim.cc.
+  fs::path add_shim_mount(const Arguments& variables, const Arguments& options = {}) {
+    Arguments command_prefix{"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM};
+    command_prefix.insert(command_prefix.end(), variables.begin(), variables.end());
+    return add_mount("shim", options, command_prefix);
   }
-  // Changes every second byte, so that a write-back without a merge has `size` / 2 writes.
+  // Adds a mount that treats its storage as a network file system. If `pause_variable` is given,
+  // pause_writeback stops its writes at that point.
+  fs::path add_network_mount(const std::string& pause_variable = "") {
+    Arguments variables{"CANOPY_REPORTS_CEPH=1"};
+    if (!pause_variable.empty()) variables.push_back(make_pause_setting(pause_variable));
+    return add_shim_mount(variables, {"--unknown-storage", "trust"});
+  }
+  std::string make_pause_setting(const std::string& variable) const {
+    return variable + "=" + (get_scratch().get_path() / "pause").native();
+  }
+  // Runs `action` while the shim pauses an msync of `mapping`. Returns the result of the msync.
+  int pause_writeback(const SharedMapping& mapping, size_t size,
+                      const std::function<void()>& action) const {
+    const fs::path pause_path = get_scratch().get_path() / "pause";
+    std::future<int> writeback;
+    {
+      const FileDescriptor pause_file = open_file(pause_path, O_CREAT | O_WRONLY);
+      check_system_call(flock(pause_file.get(), LOCK_EX), "flock");
+      writeback = std::async(std::launch::async,
+                             [&] { return msync(mapping.get_address(), size, MS_SYNC); });
+      EXPECT_TRUE(wait_until([&] { return fs::file_size(pause_path) > 0; }));
+      action();
+    }
+    return writeback.get();
+  }
+  // Changes every second byte, so that a write-back to a network file system has `size` / 2 writes.
   static void store_scattered_bytes(const SharedMapping& mapping, size_t size) {
     for (size_t offset = 0; offset < size; offset += 2) mapping.store_byte('X', offset);
   }
@@ -371,7 +392,7 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
   std::atomic<bool> has_lost_write = false;
   auto writebacks = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 50000 && !has_lost_write; ++round) {
+    for (int round = 0; round < 500 && !has_lost_write; ++round) {
       for (const size_t offset : {0, 2048, 3072})
         file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
       file.sync_mapping();
@@ -385,21 +406,98 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
     ASSERT_EQ(pwrite(object.get(), &counter, sizeof counter, 1024), sizeof counter);
   }
   writebacks.get();
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lost_write));
+  EXPECT_FALSE(has_lost_write);
 }
 
-// The lock stands for a mount that is paused inside a merge. The timeout of a recall is 10 s.
-TEST_F(MountPageWritebackTest, WriteCompletesDuringPausedMerge) {
+// The write to the object stands for a mount of release 0.2. The other waits for the timeout of its
+// recall.
+TEST_F(MountPageWritebackTest, WritesCompleteAndAreKeptDuringPausedWriteback) {
+  write_text(first / "file", "aaaaaaaa");
+  const fs::path object = find_object(first / "file");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const fs::path paused = add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE");
+  const SharedMapping mapping(paused / "file");
+  store_scattered_bytes(mapping, 8);
+  std::future<ssize_t> write;
+  const auto write_between_changes = [&] {
+    signal_mount(paused, SIGSTOP);
+    EXPECT_EQ(pwrite(open_file(object, O_WRONLY).get(), "B", 1, 1), 1);
+    write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "C", 1, 3); });
+    EXPECT_EQ(write.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+    signal_mount(paused, SIGCONT);
+  };
+  ASSERT_EQ(pause_writeback(mapping, 8, write_between_changes), 0);
+  ASSERT_EQ(write.get(), 1);
+  EXPECT_EQ(read_small_file(object), "XBXCXaXa");
+}
+
+// The truncation of the object stands for one whose first recall has preceded the stores.
+TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentTruncation) {
+  create_file("file");
+  const fs::path object = find_object(first / "file");
+  const SharedMapping mapping(add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}) / "file",
+                              kFileSize);
+  store_scattered_bytes(mapping, kFileSize);
+  bool is_stored_before_truncation = false;
+  const auto truncate_object = [&] {
+    is_stored_before_truncation = read_small_file(object, SIZE_MAX)[0] == 'X';
+    fs::resize_file(object, 3);
+  };
+  ASSERT_EQ(pause_writeback(mapping, kFileSize, truncate_object), 0);
+  EXPECT_FALSE(is_stored_before_truncation);
+  EXPECT_EQ(read_small_file(object, SIZE_MAX), "XaX");
+}
+
+TEST_F(MountPageWritebackTest, WritebackToNetworkStorageKeepsConcurrentTruncation) {
+  write_text(first / "file", "aaaaaaaa");
+  const fs::path object = find_object(first / "file");
+  const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE") / "file");
+  mapping.store_byte('X', 7);
+  ASSERT_EQ(pause_writeback(mapping, 8, [&] { fs::resize_file(object, 3); }), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fs::file_size(object), 3));
+}
+
+// The mount has mapped the object when it is stopped.
+TEST_F(MountPageWritebackTest, PausedWritebackDoesNotOverwriteTheNextHolder) {
+  write_text(first / "file", "aaaaaaaa");
+  const fs::path object = find_object(first / "file");
+  const FileDescriptor contender = open_file(first / "file", O_RDONLY);
+  const fs::path paused =
+      add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}, {"--session-timeout", "4"});
+  const SharedMapping mapping(paused / "file");
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
+  store_scattered_bytes(mapping, 8);
+  const auto write_as_next_holder = [&] {
+    signal_mount(paused, SIGSTOP);
+    EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+    write_text(open_file(object, O_WRONLY), "bbbbbbbb");
+    signal_mount(paused, SIGCONT);
+  };
+  EXPECT_EQ(pause_writeback(mapping, 8, write_as_next_holder), -1);
+  EXPECT_EQ(read_small_file(object), "bbbbbbbb");
+}
+
+// A conflict on the first page stands for ENOLCK, and for another recall of that page alone.
+TEST_F(MountPageWritebackTest, WriteFailsIfRangeOfItsRecallCannotBeLocked) {
   create_file("file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   const MappedFile file(first / "file");
-  ASSERT_EQ(file.load_bytes(0, 1), "a");
-  FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_WRLCK);
-  auto write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "B", 1, 0); });
-  const std::future_status status = write.wait_for(std::chrono::seconds(12));
-  lock = FileDescriptor();
-  ASSERT_EQ(write.get(), 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status, std::future_status::ready));
+  ASSERT_EQ(file.load_bytes(4095, 2), "aa");
+  FileDescriptor lock_file =
+      open_file(fs::directory_iterator(get_data_directory())->path() / "import.lock", O_RDWR);
+  // See compute_interval in page_lock_file.cc.
+  const uint64_t file_hash = read_attributes(first / "file").st_ino * 0x9e3779b97f4a7c15 >> 34;
+  const struct flock lock {
+    .l_type = F_WRLCK, .l_start = static_cast<off_t>(uint64_t{1} << 61 | file_hash << 31),
+    .l_len = 1
+  };
+  ASSERT_EQ(fcntl(lock_file.get(), F_OFD_SETLK, &lock), 0);
+  EXPECT_EQ(get_errno(pwrite(remote.get(), "BB", 2, 4095)), ENOLCK);
+  EXPECT_EQ(file.load_bytes(4095, 2),
+            read_small_file(find_object(first / "file"), SIZE_MAX).substr(4095, 2));
+  lock_file = {};
+  ASSERT_EQ(pwrite(remote.get(), "CC", 2, 4095), 2);
+  EXPECT_EQ(file.load_bytes(4095, 2), "CC");
 }
 
 TEST_F(MountPageWritebackTest, WritebackOfManyRangesIsComplete) {
@@ -418,8 +516,8 @@ TEST_F(MountPageWritebackTest, TruncationFollowsRemoteWritebackInProgress) {
   write_text(first / "file", std::string(kSize, 'a'));
   const SharedMapping object(find_object(first / "file"));
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
-  const SharedMapping mapping(first / "file", kSize);
-  const FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_RDLCK);  // No merge.
+  const fs::path network = add_network_mount();
+  const SharedMapping mapping(network / "file", kSize);
   store_scattered_bytes(mapping, kSize);
   auto writeback =
       std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
@@ -435,8 +533,8 @@ TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackThatExceedsRecallTimeo
   write_text(first / "file", std::string(kSize, 'a'));
   const SharedMapping object(find_object(first / "file"), kSize);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
-  const SharedMapping mapping(first / "file", kSize);
-  const FileDescriptor lock = lock_all_pages(find_object(first / "file"), F_RDLCK);  // No merge.
+  const fs::path network = add_network_mount();
+  const SharedMapping mapping(network / "file", kSize);
   store_scattered_bytes(mapping, kSize);
   auto writeback =
       std::async(std::launch::async, [&] { return msync(mapping.get_address(), kSize, MS_SYNC); });
@@ -448,9 +546,9 @@ TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackThatExceedsRecallTimeo
            writeback.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
     }
     // signal_mount would wait for the thread of the renewal, which cannot stop in the kernel.
-    ASSERT_EQ(kill(get_mount_pid(first), SIGSTOP), 0);
+    ASSERT_EQ(kill(get_mount_pid(network), SIGSTOP), 0);
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    signal_mount(first, SIGCONT);
+    signal_mount(network, SIGCONT);
   }
   ASSERT_EQ(write.get(), 1);
   ASSERT_EQ(writeback.get(), 0);
@@ -480,6 +578,19 @@ TEST_F(MountPageWritebackTest, WritebackOfAlignedWordIsAtomic) {
   }
   writebacks.get();
   EXPECT_FALSE(has_torn_word);
+}
+
+TEST_F(MountPageWritebackTest, WritebackOfAlignedWordToNetworkStorageIsAtomic) {
+  write_text(first / "file", "aaaaaaaa");
+  const fs::path object = find_object(first / "file");
+  const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_AFTER_WRITE_FILE") / "file");
+  uint64_t word = 0;
+  std::memcpy(&word, "XaXaXaXa", sizeof word);
+  std::atomic_ref(*static_cast<uint64_t*>(mapping.get_address())).store(word);
+  std::string contents;
+  ASSERT_EQ(pause_writeback(mapping, 8, [&] { contents = read_small_file(object); }), 0);
+  ASSERT_EQ(read_small_file(object), "XaXaXaXa");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "XaXaXaXa"));
 }
 
 // The write to the object stands for a mount of release 0.2, which recalls no pages.

@@ -283,7 +283,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  file.publish_stores();
+  std::ignore = file.publish_stores();
   const Status settlement = description.is_writable
                                 ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
                                 : Status{};
@@ -302,7 +302,8 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   ReleaseCaller caller(request.native);
   if (released.can_dirty_pages) released.file->pages.remove_mappable_description();
   std::ignore = released.file->unlock_description(caller, &released);
-  released.file->publish_stores();  // Those of a mapping that has outlasted its descriptor.
+  // The stores of a mapping that has outlasted its descriptor.
+  std::ignore = released.file->publish_stores();
   released.file->writable_description_count -= released.is_writable;
   request.nodes.remove_open(request.node);  // find_lost_mappable_node ignores this one by now.
   std::ignore = request.file_system.files.close_file(caller, released.file);

@@ -66,7 +66,7 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);
   if (ends_exclusion) {
     file.pages.drop_pages(request);
-    file.publish_stores();
+    std::ignore = file.publish_stores();
   }
   RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
   if (lock.type == LockType::kUnlocked)

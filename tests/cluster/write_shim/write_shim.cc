@@ -1,9 +1,12 @@
 // For LD_PRELOAD: pauses a mount's write before its first or after its last change of the object.
-// Can also make the request queue appear non-empty, and the fusectl file system appear empty.
+// Can also make the request queue appear non-empty, the fusectl file system appear empty, and the
+// data directory appear not to be local.
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -52,7 +55,17 @@ extern "C" int poll(pollfd* descriptors, nfds_t count, int timeout_ms) {
 extern "C" ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset,
                             int flags) {
   wait_for_pause_file("CANOPY_PAUSE_BEFORE_WRITE_FILE");
-  return syscall(SYS_pwritev2, descriptor, buffers, count, offset, 0L, flags);
+  const ssize_t size = syscall(SYS_pwritev2, descriptor, buffers, count, offset, 0L, flags);
+  if (size >= 0) wait_for_pause_file("CANOPY_PAUSE_AFTER_WRITE_FILE");
+  return size;
+}
+
+// With CANOPY_REPORTS_CEPH, every file system has the type of CephFS.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fstatfs(int descriptor, struct statfs* usage) noexcept {
+  if (syscall(SYS_fstatfs, descriptor, usage) != 0) return -1;
+  if (std::getenv("CANOPY_REPORTS_CEPH") != nullptr) usage->f_type = CEPH_SUPER_MAGIC;
+  return 0;
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)

@@ -52,7 +52,7 @@ TEST_F(PageTokensTest, RecalledTokenIsHeldUntilPagesAreDroppedAndLaterReadTakesA
         tokens.hold_token(inode_number);
         EXPECT_EQ(remote.list_tokens(inode_number).size(), 2);
       });
-  remote.set_recall(token, true);
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
   while (remote.is_token_held(token)) std::this_thread::yield();
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
 }
@@ -65,7 +65,7 @@ TEST_F(PageTokensTest, ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps) {
       start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto /*ranges*/) {
         tokens.hold_token(inode_number);
       });
-  remote.set_recall(token, true);
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
   while (remote.is_token_held(token)) std::this_thread::yield();
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
 }
@@ -73,8 +73,8 @@ TEST_F(PageTokensTest, ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps) {
 TEST_F(PageTokensTest, RecallOfRangeDropsOnlyItsPagesUnderNewToken) {
   const PageToken token = remote.list_tokens(kInodeNumber).at(0);
   const std::vector<ByteRange> removed_ranges{{0, 1 << 20}};
-  remote.add_recalled_ranges(kInodeNumber, removed_ranges);
-  remote.add_recalled_ranges(kInodeNumber, std::vector<ByteRange>{{8191, 2}});
+  ASSERT_TRUE(remote.add_recalled_ranges(kInodeNumber, removed_ranges).is_ok());
+  ASSERT_TRUE(remote.add_recalled_ranges(kInodeNumber, std::vector<ByteRange>{{8191, 2}}).is_ok());
   remote.remove_recalled_ranges(kInodeNumber, removed_ranges);
   const std::jthread server =
       start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto ranges) {
@@ -83,7 +83,7 @@ TEST_F(PageTokensTest, RecallOfRangeDropsOnlyItsPagesUnderNewToken) {
         EXPECT_EQ(ranges[0].offset, 4096);
         EXPECT_EQ(ranges[0].size, 8192);
       });
-  remote.set_recall(token, true);
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
   while (remote.is_token_held(token)) std::this_thread::yield();
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
 }

@@ -15,15 +15,16 @@ because it had waited for the cluster since, or because a truncation had release
 - On NFS each run is one request, and 64 of them are in flight together. Without an AIO context they are sequential, as on the other network file systems.
 
 **Cost.** A WRITE of NFS has one contiguous range, so no exact write-back needs fewer requests than it has runs. With `O_DIRECT`, the server also syncs each.
-Each 64 of them add a GETATTR. The times are those of one `msync` in an emulated guest on a loaded machine, which completed 250 to 1,300 of them per second.
+Each 64 of them add a GETATTR. The times are those of one `msync` in an emulated guest on a loaded machine, which completed 190 to 1,300 of them per second.
 
 | Change | WRITE requests with the merge | Now | Time with the merge | Now |
 | --- | --- | --- | --- | --- |
-| 4 MiB, random bytes over zeros (16 runs per page) | 11 | 16,445 | 0.21 s | 65 s |
-| 16 KiB, one byte of each 64-bit counter (512 runs per page) | 1 | 2,048 | | 4.8 s |
+| 4 MiB, random bytes over zeros (16 runs per page) | 11 | About 16,400 | 0.21 s | 65 s |
+| 512 KiB, one byte of each 64-bit counter (512 runs per page) | Not measured | 65,536 | Not measured | 353 s |
 | 4 MiB of such counters | 10 | 524,288, by calculation | 0.20 s | Not measured |
 
-Meanwhile the session stays open, and other mounts can `stat` and read the file. Their changes of it [wait for the write-back](bug-slow-writeback-undoes-write.md).
+Meanwhile the session and the program's lock remained, and another mount could `stat` and read the file. Its changes of the file [wait for the write-back](bug-slow-writeback-undoes-write.md),
+and calls for that file on the same mount can wait too.
 On a network file system, separate writes also [tear an aligned word](bug-writeback-tears-aligned-word.md).
 
 **Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges`, `WritesCompleteAndAreKeptDuringPausedWriteback`, `PausedWritebackDoesNotOverwriteTheNextHolder`, and `ScatteredWriteTest`.

@@ -10,7 +10,7 @@ Found by an independent check of the mount.
 So another thread sends it, and the reply follows once that thread has ended or sleeps uninterruptibly. For a mappable file, the notification has an unreadable buffer: its byte would otherwise undo a store.
 That order of `fuse_notify_store` was read in Linux 6.12, and tested on 6.1, 6.12 and 7.3.
 
-While the same mount truncates the file, the size is raised only afterwards. A page beyond the cached size still raises SIGBUS until an `fstat`, `open` or lock.
+While the same mount truncates the file, the size is raised only afterwards. A page beyond the cached size [still raises SIGBUS](bug-mapping-misses-remote-growth.md).
 
 **Cost.** Such a read starts a thread.
 

@@ -49,7 +49,7 @@ Without a recall, the first half still holds: a write-back keeps the other's byt
 
 - A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount.
 - A recall ends after 10 s [without progress](bug-slow-writeback-undoes-write.md). The late mount drops its pages when it resumes.
-- A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. After 50 ms such a call releases that mount's tokens, because two of them could wait for each other.
+- A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. Two such calls could wait for each other, so after 50 ms one that waits for another [releases its mount's tokens](bug-truncation-hides-remote-write.md).
 
 ## Tests
 

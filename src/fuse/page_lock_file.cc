@@ -37,10 +37,11 @@ uint64_t swap_fields(uint64_t offset, int high_bit_count, int low_bit_count) {
   return (low << high_bit_count | high) << kSequenceBits | get_low_bits(offset, kSequenceBits);
 }
 
-// The offset of a recall with sequence number 1, which no token has.
-uint64_t compute_progress_offset(PageToken token) {
+// The offset of a recall whose sequence number is `flag`.
+uint64_t compute_flag_offset(PageToken token, PageFlag flag) {
   return kRecallRegion |
-         swap_fields(token - get_low_bits(token, kSequenceBits) + 1, kHashBits, kMountBits);
+         swap_fields(token - get_low_bits(token, kSequenceBits) + static_cast<uint64_t>(flag),
+                     kHashBits, kMountBits);
 }
 
 // A `range` that reaches the last page index stands for the whole file.
@@ -91,13 +92,13 @@ std::vector<PageToken> PageLockFile::list_recalled_tokens() {
   return tokens;
 }
 
-void PageLockFile::set_progress_flag(uint64_t inode_number, bool is_set) {
+Status PageLockFile::set_flag(uint64_t inode_number, PageFlag flag, bool is_set) {
   const PageToken token = compute_file_offset(inode_number) | mount_id_ << kSequenceBits;
-  std::ignore = set_lock(is_set ? F_RDLCK : F_UNLCK, compute_progress_offset(kTokenRegion | token));
+  return set_lock(is_set ? F_RDLCK : F_UNLCK, compute_flag_offset(kTokenRegion | token, flag));
 }
 
-bool PageLockFile::has_progress_flag(PageToken token) {
-  return !list_locks(compute_progress_offset(token), 1).empty();
+bool PageLockFile::has_flag(PageToken token, PageFlag flag) {
+  return !list_locks(compute_flag_offset(token, flag), 1).empty();
 }
 
 Status PageLockFile::add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges) {

@@ -18,6 +18,12 @@ namespace canopy::fuse {
 // share their tokens, which only causes needless recalls and waits.
 using PageToken = uint64_t;
 
+// A mount has these flags for each file. The values are sequence numbers that no token has.
+enum class PageFlag : uint8_t {
+  kProgress = 1,  // Toggled while it writes back pages for a renewal.
+  kBlocked = 3,   // Set while it cannot answer a recall before its own recall has ended.
+};
+
 inline constexpr ByteRange kWholeFile{0, UINT64_MAX};
 
 // One instance per mount. Thread-safe.
@@ -36,10 +42,9 @@ class PageLockFile {
   Status set_recall(PageToken token, bool is_recalled);
   // The tokens of this mount that others have recalled.
   std::vector<PageToken> list_recalled_tokens();
-  // A mount has one flag per file, which it toggles while it writes back pages for a renewal.
-  void set_progress_flag(uint64_t inode_number, bool is_set);
-  // Reads that flag of the mount and the file of `token`.
-  bool has_progress_flag(PageToken token);
+  Status set_flag(uint64_t inode_number, PageFlag flag, bool is_set);
+  // Reads a flag of the mount and the file of `token`.
+  bool has_flag(PageToken token, PageFlag flag);
   // Names the bytes that this mount's recalls concern. Calls of these two nest, and the second
   // must follow the first even if that fails.
   Status add_recalled_ranges(uint64_t inode_number, std::span<const ByteRange> ranges);

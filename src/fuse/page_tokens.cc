@@ -68,7 +68,7 @@ void PageTokens::report_progress(uint64_t inode_number) {
   if (Clock::now() - file.progress_time < kProgressInterval) return;
   file.progress_time = Clock::now();
   file.has_progress_flag = !file.has_progress_flag;
-  locks.set_progress_flag(inode_number, file.has_progress_flag);
+  std::ignore = locks.set_flag(inode_number, PageFlag::kProgress, file.has_progress_flag);
 }
 
 void PageTokens::add_unresponsive_token(PageToken token) {
@@ -174,7 +174,8 @@ void PageTokens::renew_token(uint64_t inode_number, FileTokens& file, bool frees
     lock.lock();
     release_token(file.previous_token);
   }
-  if (std::exchange(file.has_progress_flag, false)) locks.set_progress_flag(inode_number, false);
+  if (std::exchange(file.has_progress_flag, false))
+    std::ignore = locks.set_flag(inode_number, PageFlag::kProgress, false);
   file.is_renewing = false;
   if (file.reference_count == 0) files_.erase(inode_number);
 }

@@ -22,8 +22,9 @@ uint64_t compute_gap_size(ByteRange left, ByteRange right) {
 
 }  // namespace
 
-// No cycle of waits remains: a mount that blocks its pages releases its tokens after it has listed
-// those of the others, and waits for no token that is newer than that list.
+// No cycle of waits remains: a mount that blocks its pages and waits for another such mount
+// releases its tokens. It does so after it has listed those of the others, and waits for no token
+// that is newer than that list.
 Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_own_pages) {
   std::ignore = object_.flush_writes();  // The object keeps an error for the next sync.
   if (tokens_.locks.list_tokens(inode_number_).empty()) return {};
@@ -40,6 +41,14 @@ Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks
   std::chrono::microseconds wait_time{0};
   std::chrono::microseconds progress_time{0};  // The `wait_time` when a progress flag last changed.
   std::map<PageToken, bool> progress_flags;
+  bool has_blocked_flag = false;
+  const absl::Cleanup clear_blocked_flag = [&] {
+    if (has_blocked_flag)
+      std::ignore = tokens_.locks.set_flag(inode_number_, PageFlag::kBlocked, false);
+  };
+  const auto is_holder_blocked = [&](PageToken token) {
+    return tokens_.locks.has_flag(token, PageFlag::kBlocked);
+  };
   for (auto interval = kMinPollInterval; !tokens.empty();
        interval = std::min(2 * interval, kMaxPollInterval)) {
     // Repeated, because another thread of this mount can withdraw the same recall.
@@ -51,11 +60,18 @@ Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks
     }
     std::this_thread::sleep_for(interval);
     wait_time += interval;
-    if (wait_time > kDeadlockTimeout && std::exchange(blocks_own_pages, false))
-      tokens_.request_renewal(inode_number_, /*releases_tokens=*/true);
+    if (wait_time > kDeadlockTimeout && blocks_own_pages) {
+      // Repeated, because another thread of this mount can clear the same flag.
+      has_blocked_flag = true;
+      if (!tokens_.locks.set_flag(inode_number_, PageFlag::kBlocked, true).is_ok() ||
+          std::ranges::any_of(tokens, is_holder_blocked)) {
+        tokens_.request_renewal(inode_number_, /*releases_tokens=*/true);
+        blocks_own_pages = false;
+      }
+    }
     if (wait_time - progress_time > PageTokens::kProgressInterval) {
       for (const PageToken token : tokens) {
-        const bool is_set = tokens_.locks.has_progress_flag(token);
+        const bool is_set = tokens_.locks.has_flag(token, PageFlag::kProgress);
         if (std::exchange(progress_flags[token], is_set) != is_set) progress_time = wait_time;
       }
     }

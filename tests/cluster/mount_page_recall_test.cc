@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
+#include "fuse/page_lock_file.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -22,6 +23,10 @@ class MountPageRecallTest : public MountObjectTest {
   // Reads 'b' into the first page of a mapping while another mount writes at `write_offset`, and
   // stores the mapping's first byte in `loaded_byte`.
   void read_into_mapping_during_write(off_t write_offset, char& loaded_byte);
+
+  // While a truncation on `first` waits for a simulated mount, writes 'b' as that mount would if it
+  // finds no token. Sets `is_outdated` if a mapping on `first` then shows the previous byte.
+  void write_during_truncation(bool is_holder_blocked, bool& is_outdated);
 
   static constexpr off_t kOtherPageOffset = 1 << 16;  // Of the file's last byte.
 };
@@ -94,6 +99,84 @@ TEST_F(MountPageRecallTest, GrowthKeepsReadIntoMapping) {
   char loaded_byte = 0;
   ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(kOtherPageOffset + 1, loaded_byte));
   EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
+}
+
+void MountPageRecallTest::write_during_truncation(bool is_holder_blocked, bool& is_outdated) {
+  write_text(first / "file", std::string(kOtherPageOffset + 1, 'a'));
+  const uint64_t inode_number = read_attributes(first / "file").st_ino;
+  const FileDescriptor object = open_file(find_object(first / "file"), O_WRONLY);
+  const std::string name =
+      std::filesystem::directory_iterator(get_data_directory())->path().filename();
+  const fuse::DataDirectory data(get_data_directory(),
+                                 std::stoull(name.substr(name.find('-') + 1), nullptr, 16));
+  const SharedMapping mapping(first / "file", kOtherPageOffset + 1);
+  ASSERT_EQ(mapping.load_byte(kOtherPageOffset), 'a');
+  mapping.store_byte('c');  // An invalidation waits at this page until the truncation has ended.
+  std::future<int> truncation;
+  fuse::PageLockFile holder(data);
+  ASSERT_TRUE(holder.acquire_token(inode_number).get_status().is_ok());
+  truncation = std::async(std::launch::async, [&] {
+    return ftruncate(mapping.get_descriptor(), 2 * kOtherPageOffset);
+  });
+  ASSERT_TRUE(wait_until([&] { return !holder.list_recalled_tokens().empty(); }));
+  const auto has_no_token = [&] { return holder.list_tokens(inode_number).empty(); };
+  if (is_holder_blocked) {
+    mapping.store_byte('d');  // The previous store may have been written back.
+    ASSERT_TRUE(holder.set_flag(inode_number, fuse::PageFlag::kBlocked, true).is_ok());
+    ASSERT_TRUE(wait_until(has_no_token));
+  } else {
+    std::this_thread::sleep_for(500ms);  // Only makes the test sensitive.
+  }
+  if (!has_no_token()) return;
+  ASSERT_EQ(pwrite(object.get(), "b", 1, kOtherPageOffset), 1);
+  is_outdated = mapping.load_byte(kOtherPageOffset) != 'b';
+}
+
+TEST_F(MountPageRecallTest, MappingShowsRemoteWriteDuringSlowTruncation) {
+  bool is_outdated = false;
+  ASSERT_NO_FATAL_FAILURE(write_during_truncation(/*is_holder_blocked=*/false, is_outdated));
+  EXPECT_FALSE(is_outdated);
+}
+
+TEST_F(MountPageRecallTest, MappingShowsRemoteWriteDuringConcurrentTruncations) {
+  bool is_outdated = false;
+  ASSERT_NO_FATAL_FAILURE(write_during_truncation(/*is_holder_blocked=*/true, is_outdated));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_outdated));
+}
+
+// Each mount's truncation blocks the write-back that the other's recall waits for.
+TEST_F(MountPageRecallTest, ConcurrentTruncationsKeepStoresOfBothMounts) {
+  write_text(first / "file", "aa");
+  const std::array mappings{SharedMapping(first / "file"), SharedMapping(second / "file")};
+  const auto store_and_truncate = [&](size_t index) {
+    for (char byte = 'b'; byte <= 'z'; ++byte) {
+      mappings[index].store_byte(byte, index);
+      check_system_call(ftruncate(mappings[index].get_descriptor(), 2), "ftruncate");
+    }
+    check_system_call(msync(mappings[index].get_address(), 2, MS_SYNC), "msync");
+  };
+  auto remote = std::async(std::launch::async, store_and_truncate, 1);
+  store_and_truncate(0);
+  remote.get();
+  EXPECT_EQ(read_small_file(first / "file"), "zz");
+}
+
+// The mount has no token, so the append recalls nothing. A write from the mapping fails with EFAULT
+// where a load would raise SIGBUS.
+TEST_F(MountPageRecallTest, MappingShowsPageThatAnotherMountAppends) {
+  write_text(first / "file", "a");
+  const FileDescriptor appender = open_file(second / "file", O_WRONLY | O_APPEND);
+  const FileDescriptor copy = open_file(get_scratch().get_path() / "copy", O_WRONLY | O_CREAT);
+  const SharedMapping mapping(first / "file", kOtherPageOffset + 1);
+  write_text(appender, std::string(kOtherPageOffset, 'b'));
+  const auto copy_last_byte = [&] {
+    return get_errno(
+        write(copy.get(), static_cast<char*>(mapping.get_address()) + kOtherPageOffset, 1));
+  };
+  const int error = copy_last_byte();
+  ASSERT_EQ(std::filesystem::file_size(first / "file"), kOtherPageOffset + 1);
+  ASSERT_EQ(copy_last_byte(), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
 }  // namespace

@@ -167,16 +167,18 @@ class MountPageWritebackTest : public MountObjectTest {
   std::string make_pause_setting(const std::string& variable) const {
     return variable + "=" + (get_scratch().get_path() / "pause").native();
   }
-  // Runs `action` while the shim pauses an msync of `mapping`. Returns the result of the msync.
-  int pause_writeback(const SharedMapping& mapping, size_t size,
+  // Runs `action` while the shim pauses the write-back of `store`. Returns the result of its msync.
+  int pause_writeback(const SharedMapping& mapping, size_t size, const std::function<void()>& store,
                       const std::function<void()>& action) const {
     const fs::path pause_path = get_scratch().get_path() / "pause";
     std::future<int> writeback;
     {
       const FileDescriptor pause_file = open_file(pause_path, O_CREAT | O_WRONLY);
       check_system_call(flock(pause_file.get(), LOCK_EX), "flock");
-      writeback = std::async(std::launch::async,
-                             [&] { return msync(mapping.get_address(), size, MS_SYNC); });
+      writeback = std::async(std::launch::async, [&] {
+        store();
+        return msync(mapping.get_address(), size, MS_SYNC);
+      });
       EXPECT_TRUE(wait_until([&] { return fs::file_size(pause_path) > 0; }));
       action();
     }
@@ -417,7 +419,7 @@ TEST_F(MountPageWritebackTest, WritesCompleteAndAreKeptDuringPausedWriteback) {
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   const fs::path paused = add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE");
   const SharedMapping mapping(paused / "file");
-  store_scattered_bytes(mapping, 8);
+  const auto store = [&] { store_scattered_bytes(mapping, 8); };
   std::future<ssize_t> write;
   const auto write_between_changes = [&] {
     signal_mount(paused, SIGSTOP);
@@ -426,7 +428,7 @@ TEST_F(MountPageWritebackTest, WritesCompleteAndAreKeptDuringPausedWriteback) {
     EXPECT_EQ(write.wait_for(std::chrono::seconds(60)), std::future_status::ready);
     signal_mount(paused, SIGCONT);
   };
-  ASSERT_EQ(pause_writeback(mapping, 8, write_between_changes), 0);
+  ASSERT_EQ(pause_writeback(mapping, 8, store, write_between_changes), 0);
   ASSERT_EQ(write.get(), 1);
   EXPECT_EQ(read_small_file(object), "XBXCXaXa");
 }
@@ -437,13 +439,13 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentTruncation) {
   const fs::path object = find_object(first / "file");
   const SharedMapping mapping(add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}) / "file",
                               kFileSize);
-  store_scattered_bytes(mapping, kFileSize);
+  const auto store = [&] { store_scattered_bytes(mapping, kFileSize); };
   bool is_stored_before_truncation = false;
   const auto truncate_object = [&] {
     is_stored_before_truncation = read_small_file(object, SIZE_MAX)[0] == 'X';
     fs::resize_file(object, 3);
   };
-  ASSERT_EQ(pause_writeback(mapping, kFileSize, truncate_object), 0);
+  ASSERT_EQ(pause_writeback(mapping, kFileSize, store, truncate_object), 0);
   EXPECT_FALSE(is_stored_before_truncation);
   EXPECT_EQ(read_small_file(object, SIZE_MAX), "XaX");
 }
@@ -452,8 +454,8 @@ TEST_F(MountPageWritebackTest, WritebackToNetworkStorageKeepsConcurrentTruncatio
   write_text(first / "file", "aaaaaaaa");
   const fs::path object = find_object(first / "file");
   const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE") / "file");
-  mapping.store_byte('X', 7);
-  ASSERT_EQ(pause_writeback(mapping, 8, [&] { fs::resize_file(object, 3); }), 0);
+  const auto store = [&] { mapping.store_byte('X', 7); };
+  ASSERT_EQ(pause_writeback(mapping, 8, store, [&] { fs::resize_file(object, 3); }), 0);
   EXPECT_KNOWN_BUG(EXPECT_EQ(fs::file_size(object), 3));
 }
 
@@ -466,14 +468,14 @@ TEST_F(MountPageWritebackTest, PausedWritebackDoesNotOverwriteTheNextHolder) {
       add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}, {"--session-timeout", "4"});
   const SharedMapping mapping(paused / "file");
   ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
-  store_scattered_bytes(mapping, 8);
+  const auto store = [&] { store_scattered_bytes(mapping, 8); };
   const auto write_as_next_holder = [&] {
     signal_mount(paused, SIGSTOP);
     EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
     write_text(open_file(object, O_WRONLY), "bbbbbbbb");
     signal_mount(paused, SIGCONT);
   };
-  EXPECT_EQ(pause_writeback(mapping, 8, write_as_next_holder), -1);
+  EXPECT_EQ(pause_writeback(mapping, 8, store, write_as_next_holder), -1);
   EXPECT_EQ(read_small_file(object), "bbbbbbbb");
 }
 
@@ -586,9 +588,11 @@ TEST_F(MountPageWritebackTest, WritebackOfAlignedWordToNetworkStorageIsAtomic) {
   const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_AFTER_WRITE_FILE") / "file");
   uint64_t word = 0;
   std::memcpy(&word, "XaXaXaXa", sizeof word);
-  std::atomic_ref(*static_cast<uint64_t*>(mapping.get_address())).store(word);
+  const auto store = [&] {
+    std::atomic_ref(*static_cast<uint64_t*>(mapping.get_address())).store(word);
+  };
   std::string contents;
-  ASSERT_EQ(pause_writeback(mapping, 8, [&] { contents = read_small_file(object); }), 0);
+  ASSERT_EQ(pause_writeback(mapping, 8, store, [&] { contents = read_small_file(object); }), 0);
   ASSERT_EQ(read_small_file(object), "XaXaXaXa");
   EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "XaXaXaXa"));
 }

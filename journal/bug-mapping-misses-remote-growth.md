@@ -1,0 +1,11 @@
+# A mapping raises SIGBUS for pages that another mount has appended (open)
+
+Found by a model that tested the mount. Release 0.2 has it too.
+
+**Symptom.** Without passthrough, a program maps more than the file's size, and another mount appends and syncs further pages. A load from those raises SIGBUS until an `fstat`, `open` or lock.
+
+**Cause.** `filemap_fault` compares the page with the kernel's cached size, and sends no request. Only a [recall](mount-page-writeback.md) raises that size, and a mount has no token before its first page fault or after a recall of the whole file.
+
+**Why it is open.** The kernel does not tell the mount of an `mmap`, so each `O_RDWR` descriptor would need a token from its open on. Then every append would wait for each mount with such a descriptor, and 10 s for a paused one. That was not built.
+
+**Tests.** `MountPageRecallTest.MappingShowsPageThatAnotherMountAppends` expects the failure.

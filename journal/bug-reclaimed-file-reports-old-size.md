@@ -6,4 +6,8 @@ Found by a model that tested the mount. A mount's session expired while it had a
 
 **Fix.** It fails with EIO if that inode is a lost open file. So it does while the inode is still an orphan, because its object is deleted first.
 
-**Test.** `MountRemovedInodeTest.FstatOfReclaimedFileFails`.
+That test still failed once under load. If the mount had paused just after its own removal of the file, its next registration pass opened the file again, to retain it for `O_PATH` descriptors.
+Until that registration failed, the inode did not count as lost. The pass now opens no lost file unless the session of the removal has its lease.
+So a file whose lock had expired before its removal is not retained for an `O_PATH` descriptor if the lease lapses just then.
+
+**Tests.** `MountRemovedInodeTest.FstatOfReclaimedFileFails`, `PausedRemovalTest.ReclaimedFileStaysLostDuringRegistration`, `SessionTest.RetainsRemovedFileWhoseLockHasExpiredBefore`.

@@ -73,11 +73,13 @@ Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint6
   }
 }
 
-std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode) {
+std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode,
+                                                  bool may_replace_lost_file) {
   const std::lock_guard lock(mutex_);
   Entry* entry = find_usable_entry(entries_, inode.attributes.inode_number);
   if (entry == nullptr) {
     if (inode.linked_sequence < min_linked_sequence_) return nullptr;
+    if (!may_replace_lost_file && entries_.contains(inode.attributes.inode_number)) return nullptr;
     auto file = std::make_shared<OpenFile>(services_, inode, allocate_open_id());
     if (const auto error = unreported_errors_.extract(inode.attributes.inode_number))
       std::ignore = file->object.record_writeback(error.mapped());
@@ -147,7 +149,13 @@ void OpenFileTable::open_removed_files() {
   for (const uint64_t inode_number : inode_numbers) {
     Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
     if (!inode.get_status().is_ok()) continue;
-    const std::shared_ptr<OpenFile> file = add_open(inode.get_value());
+    // After the session of the removal, the file may have been reclaimed. A new entry would hide
+    // that from is_file_lost until its registration fails.
+    const SessionId session = services_.session.get_status().session;
+    const bool is_session_current =
+        inode.get_value().linked_sequence >= session && services_.session.has_lease(session);
+    const std::shared_ptr<OpenFile> file =
+        add_open(inode.get_value(), /*may_replace_lost_file=*/is_session_current);
     if (file == nullptr) continue;
     const std::lock_guard guard(mutex_);
     removed_files_.insert(file);

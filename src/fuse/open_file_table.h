@@ -77,7 +77,7 @@ class OpenFileTable {
     bool was_writable = false;  // At the previous register_open_writers.
   };
 
-  std::shared_ptr<OpenFile> add_open(const KnownInode& inode);
+  std::shared_ptr<OpenFile> add_open(const KnownInode& inode, bool may_replace_lost_file = true);
   void open_removed_files();
   // Calls `read_unsettled` if the object is the authority and may differ from the inode.
   Result<Attributes> read_attributes(

@@ -55,6 +55,43 @@ TEST_F(SessionTest, RefusesToOpenFileThatWasUnlinkedLongAfterItsLookup) {
   EXPECT_EQ(second.files.open_file(second, file->get_inode_number()).get_status().error, ESTALE);
 }
 
+// `second` pauses between its removal of the file and its next registration pass.
+class PausedRemovalTest : public SimulatedMountTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PausedRemovalTest, ReclaimedFileStaysLostDuringRegistration) {
+  const auto file = require_value(second.create_file("/a/f"));
+  const uint64_t inode_number = file->get_inode_number();
+  require_success(make_unlink("/a/f"));
+  second.files.retain_removed_file(inode_number);
+  run_mounts({&first}, 4 * kSessionTimeout);
+  ASSERT_FALSE(has_object(file));
+  ASSERT_EQ(file->writer.settle_object(second, fuse::WriterRelease::kNever).get_status().error,
+            EIO);
+  ASSERT_TRUE(second.files.is_file_lost(inode_number));
+  if (const bool has_new_session = GetParam(); has_new_session) {
+    ASSERT_EQ(second.session.renew_session(second).error, 0);
+  }
+  second.on_request = [&] { EXPECT_TRUE(second.files.is_file_lost(inode_number)); };
+  std::ignore = second.files.register_files(second, second.session.get_status().sequence);
+  EXPECT_TRUE(second.files.is_file_lost(inode_number));
+}
+
+INSTANTIATE_TEST_SUITE_P(NewSession, PausedRemovalTest, testing::Bool());
+
+TEST_F(SessionTest, RetainsRemovedFileWhoseLockHasExpiredBefore) {
+  const auto file = require_value(second.create_file("/a/f"));
+  ASSERT_EQ(set_lock(second, file), 0);
+  run_mounts({&first});
+  second.run_periodic_tasks();
+  ASSERT_TRUE(file->is_lost());
+  const auto reopened = require_value(second.open_file(make_stat("/a/f")));
+  ASSERT_EQ(second.files.close_file(second, reopened).error, 0);
+  require_success(make_unlink("/a/f"));
+  second.files.retain_removed_file(file->get_inode_number());
+  run_mounts({&first, &second});
+  EXPECT_TRUE(has_object(file));
+}
+
 TEST_F(SessionTest, ReclaimsReplacedFileOnlyAfterItsLastLink) {
   const auto file = require_value(first.create_file("/a/f"));
   ASSERT_EQ(first.files.close_file(first, file).error, 0);

@@ -5,7 +5,11 @@ after another client's removal. [That is fixed for the mount's own](bug-path-des
 
 **Cause.** Only a registered regular file outlives its last name. The kernel sends no request for an `O_PATH` open (`do_dentry_open`) or a FIFO's (`init_special_inode`), so the mount cannot register those.
 
-**Options.** None was built.
+**Attempt, removed.** After ESTALE, the mount applied a mode to its own copy of a directory or FIFO, unless the caller's system call had a path. `FifoAndDirectoryAcceptFchmod` then passed.
+But the SETATTR of `fchmod` equals that of `chmod`, and only ESTALE makes the kernel look up a replaced name again. An untraceable caller's `chmod 600` of a FIFO that another mount replaced during the call succeeded, and left the mode 666.
+Restricting it to traceable callers leaves the second row below.
+
+**Options.**
 
 | Option | Why not |
 | --- | --- |

@@ -15,7 +15,7 @@ whether the program has stored it or not. A recall alone loses the write that it
 | Rule | Where |
 | --- | --- |
 | While a proxied `O_RDWR` description is open, every cached page has a baseline. Only a read and, before Linux 6.6, a `write` add pages; the first such open drops the earlier ones. | `PageBaselines` |
-| Every other change drops its pages before its reply, so none edits a baseline. The kernel's zeros of a hole punch then change nothing. | `CachedPages` |
+| Every other change drops its pages before its reply, so none edits a baseline. The kernel's zeros of a hole punch then change nothing, [unless a write overlaps it](bug-hole-punch-hides-later-write.md). | `CachedPages` |
 | Two changes cannot be ordered that way: a cached `write` whose page may have been read again, and the zeros after an extending truncation. Until their pages are dropped, neither the old nor the new byte counts as a store. | `UncertainBytes` |
 | A read that shows bytes beyond the kernel's size [raises that first](bug-store-beyond-cached-size.md). The size is not raised during a truncation, whose reply would lower it unnoticed. | `CachedPages` |
 | A mount takes a token before it reads such a page. On a recall it takes a new token, drops the [recalled ranges](bug-recall-drops-pinned-pages.md), raises the size, and releases the old token. If the whole file is recalled, only a later read takes a new one. | `PageTokens` |

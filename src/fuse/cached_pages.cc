@@ -196,6 +196,7 @@ Result<size_t> CachedPages::read_pages(uint64_t offset, std::span<const char> bu
   ASSIGN_OR_RETURN(read_size, read());
   if (mappable_count_ > 0) baselines_.record_read({buffer.data(), read_size}, offset, size);
   const std::lock_guard lock(version_mutex_);
+  if (zeroing_) find_outdated_parts({buffer.data(), read_size}, offset);
   // The kernel lowers its size to the end of a short read.
   if (read_size < size) record_reported_size(std::min(cached_size_, offset + read_size));
   return read_size;
@@ -232,6 +233,7 @@ Result<size_t> CachedPages::write_cached_bytes(PageCache* cache,
                                                std::string_view bytes, uint64_t offset,
                                                absl::FunctionRef<Result<size_t>()> write) {
   std::unique_lock lock(cache_mutex_);
+  zeroing_.reset();
   if (mappable_count_ > 0 && bytes.size() >= get_page_size()) tokens_.hold_token(inode_number_);
   ASSIGN_OR_RETURN(size, write());
   cached_size_ = std::max(cached_size_, offset + size);
@@ -267,6 +269,7 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, uint64_t offs
                                                  absl::FunctionRef<Result<size_t>()> write) {
   const std::lock_guard invalidation_lock(invalidation_mutex_);
   std::unique_lock cache_lock(cache_mutex_);
+  zeroing_.reset();
   ASSIGN_OR_RETURN(size, write());
   if (size == 0) return size;
   const Growth growth{offset + size, truncation_count_};
@@ -282,14 +285,49 @@ Result<size_t> CachedPages::write_uncached_bytes(PageCache& cache, uint64_t offs
   return size;
 }
 
-// Afterwards the kernel's zeros change no page, because each has been read from the zeroed object.
+// Afterwards the kernel's zeros change no page, unless one is read after a later write.
 Status CachedPages::zero_range(PageCache& cache, ByteRange range,
                                absl::FunctionRef<Status()> change) {
   std::unique_lock lock(cache_mutex_);
   RETURN_IF_ERROR(change());
+  const uint64_t head_size = std::min(range.size, -range.offset % get_page_size());
+  const uint64_t tail_size = (range.size - head_size) % get_page_size();
+  zeroing_ =
+      mappable_count_ > 0 && head_size + tail_size > 0 ? std::make_shared<Zeroing>() : nullptr;
+  if (zeroing_)
+    zeroing_->parts = {{range.offset, head_size}, {range.get_end_offset() - tail_size, tail_size}};
   lock.unlock();
   if (may_have_pages_) cache.invalidate_pages(inode_number_, range.offset, range.size);
   return {};
+}
+
+// A read after the reply may also follow the kernel's zeros. Then a zero in its page is a store.
+void CachedPages::find_outdated_parts(std::string_view bytes, uint64_t offset) {
+  std::erase_if(zeroing_->parts, [&](ByteRange part) {
+    if (part.offset < offset || part.offset - offset >= bytes.size() ||
+        bytes.substr(part.offset - offset, part.size).find_first_not_of('\0') ==
+            std::string_view::npos) {
+      return false;
+    }
+    zeroing_->outdated_parts.push_back(part);
+    if (!zeroing_->has_reply) {
+      zeroing_->zeros.push_back(
+          baselines_.add_uncertain_bytes({part.offset, std::string(part.size, '\0')}));
+    }
+    return true;
+  });
+}
+
+std::shared_ptr<CachedPages::Zeroing> CachedPages::record_zeroing_reply() {
+  const std::lock_guard lock(cache_mutex_);
+  return zeroing_ && !std::exchange(zeroing_->has_reply, true) ? zeroing_ : nullptr;
+}
+
+void CachedPages::end_zeroing(PageCache& cache, const std::shared_ptr<Zeroing>& zeroing) {
+  if (const std::lock_guard lock(cache_mutex_); zeroing_ == zeroing) zeroing_.reset();
+  for (const ByteRange part : zeroing->outdated_parts)
+    cache.invalidate_pages(inode_number_, part.offset, part.size);
+  for (const auto zeros : zeroing->zeros) baselines_.remove_uncertain_bytes(zeros);
 }
 
 Status CachedPages::set_size(uint64_t size, absl::FunctionRef<Status()> change) {

@@ -31,6 +31,14 @@ class CachedPages {
     std::chrono::steady_clock::time_point deadline;  // For those who wait for its end.
   };
   using TruncationId = std::list<Truncation>::iterator;
+  // After the reply to an fallocate(2), the kernel zeroes the pages that its range covers in part.
+  // That hides a later write, if such a page has been read since.
+  struct Zeroing {
+    std::vector<ByteRange> parts;           // Of those pages.
+    std::vector<ByteRange> outdated_parts;  // Those that have been read with other bytes.
+    std::vector<PageBaselines::UncertainBytesId> zeros;  // Of those read before the reply.
+    bool has_reply = false;
+  };
   // Notifications that may be waiting for the reply to a request. Call `wait` on each after it.
   using PendingNotifications = std::vector<std::future<void>>;
   // Stores the `changes` of `pages` in the object.
@@ -106,6 +114,10 @@ class CachedPages {
                                       absl::FunctionRef<Result<size_t>()> write);
   // An fallocate(2), after which the kernel zeroes the range in its pages.
   Status zero_range(PageCache& cache, ByteRange range, absl::FunctionRef<Status()> change);
+  // Precedes the reply to each fallocate(2). With a result, end_zeroing must follow once the kernel
+  // has applied that reply.
+  std::shared_ptr<Zeroing> record_zeroing_reply();
+  void end_zeroing(PageCache& cache, const std::shared_ptr<Zeroing>& zeroing);
   // A truncation. Waits for no PageCache call, because the kernel suspends write-backs meanwhile.
   Status set_size(uint64_t size, absl::FunctionRef<Status()> change);
   // Precedes a kernel request for a truncation to `size`. With a result, the next two must follow:
@@ -130,6 +142,8 @@ class CachedPages {
   void wait_for_truncations(std::unique_lock<std::shared_mutex>& cache_lock);
   // Requires `cache_mutex_`; if that is shared, also `version_mutex_`.
   void record_reported_size(uint64_t size);
+  // Requires the same, and `zeroing_`. `bytes` have been read into the pages from `offset` on.
+  void find_outdated_parts(std::string_view bytes, uint64_t offset);
   // Requires `invalidation_mutex_`, and follows an invalidation of the last page. Fails with
   // EAGAIN if another mount has truncated the object meanwhile.
   Status raise_cached_size(PageCache& cache, const Growth& growth);
@@ -160,6 +174,7 @@ class CachedPages {
   uint64_t truncation_count_ = 0;
   bool is_raising_size_ = false;
   std::list<Truncation> truncations_;
+  std::shared_ptr<Zeroing> zeroing_;  // A write ends it, because its caller holds the inode's lock.
   size_t mappable_count_ = 0;
   // The reads that may have come between the kernel's copy of a cached write and its request.
   std::vector<ByteRange> unordered_reads_;

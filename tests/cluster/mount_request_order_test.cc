@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
 #include "fuse/page_tokens.h"
 #include "support/known_bug.h"
 
@@ -98,6 +99,27 @@ TEST_F(MountRequestOrderTest, UntraceableLoserOfIdenticalNoReplaceRenamesFindsNo
                                         (mount / "done").c_str(), RENAME_NOREPLACE));
   ASSERT_THAT(error, AnyOf(ENOENT, EEXIST));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, ENOENT));
+}
+
+TEST_F(MountRequestOrderTest, MappingShowsRemoteWriteJustAfterHolePunch) {
+  write_text(second / "file", "aaaaaaaa");
+  const fs::path mount = add_hooked_mount(FUSE_FALLOCATE, R"(
+    if [ $1 = reply ]; then touch replying; wait_for_file written; fi
+    if [ $1 = replied ]; then wait_for_file loaded; fi)",
+                                          /*can_trace=*/true, {"--passthrough", "off"});
+  const SharedMapping mapping(mount / "file");
+  auto punch = std::async(std::launch::async, [&] {
+    return fallocate(mapping.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4);
+  });
+  EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
+  write_text(open_file(second / "file", O_WRONLY), "B");
+  EXPECT_EQ(mapping.load_byte(), 'B');
+  write_text(get_marker("written"), "");
+  EXPECT_EQ(punch.get(), 0);
+  const char loaded_byte = mapping.load_byte();
+  write_text(get_marker("loaded"), "");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'B'));
+  EXPECT_TRUE(wait_until([&] { return mapping.load_byte() == 'B'; }));
 }
 
 // The kernel applies the reply to a stat from before the truncation, and so discards the seek's.

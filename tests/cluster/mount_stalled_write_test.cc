@@ -66,6 +66,43 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
 }
 
+// The shim pauses the mount between its change of the object and its reply.
+TEST_F(MountStalledWriteTest, HolePunchKeepsLaterRemoteWriteInMapping) {
+  constexpr size_t kFileSize = 12'000;
+  constexpr size_t kFirstOffset = 10;
+  constexpr size_t kLastOffset = kFileSize - 10;
+  const fs::path stalling =
+      add_mount("stalling", {"--passthrough", "off"},
+                {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                 "CANOPY_PAUSE_FILE=" + (get_scratch().get_path() / "pause").native()});
+  write_text(second / "file", std::string(kFileSize, 'a'));
+  const SharedMapping mapping(stalling / "file", kFileSize);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  {
+    std::jthread puncher;
+    const FileDescriptor stall = begin_stall();
+    puncher = std::jthread([&] {
+      EXPECT_EQ(fallocate(mapping.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                          kFirstOffset, kLastOffset + 1 - kFirstOffset),
+                0);
+    });
+    ASSERT_TRUE(wait_for_stalled_write());
+    for (const size_t offset : {kFirstOffset, kLastOffset})
+      ASSERT_EQ(pwrite(remote.get(), "B", 1, offset), 1);
+    for (const size_t offset : {kFirstOffset, kLastOffset})
+      ASSERT_EQ(mapping.load_byte(offset), 'B');
+  }
+  mapping.store_byte('X', 0);
+  mapping.store_byte('X', kFileSize - 1);
+  ASSERT_EQ(msync(mapping.get_address(), kFileSize, MS_SYNC), 0);
+  const std::string contents = read_small_file(second / "file", SIZE_MAX);
+  ASSERT_EQ(contents.substr(0, kFirstOffset + 1), "XaaaaaaaaaB");
+  ASSERT_EQ(contents.substr(kLastOffset), "BaaaaaaaaX");
+  EXPECT_TRUE(wait_until([&] {
+    return mapping.load_byte(kFirstOffset) == 'B' && mapping.load_byte(kLastOffset) == 'B';
+  }));
+}
+
 void MountStalledWriteTest::append_during_seal(const Arguments& command_prefix, int& error,
                                                std::string& contents) {
   remove_mount(first);  // The oldest mount removes expired writers, at the pace of its renewals.

@@ -167,16 +167,21 @@ Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_
 Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int mode, off_t offset,
                         off_t length, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
-  OpenFile& file = *description.file;
+  const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
   request.begin_change();
-  file.pages.confirm_truncations();
-  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, file));
-  RETURN_IF_ERROR(file.allocate_range(request, request, get_writer(request, description), mode,
-                                      offset, length));
+  file->pages.confirm_truncations();
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RETURN_IF_ERROR(check_byte_quota(request, *file));
+  const Status status = file->allocate_range(request, request, get_writer(request, description),
+                                             mode, offset, length);
   // The reply raises the kernel's size.
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0)
-    std::ignore = file.pages.raise_size(request, offset + length);
-  return send_status(request, {});
+  if (status.is_ok() && (mode & FALLOC_FL_KEEP_SIZE) == 0)
+    std::ignore = file->pages.raise_size(request, offset + length);
+  const std::shared_ptr<CachedPages::Zeroing> zeroing = file->pages.record_zeroing_reply();
+  std::ignore = send_status(request, status);
+  if (!zeroing) return {};
+  request.wait_for_inode_lock(request.node);
+  file->pages.end_zeroing(request, zeroing);
+  return {};
 }
 
 Status handle_lseek(KernelRequest& request, uint64_t /*inode_number*/, off_t offset, int whence,

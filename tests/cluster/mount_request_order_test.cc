@@ -122,6 +122,32 @@ TEST_F(MountRequestOrderTest, MappingShowsRemoteWriteJustAfterHolePunch) {
   EXPECT_TRUE(wait_until([&] { return mapping.load_byte() == 'B'; }));
 }
 
+// The append recalls a dirty page, whose write-back the truncation has suspended.
+TEST_F(MountRequestOrderTest, UntraceableAppendAndTruncationDoNotWaitForEachOther) {
+  write_text(second / "file", "aaaaaaaa");
+  const fs::path untraced = add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  const fs::path mount = add_hooked_mount(
+      FUSE_SETATTR, "[ $1 = request ] && touch truncating && wait_for_file appended",
+      /*can_trace=*/true, {"--passthrough", "off"});
+  const FileDescriptor log = open_file(untraced / "file", O_WRONLY | O_APPEND);
+  const SharedMapping mapping(mount / "file");
+  mapping.store_byte('X');
+  auto truncation =
+      std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 8); });
+  EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("truncating")); }));
+  // The mount's timeout begins later, so a delay of this thread cannot hide it.
+  const auto deadline = std::chrono::steady_clock::now() + fuse::PageTokens::kRecallTimeout;
+  auto append = std::async(std::launch::async, [&] {
+    write_text(log, std::string(1000, 'b'));
+    return std::chrono::steady_clock::now() >= deadline;
+  });
+  EXPECT_TRUE(wait_until([&] { return read_attributes(second / "file").st_size > 8; }));
+  write_text(get_marker("appended"), "");
+  const bool has_recall_timed_out = append.get();
+  EXPECT_EQ(truncation.get(), 0);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_recall_timed_out));
+}
+
 // The kernel applies the reply to a stat from before the truncation, and so discards the seek's.
 TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {
   const auto seek_after_truncation = [&](bool can_trace) {

@@ -1,4 +1,4 @@
-# An io_uring read ended at the cached size, before its own append
+# An io_uring read ended at the cached size, before its own append (open)
 
 Found by a model that tested the mount.
 

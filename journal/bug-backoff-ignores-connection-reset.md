@@ -1,6 +1,6 @@
 # Calls waited for seconds after two shards had reconnected
 
-Found by reading the timers after [a simulation that never finished](overload.md).
+Found by a model that read the timers after [a simulation that never finished](overload.md).
 
 **Symptom.** After messages between two shards had been lost for seconds, a call that needed a grant or a probe waited up to 2.56 s more.
 

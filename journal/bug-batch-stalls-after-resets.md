@@ -1,4 +1,4 @@
-# Connection resets used up a client's lane tokens
+# Connection resets used up a client's lane tokens (open)
 
 Found by a model that tested the core.
 

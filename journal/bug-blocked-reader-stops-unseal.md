@@ -1,4 +1,4 @@
-# A blocked reader stopped an unseal
+# A blocked reader stopped an unseal (open)
 
 Found by a model that tested policies. A process read a sealed file and then slept in state D outside the mount. `subtree unseal` had not returned after 75 s.
 

@@ -1,4 +1,4 @@
-# A crashed mount's writers stayed in root's files while the oldest mount had a client key
+# A crashed mount's writers stayed in root's files while the oldest mount had a client key (open)
 
 Found by a model that tested the mount.
 

@@ -1,4 +1,4 @@
-# A confined key's handle failed although its file had a link inside
+# A confined key's handle failed although its file had a link inside (open)
 
 Found by a model that tested the core.
 

@@ -1,6 +1,6 @@
 # A connection attempt stalled on a dead peer, a silent address or DNS
 
-Found by reading the code against [its dependencies](dependency-assumptions.md).
+Found by a model that read the code against [its dependencies](dependency-assumptions.md).
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # `copy_file_range` copied old bytes, and ended before another mount's append
 
-Found by an independent check of the mount.
+Found by a model that checked the mount.
 
 **Symptom.** From a descriptor that was open during another mount's write, a loop of `copy_file_range` ended at the old size. Without passthrough, it also stored the bytes that an earlier call had cached.
 

@@ -1,6 +1,6 @@
 # After a correction of the clocks, a change keeps a directory's mtime (open)
 
-Found by reading, during the work on [wrong clocks](wrong-clocks.md).
+Found by a model that read the code during the work on [wrong clocks](wrong-clocks.md).
 
 **Symptom.** Most servers' clocks had run ahead and were corrected. A create in a directory that spans shards then left its mtime unchanged.
 

@@ -1,6 +1,6 @@
 # Without passthrough, the write-back of a mapping lost bytes
 
-Found by an independent check of the mount.
+Found by a model that checked the mount.
 
 **Symptom.** A page that was dirty in a mapping undid another mount's write to it, also if each mount had locked its own bytes. A store beyond the cached size was lost despite `msync`.
 An `ftruncate` beyond that size zeroed another mount's append.

@@ -1,6 +1,6 @@
 # A shard that started before the refusing one served from old copies (open)
 
-Found by the developers of the suspension, and reproduced in the simulator.
+Found by the model that wrote the suspension, and reproduced in the simulator.
 
 **Symptom.** Six servers started on old copies, 0, 4 and 5 first. Their shard served without a write that the map had not recorded. Another shard then refused the disks of servers 0, 1 and 2,
 and server 0 discarded its current replica, with that write, when the operator put it back.

@@ -1,4 +1,4 @@
-# Drained servers started an empty cluster
+# Drained servers started an empty cluster (open)
 
 Found by two models, which tested storage and the operator's tools.
 

@@ -1,4 +1,4 @@
-# Without passthrough, an expired holder's store overwrote the next holder's data
+# Without passthrough, an expired holder's store overwrote the next holder's data (open)
 
 Found by a model that tested the mount.
 

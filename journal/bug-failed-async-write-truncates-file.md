@@ -1,4 +1,4 @@
-# A failed io_uring or AIO write truncated the file to the mount's cached size
+# A failed io_uring or AIO write truncated the file to the mount's cached size (open)
 
 Found by a model that tested the mount.
 

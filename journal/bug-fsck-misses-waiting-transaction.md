@@ -1,6 +1,6 @@
 # `fsck` misses a transaction that waits indefinitely
 
-Found by reading, during the work on [consistent snapshots](consistent-snapshot.md).
+Found by a model that read the code during the work on [consistent snapshots](consistent-snapshot.md).
 
 **Symptom.** A transaction waited for minutes, and `fsck` reported nothing.
 

@@ -1,6 +1,6 @@
 # An import that skipped an ACL widened access
 
-Found by a model that followed other testers' leads.
+Found by a model that followed other models' leads.
 
 **Symptom.** After `import --skip-xattr system.`, a user could read and overwrite files that the source denied to that user.
 

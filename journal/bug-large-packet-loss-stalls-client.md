@@ -1,6 +1,6 @@
-# A path that loses only large packets stalled a client
+# A path that loses only large packets stalled a client (open)
 
-Found by reading [the detection of broken links](broken-links.md), and reproduced on real processes.
+Found by a model that read [the detection of broken links](broken-links.md), and reproduced on real processes.
 
 **Symptom.** With a filter that dropped one server's packets above 2,500 bytes to a client, listings of 300 names took 4.5 to 14.6 s. The process's other replies from that server waited behind them.
 
@@ -19,5 +19,5 @@ Replies that queue for over a second are still repeated, as before that fix (2.6
 **Cost.** Up to 2,560 more `getsockopt` calls per second in a server.
 
 **Tests.** `PathMtuTest.ClientAvoidsPathThatLosesLargeReplies`. Its former message filter did not show the missing acknowledgements to the sender; the simulated network now has a limit on the size of packets.
-`TcpOptionsTest.ConnectionIsNotStalledWithinItsRoundTrip`. `LargeClusterPathMtuTest` and `ClientRetransmissionTest.ReplyTimeoutAdaptsToASlowLink` are expected to fail.
-The check of the loss recovery ran only by hand, on real processes.
+`TcpOptionsTest.ConnectionIsNotStalledWithinItsRoundTrip`. `LargeClusterPathMtuTest.ColdClientAvoidsPathThatLosesLargeReplies` and `ClientRetransmissionTest.ReplyTimeoutAdaptsToASlowLink` are expected to fail.
+The check of the loss recovery has no automated test; a model ran it on real processes.

@@ -1,6 +1,6 @@
 # `server drain 010` drained server 8
 
-Found by a model that followed up other testers' leads.
+Found by a model that followed up other models' leads.
 
 **Symptom.** Every integer option read a leading zero as octal. `trash purge --older-than 030s` purged a removal of 25 s ago.
 

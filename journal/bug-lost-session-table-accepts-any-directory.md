@@ -1,4 +1,4 @@
-# A cluster that had lost its session table accepted any data directory
+# A cluster that had lost its session table accepted any data directory (open)
 
 Found by a model that read the recovery code, and by one that tested the operator's tools.
 

@@ -1,6 +1,6 @@
 # With passthrough, a store to a mapping outlasts its lock (open)
 
-Found by an independent check of the mount. After a mount's lock had expired, a store to its mapping changed the next holder's data.
+Found by a model that checked the mount. After a mount's lock had expired, a store to its mapping changed the next holder's data.
 
 **Cause.** `backing_file_mmap` in Linux 6.12 replaces the mapping's file with the object (`vma_set_file`). From then on no fault or store reaches FUSE, and its notifications affect only the FUSE inode's pages.
 Linux has no call that revokes another process's mapping, short of truncating the file.

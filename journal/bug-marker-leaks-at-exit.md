@@ -1,6 +1,6 @@
 # LeakSanitizer reported a marker at a mount's exit
 
-Found by `MountPageCacheTest.CallsFailWhenMountEndsDuringAppends`, which failed once in CI under AddressSanitizer.
+Found by `MountWatchdogTest.CallsFailWhenMountEndsDuringAppends`, which failed once in CI under AddressSanitizer.
 
 **Symptom.** A mount that got SIGTERM during appends exited with a report of 40 leaked bytes.
 

@@ -1,4 +1,4 @@
-# On NFS 3, appends were lost and written files read as empty
+# On NFS 3, appends were lost and written files read as empty (open)
 
 Found by a model that tested the mount with an NFS server and two client hosts.
 

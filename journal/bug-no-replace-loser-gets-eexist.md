@@ -1,4 +1,4 @@
-# The loser of two identical renames got EEXIST
+# The loser of two identical renames got EEXIST (open)
 
 Found by a model that [checked the mount](independent-check.md). With `RENAME_NOREPLACE` on two mounts, the loser reported that both names existed, although they never did together.
 

@@ -10,4 +10,4 @@ and the kernel repeats an open only once. Servers of 0.2 refuse `set_size` of an
 
 **Fix.** That change is undone, so its bug is open again.
 
-**Test.** `MountOpenFileTest.OpenSucceedsWhileLibraryReplacesUnwrittenFile`. The case with servers of 0.2 was checked by hand.
+**Test.** `MountOpenFileTest.OpenSucceedsWhileLibraryReplacesUnwrittenFile`. A model checked the case with servers of 0.2, which has no automated test.

@@ -1,4 +1,4 @@
-# An overlay refused permitted calls after a chmod
+# An overlay refused permitted calls after a chmod (open)
 
 Found by a model that tested the mount's permissions. A caller with the mounter's uid but fewer capabilities got EACCES for a copy-up or a search, once the mount had seen the lower inode's mode or owner change. Release 0.2 permitted it.
 

@@ -1,4 +1,4 @@
-# A write that a pause of its mount interrupted changed a sealed file
+# A write that a pause of its mount interrupted changed a sealed file (open)
 
 Found by a model that tested the mount.
 

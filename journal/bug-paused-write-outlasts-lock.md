@@ -1,6 +1,6 @@
-# A paused write landed after its lock had expired
+# A paused write landed after its lock had expired (open)
 
-Found by an independent check of the mount. A mount was stopped between its check of the lease and its write. The write then overwrote the next holder's data.
+Found by a model that checked the mount. A mount was stopped between its check of the lease and its write. The write then overwrote the next holder's data.
 
 **Cause.** No check in user space is atomic with the system call that follows it.
 

@@ -7,6 +7,6 @@ Found by a model that tested the clients.
 
 **Cause.** The checks were missing.
 
-**Fix.** The first four are checked in the package. The last is open, and no fix was tried.
+**Fix.** The first four are checked in the package. The servers refuse the last with `ENXIO`.
 
-**Test.** `test_arguments_are_checked_as_in_os`; `test_create_of_an_existing_socket_fails` is expected to fail.
+**Test.** `test_arguments_are_checked_as_in_os` and `test_create_of_an_existing_socket_fails`.

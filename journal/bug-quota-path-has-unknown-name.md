@@ -1,6 +1,6 @@
 # `quota list` printed `?` for a directory that release 0.1 had renamed
 
-Found by a model that followed other testers' leads.
+Found by a model that followed other models' leads.
 
 **Symptom.** `quota list` and `get` showed a path such as `/a/?/project`.
 

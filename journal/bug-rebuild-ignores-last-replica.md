@@ -1,6 +1,6 @@
 # Nothing used the last replica after the loss of etcd's data
 
-Found by the developers of the salvage.
+Found by the model that wrote the salvage.
 
 **Symptom.** With etcd's data and two disks of a shard lost, only a backup helped, although the third replica and all other shards were intact.
 

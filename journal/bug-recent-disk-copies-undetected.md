@@ -1,6 +1,6 @@
 # Recent copies of all disks go undetected after a restart of the controllers (open)
 
-Found by the developers of the commit record.
+Found by the model that wrote the commit record.
 
 **Symptom.** All of a shard's disks are replaced by copies under a minute old, and the controllers restart. The shard serves without the later writes.
 

@@ -1,4 +1,4 @@
-# A refused lookup broke another user's getcwd
+# A refused lookup broke another user's getcwd (open)
 
 Found by a model that tested the mount. On Linux 6.12, a `stat` that an ACL or root squash denied made a job's `getcwd` fail, and detached its mounts.
 

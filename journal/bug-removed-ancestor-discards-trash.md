@@ -1,6 +1,6 @@
 # Removals were lost with their directory
 
-Found by a model that followed other testers' leads; the manual listed it as a limit.
+Found by a model that followed other models' leads; the manual listed it as a limit.
 
 **Symptom.** After `trash enable /group/b` and `rm -rf /group`, nothing could be listed or restored. The same followed an `rmdir` after `trash disable`, and the expiry or eviction of a directory before its entries.
 

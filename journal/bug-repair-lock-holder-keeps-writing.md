@@ -1,4 +1,4 @@
-# A repair freed a lock whose holder could still write
+# A repair freed a lock whose holder could still write (open)
 
 Found by a model that tested the operator's tools.
 

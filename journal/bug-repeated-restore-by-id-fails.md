@@ -1,6 +1,6 @@
 # An interrupted `trash restore --id` could not be repeated
 
-Found by a model that followed other testers' leads.
+Found by a model that followed other models' leads.
 
 **Symptom.** The repetition failed with ENOENT, with 1 of 10,021 names restored.
 

@@ -1,4 +1,4 @@
-# Two replicas stayed in one failure domain after a third was added
+# Two replicas stayed in one failure domain after a third was added (open)
 
 Found by a model that tested storage and replication.
 

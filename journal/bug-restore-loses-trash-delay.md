@@ -1,6 +1,6 @@
 # A restore lost the delay of the trash's expiry
 
-Suspected by the developers of [that delay](bug-clock-jump-erases-trash.md), and reproduced in the simulator.
+Suspected by the model that wrote [that delay](bug-clock-jump-erases-trash.md), and reproduced in the simulator.
 
 **Symptom.** A file was removed while the clocks were 8 days late, and survived their correction. After a backup and restore, it expired at once, although its period was 7 days.
 

@@ -1,6 +1,6 @@
 # `RWF_APPEND` from io_uring overwrites another mount's append (open)
 
-Found by an independent check of the mount. The write goes to the size that this mount last saw. `O_APPEND` is not affected.
+Found by a model that checked the mount. The write goes to the size that this mount last saw. `O_APPEND` is not affected.
 
 **Cause.** [A request omits that flag](bug-untraceable-append-flag-overwrites.md), and a thread of io_uring shows no arguments in `/proc`.
 

@@ -1,4 +1,4 @@
-# A second restore of a backup reused inode numbers
+# A second restore of a backup reused inode numbers (open)
 
 Found by a model that tested the operator's tools.
 

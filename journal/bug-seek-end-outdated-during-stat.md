@@ -1,4 +1,4 @@
-# `lseek(SEEK_END)` returned an outdated size during `stat` calls
+# `lseek(SEEK_END)` returned an outdated size during `stat` calls (open)
 
 Found by a model that tested the mount.
 

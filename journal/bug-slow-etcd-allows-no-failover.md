@@ -1,6 +1,6 @@
-# An etcd that needs over a second for every request allowed no failover
+# An etcd that needs over a second for every request allowed no failover (open)
 
-Found by reading the code against [its dependencies](dependency-assumptions.md).
+Found by a model that read the code against [its dependencies](dependency-assumptions.md).
 
 **Symptom.** Behind a proxy that delayed each answer of etcd by 2 s, a killed primary was not replaced in 60 s.
 

@@ -10,6 +10,6 @@ Found by a model that tested the fixes of the core.
 for a minute. Each further attempt quadruples that time, up to four hours. A restart of the server, as for a higher limit, ends it.
 A server also reports a new capacity level at once: the periodic report could come after it had received its vote.
 
-**Limits.** Each attempt still brings the server to its limit for a moment. If it is the only server that can replace a lost member, the attempts have no pause.
+**Limits.** Each attempt still brings the server to its limit for a moment. If it is the only server that can replace a lost member, it waits for a sixth of that time.
 
 **Test.** `ReplicaPlacementTest.AddedServerGetsOnlyTheReplicasThatFit`.

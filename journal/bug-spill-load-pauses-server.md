@@ -1,6 +1,6 @@
 # A server paused while it loaded a spilled snapshot
 
-Found by the developers of [spilled snapshots](bug-snapshot-never-fits.md).
+Found by the model that wrote [spilled snapshots](bug-snapshot-never-fits.md).
 
 **Symptom.** The server answered nothing for as long as a start takes, so its other shards failed over.
 

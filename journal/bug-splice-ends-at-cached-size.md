@@ -1,6 +1,6 @@
 # `sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)
 
-Found by an independent check of the mount. After another mount's write to a file that is already open here, they end early, or return old bytes. At the end of a growing file they rarely return zeros.
+Found by a model that checked the mount. After another mount's write to a file that is already open here, they end early, or return old bytes. At the end of a growing file they rarely return zeros.
 [Most calls of `copy_file_range` are fixed](bug-copy-file-range-copies-old-bytes.md).
 
 **Cause.** These paths of the kernel send no request, so the mount can neither answer nor fail the call.

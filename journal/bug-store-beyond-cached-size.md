@@ -1,6 +1,6 @@
-# A store to appended bytes was lost despite `msync`
+# A store to appended bytes was lost despite `msync` (open)
 
-Found by an independent check of the mount.
+Found by a model that checked the mount.
 
 **Symptom.** Without passthrough, a mapping showed bytes that this or another mount had appended, and a store to them was lost.
 

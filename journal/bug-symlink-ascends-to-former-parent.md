@@ -14,4 +14,6 @@ has joined it to the target, so the mount now counts the levels of that path. It
 **Still open.** The dentry cannot move if a call such as `mkdir` has given the directory [a second node](bug-directory-lock-lost-after-move.md), root squash hides the new path, or the directory has left the mounted subtree.
 Returning an error was tried, and [broke symlinks that resolve correctly](bug-symlink-fails-if-dentry-cannot-move.md).
 
+Nor does the mount see the `..` of a caller that it may not trace: `MountUntraceableCallerTest.DotDotFollowsMove` is expected to fail.
+
 **Tests.** `MountRemoteRenameTest.DotDotInSymlinkFollowsMove`, `DotDotAfterSymlinkFollowsMove` and `DotDotInPathThroughProcFollowsMove`; `DotDotInSymlinkFollowsMoveAfterMkdirInNewPath` is expected to fail.

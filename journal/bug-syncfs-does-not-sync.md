@@ -1,6 +1,6 @@
 # `syncfs` does not reach the mount (open)
 
-Found by an independent check of the mount. `sync` and `syncfs` succeed while the mount is stopped.
+Found by a model that checked the mount. `sync` and `syncfs` succeed while the mount is stopped.
 
 **Cause.** `fuse_sync_fs` returns 0 without a request unless `fc->sync_fs` is set. In Linux 6.12 only virtiofs sets it, and from 6.18 on also `fuseblk`. So the mount cannot even return an error.
 A later protocol version adds `FUSE_HAS_SYNCFS` for root's mounts. The newest kernel at hand, 7.3 with protocol 7.46, does not offer it in its INIT request, so support for it could not be tested.

@@ -1,4 +1,4 @@
-# `ftruncate` zeroes another mount's locked append (open)
+# `ftruncate` zeroed another mount's locked append
 
 Found by a model that tested [another fix](bug-truncation-discards-page-baseline.md). Release 0.2 has it too.
 
@@ -13,4 +13,6 @@ The zeros count as an unlocked change, so the whole page is written.
 - A read could return zeros beyond the cached size, but a mapping would then show them in place of the file's bytes.
 - The mount cannot drop the page during the truncation, because the kernel suspends write-backs meanwhile.
 
-**Test.** `MountCachedSizeTest.ProxiedExtendingTruncationKeepsRemoteLockedAppend` is expected to fail.
+**Fix.** [The redesign of the write-back](mount-page-writeback.md) does not count the zeros after an extending truncation as a store.
+
+**Test.** `MountCachedSizeTest.ProxiedExtendingTruncationKeepsRemoteLockedAppend`.

@@ -1,4 +1,4 @@
-# An append to NFS fell back to an unsafe write
+# An append to NFS fell back to an unsafe write (open)
 
 Found by a model that read the manual and the code. The loss itself was measured in [the design](mount-contents.md#races-that-the-model-test-found).
 

@@ -1,6 +1,6 @@
 # `RWF_APPEND` from an untraceable caller overwrites an append (open)
 
-Found by an independent check of the mount. The write goes to the size that this mount last saw, over another mount's append.
+Found by a model that checked the mount. The write goes to the size that this mount last saw, over another mount's append.
 
 **Cause.** In Linux 6.12, `generic_write_checks` replaces the offset with the cached size, without a request. `fuse_write_flags` sends the flags of the description, O_DSYNC and O_SYNC, but not `IOCB_APPEND`.
 So this call and a `pwrite` at the cached size send the same request, and need different results. Only the caller's registers or memory differ, so no fix exists without the right to read them.

@@ -1,6 +1,6 @@
 # An append of many buffers was split if the mount could not read the call
 
-Found by an independent check of the mount.
+Found by a model that checked the mount.
 
 **Symptom.** With io_uring, or a mount that may not trace the caller, another mount's append landed inside a `writev` of over 256 buffers, or inside a large append that stalled for 100 ms.
 

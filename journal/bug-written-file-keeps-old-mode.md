@@ -1,4 +1,4 @@
-# The kernel kept the old mode of a file that was being written
+# The kernel kept the old mode of a file that was being written (open)
 
 Found by a model that tested the mount. While a file was written, an open could fail with EACCES after another mount's `chmod` had permitted it. An untraceable caller could watch it after a `chmod` had forbidden that.
 

@@ -136,7 +136,7 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
 
 ### Tests that failed once
 
-- `MountTest.EachSuccessOfRacingRenamesMovesTheFile` failed under ThreadSanitizer at 53930ad (`total_balance` -1 instead of 0), before the last fix of
+- `MountRenameTest.EachSuccessOfRacingRenamesMovesTheFile` failed under ThreadSanitizer at 53930ad (`total_balance` -1 instead of 0), before the last fix of
   finding 9. At 32d8592 it passed 128 of 128 runs. It has no seed, and it is not proven that the fix removed that cause.
 - `RefusesLanesBeyondLimit` failed with a test binary older than the server's token bucket, and one `bench peak` failed after pinning. Neither recurred or was diagnosed.
 

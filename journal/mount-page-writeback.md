@@ -3,7 +3,7 @@
 ## Problem
 
 The kernel knows only that a page is dirty, and writes back all of it. [The first fix](bug-dirty-page-undoes-remote-write.md) kept copies of the pages that
-contain the boundary of a lock. Each operation had to maintain them, and testers found six faults. This design replaces it.
+contain the boundary of a lock. Each operation had to maintain them, and models that tested it found six faults. This design replaces it.
 
 ## Invariant
 

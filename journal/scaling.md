@@ -175,7 +175,7 @@ costs a tenth as much; it was not built again.
 
 ## Offers that timed out
 
-[Push](hint-push.md) was then built. Simulated at the brief's load on 64 servers, the longest write of three seeds went from 289, 239 and 247 ms to 143, 150 and 156 ms. With 500 servers it was 330 to 481 ms in ten seeds.
+[Push](hint-push.md) was then built. Simulated at the full load on 64 servers, the longest write of three seeds went from 289, 239 and 247 ms to 143, 150 and 156 ms. With 500 servers it was 330 to 481 ms in ten seeds.
 
 With 1,000 servers and a million files, two seeds gave 765 and **4,153 ms**, and one without push 3,263 ms.
 

@@ -33,7 +33,7 @@ The weights show no clear gain by themselves: they cost forwards and relief time
 ## Full size: a partial series
 
 64 servers, 78 client machines, 20,000 clients and 400,000 operations/s; the build is that of "Split a directory at the first writes of a burst". This is not the whole series that was planned:
-it has one echo, lacks seven workloads and the other variations, and compares `hard-links` once. The echo found five machines at three times the median, two of them servers. For lack of time they were not replaced.
+it has one echo, lacks seven workloads and the other variations, and compares `hard-links` once. The echo found five machines at three times the median, two of them servers. They were not replaced.
 The rows are in the order of the runs.
 
 | Workload | Build | Onset | Relief | Longest | Over 300 | Read | Write | p99.9 | Packets | CPU, µs |

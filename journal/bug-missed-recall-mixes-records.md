@@ -7,6 +7,8 @@ Release 0.2 wrote `1005`, along with the outdated rest of the page.
 
 **Cause.** The first byte equals its baseline, so it does not count as a store.
 
+A recall also times out if its holder has lost its lease in a partition: the write-back of a dirty page waits for the lease, and the invalidation does not reach the later pages. No test has that trigger.
+
 **Why it is open.** A program that stores only `005` at offset 1 leaves the same page, baseline and object, and for it `2005` is right. The kernel reports nothing else, so no write-back can serve both.
 Writing the whole page brings back [the loss of other mounts' writes](bug-dirty-page-undoes-remote-write.md). Failing the `msync` whenever the object differs from the baseline breaks writers of disjoint bytes.
 

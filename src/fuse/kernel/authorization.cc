@@ -205,10 +205,25 @@ bool has_set_id_bits(const Attributes& attributes) {
   return !S_ISDIR(attributes.mode) && (attributes.mode & (S_ISUID | S_ISGID)) != 0;
 }
 
+// Adjusts `user` so that may_keep_setgid returns `keeps_setgid` on the servers.
+void set_setgid_retention(bool keeps_setgid, const Attributes& attributes, Credentials& user) {
+  if (keeps_setgid == may_keep_setgid(user, attributes)) return;
+  if (is_root(user)) {
+    user = make_group_member({});
+    user.approval.emplace();
+  } else if (keeps_setgid) {
+    user.groups.resize(std::min(user.groups.size(), kMaxGroupCount - 1));
+    user.groups.push_back(attributes.gid);
+  } else {
+    std::erase(user.groups, attributes.gid);
+    if (user.gid == attributes.gid) user.gid = kUnchangedId;
+  }
+}
+
 // The removal of set-ID bits by a chown needs the rights of the owner, and CAP_FSETID keeps a
-// set-group-ID bit that is not executable. The kernel leaves both to the mount. Adjusts `user`,
-// which is otherwise authorized, so that the servers remove the same bits as Linux.
-Status authorize_set_id_removal(KernelRequest& request, const Request& change, Credentials& user) {
+// set-group-ID bit that is not executable. The kernel leaves both to the mount.
+Status authorize_set_id_removal_by_chown(KernelRequest& request, const Request& change,
+                                         Credentials& user) {
   Attributes attributes = find_node_attributes(request, request.node);
   if (!has_set_id_bits(attributes)) return {};
   ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
@@ -230,20 +245,30 @@ Status authorize_set_id_removal(KernelRequest& request, const Request& change, C
       make_group_member(keeps_setgid ? std::vector{attributes.gid} : std::vector<uint32_t>{});
   if (!acts_as_owner && compute_unprivileged_mode(member, attributes) != attributes.mode)
     return {EPERM};
-  if ((attributes.mode & (S_ISGID | S_IXGRP)) != S_ISGID ||
-      keeps_setgid == may_keep_setgid(user, attributes))
-    return {};
-  if (is_root(user)) {
-    user = member;
-    user.approval.emplace();
-  } else if (keeps_setgid) {
-    user.groups.resize(std::min(user.groups.size(), kMaxGroupCount - 1));
-    user.groups.push_back(attributes.gid);
-  } else {
-    std::erase(user.groups, attributes.gid);
-    if (user.gid == attributes.gid) user.gid = kUnchangedId;
-  }
+  if ((attributes.mode & (S_ISGID | S_IXGRP)) == S_ISGID)
+    set_setgid_retention(keeps_setgid, attributes, user);
   return {};
+}
+
+// Setting an access ACL removes the set-group-ID bit unless the caller is in the inode's group or
+// has CAP_FSETID. The kernel leaves that to the mount too.
+Status authorize_setgid_removal_by_acl(KernelRequest& request, Credentials& user) {
+  const Attributes attributes = find_node_attributes(request, request.node);
+  if ((attributes.mode & S_ISGID) == 0 || user.gid == attributes.gid) return {};
+  ASSIGN_OR_RETURN(groups, request.read_groups());
+  if (std::ranges::count(groups, attributes.gid) > 0) return {};
+  ASSIGN_OR_RETURN(keeps_setgid, has_capability(request, CAP_FSETID, attributes));
+  set_setgid_retention(keeps_setgid, attributes, user);
+  return {};
+}
+
+// Adjusts `user`, which is otherwise authorized, so that the servers remove the same set-ID bits as
+// Linux.
+Status authorize_set_id_removal(KernelRequest& request, const Request& change, Credentials& user) {
+  if (assigns_ids(change)) return authorize_set_id_removal_by_chown(request, change, user);
+  const bool sets_access_acl =
+      change.operation == Operation::kSetXattr && change.name == kAccessAclXattr;
+  return sets_access_acl ? authorize_setgid_removal_by_acl(request, user) : Status{};
 }
 
 }  // namespace
@@ -285,7 +310,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   if (is_root(user)) {
     for (const CheckedNode& checked : nodes)
       RETURN_IF_ERROR(check_root_requirement(request, checked));
-    if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
+    RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
     return user;
   }
   ASSIGN_OR_RETURN(groups, request.read_groups());
@@ -303,7 +328,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
     }
   }
   user.groups = limit_groups(std::move(groups), relevant_gids);
-  if (assigns_ids(change)) RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
+  RETURN_IF_ERROR(authorize_set_id_removal(request, change, user));
   return user;
 }
 

@@ -12,3 +12,4 @@ confirm the object's size, it wrote at the unconfirmed one.
 **Cost.** Appends to NFS need AIO. One can fail while other processes keep extending the file with writes at offsets.
 
 **Tests.** `NfsAppendTest.FailsWithoutAioContext` and `FailsIfSizeCannotBeConfirmed`.
+They require the error. A test that expects the append to succeed needs an NFS mount.

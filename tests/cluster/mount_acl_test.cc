@@ -5,6 +5,7 @@
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 #include "support/random_acl.h"
 
 namespace canopy {
@@ -249,6 +250,35 @@ TEST_P(MountAclToolTest, DescriptorSeesOwnChangeAtOnceAndThatOfAnotherMountAfter
   struct stat attributes {};
   EXPECT_EQ(fstat(file.get(), &attributes), 0);
   EXPECT_EQ(read_acl_size(), -1);
+}
+
+TEST_P(MountAclToolTest, DescriptorAndMountPointShowAclOfAnotherMount) {
+  fs::create_directory(second / "directory");
+  const FileDescriptor directory = open_file(second / "directory", O_RDONLY);
+  const char* name = kAccessAclXattr.data();
+  ASSERT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), ENODATA);
+  ASSERT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), ENODATA);
+  run_script(first, "setfacl -m u:4001:r directory .");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), 0));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), 0));
+}
+
+TEST_P(MountAclToolTest, CapabilityDecidesWhetherAnAclKeepsSetGroupId) {
+  const std::string script = R"(
+    touch file; mkdir directory
+    for uid in 0 4001; do
+      for groups in 5002 5001; do
+        for capability in +fsetid -fsetid; do
+          options="--bounding-set $capability --inh-caps $capability --ambient-caps $capability"
+          for entry in u:4002:r d:u:4002:r; do
+            setfacl -b file directory; chown $uid:5001 file directory; chmod 2750 file directory
+            setpriv --reuid $uid --regid 5003 --groups $groups $options setfacl -R -m $entry *
+            stat -c "$uid $groups $capability $entry %n: %a" file directory
+          done
+        done
+      done
+    done)";
+  EXPECT_EQ(run_script(first, script), run_script(local, script));
 }
 
 TEST_P(MountAclToolTest, PathWithAclsTakesOneRequest) {

@@ -205,6 +205,34 @@ TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {
   }
 }
 
+TEST_F(MountAppendTest, FileOffsetFollowsRemoteAppend) {
+  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
+  write_text(open_file(second / "log", O_WRONLY | O_APPEND), "remote");
+  write_text(file, "x");
+  const off_t offset = lseek(file.get(), 0, SEEK_CUR);
+  ASSERT_EQ(read_small_file(second / "log"), "remotex");
+  ASSERT_THAT(offset, testing::AnyOf(1, 7));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(offset, 7));
+}
+
+// The set-up is repeated, because a late SIGSTOP can leave the lease valid.
+TEST_F(MountAppendTest, UntraceableAppendAfterLeaseExpiryIsNotInterrupted) {
+  const std::filesystem::path mount = add_mount("untraced", {"--session-timeout", "2"},
+                                                {"setpriv", "--bounding-set", "-sys_ptrace"});
+  const FileDescriptor file = open_file(mount / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
+  alignas(4096) static std::array<char, 1 << 20> bytes;  // Fills exactly one request.
+  const bool is_interrupted = wait_until([&] {
+    EXPECT_EQ(write(file.get(), bytes.data(), bytes.size()), bytes.size());
+    write_text(remote, "b");
+    signal_mount(mount, SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1500));  // The lease is 1 s.
+    signal_mount(mount, SIGCONT);
+    return get_errno(write(file.get(), "c", 1)) == EINTR;
+  });
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_interrupted));
+}
+
 TEST_F(MountAppendTest, StalledUntraceableAppendIsAtomic) {
   check_stalled_append(add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}),
                        [] {});

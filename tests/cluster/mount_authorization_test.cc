@@ -267,6 +267,19 @@ TEST_P(DefaultMountAuthorizationTest, AclAppliesToCallsThatTheKernelDecidesAlone
   }
 }
 
+TEST_P(DefaultMountAuthorizationTest, AclDeniesUntraceableOpenOfFifoWithAclRestrict) {
+  run_script(second, "mkfifo -m 666 fifo; setfacl -m u:4002:- fifo");
+  const fs::path traced = add_mount("traced", {"--acl", "restrict"});
+  const fs::path untraced =
+      add_mount("untraced", {"--acl", "restrict"}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  // The mount cannot read the system call of a caller that is preempted.
+  EXPECT_TRUE(
+      wait_until([&] { return open_as_user(kOtherUser, traced / "fifo", O_RDWR) == EACCES; }));
+  const int error = open_as_user(kOtherUser, untraced / "fifo", O_RDWR);
+  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+}
+
 TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsFormerFile) {
   write_text(second / "file", "");
   EXPECT_EQ(run_script(get_scratch().get_path(), R"(exec 3< first/file; chown 4001 second/file
@@ -312,6 +325,18 @@ TEST_P(DefaultMountAuthorizationTest, CapabilityDecidesWhetherAWriteKeepsSetIdBi
   const fs::path local = get_scratch().get_path() / "local";
   fs::create_directory(local);
   EXPECT_EQ(run_script(first, script), run_script(local, script));
+}
+
+// The set-up is repeated, because a periodic call of the mount can fetch the new mode.
+TEST_P(DefaultMountAuthorizationTest, CapabilityKeepsSetIdBitOfAnotherMountInWrite) {
+  const std::string script = R"(
+    rm -f second/file; touch second/file; chown 4001:4001 second/file; chmod 755 second/file
+    setpriv --reuid 4001 --regid 4001 --clear-groups --inh-caps +fsetid --ambient-caps +fsetid \
+      sh -ec 'exec 3> first/file; chmod u+s second/file; echo text >&3'
+    stat -c %a second/file)";
+  const bool is_removed =
+      wait_until([&] { return run_script(get_scratch().get_path(), script) == "755\n"; });
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_removed));
 }
 
 TEST_P(DefaultMountAuthorizationTest, ChownWithoutIdsOfAnotherUsersSetIdFileFails) {

@@ -1,6 +1,7 @@
 // Another mount's change between two FUSE requests of one system call, or just before a reply.
 #include <linux/fuse.h>
 #include <sys/fsuid.h>
+#include <sys/syscall.h>
 
 #include <future>
 
@@ -48,6 +49,34 @@ class MountRequestOrderTest : public MountTest {
   }
 
   fs::path get_marker(const char* name) const { return get_scratch().get_path() / name; }
+
+  // For call_during_stat.
+  fs::path add_stat_delaying_mount(bool can_trace) {
+    return add_hooked_mount(FUSE_GETATTR, R"(
+      if [ $1 = reply ] && [ -e armed ]; then
+        mv armed replying; wait_for_file calling
+      elif [ $1 = request ] && [ -e changed ]; then
+        mv changed calling; wait_for_file applied
+      fi)",
+                            can_trace);
+  }
+
+  // Runs `change`, and then returns the result of `call`. The kernel applies the
+  // reply to an fstat of `file` from before `change`, and so discards that to the getattr of
+  // `call`.
+  int64_t call_during_stat(const FileDescriptor& file, const std::function<void()>& change,
+                           const std::function<int64_t()>& call) const {
+    run_script(get_scratch().get_path(), "rm -f replying calling applied; touch armed");
+    auto stat_call = std::async(std::launch::async, [&] {
+      struct stat attributes {};
+      EXPECT_EQ(fstat(file.get(), &attributes), 0);
+      write_text(get_marker("applied"), "");
+    });
+    EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
+    change();
+    write_text(get_marker("changed"), "");
+    return call();
+  }
 };
 
 TEST_F(MountRequestOrderTest, LinkOfReplacedSymlinkHasTheNewTarget) {
@@ -148,28 +177,52 @@ TEST_F(MountRequestOrderTest, UntraceableAppendAndTruncationDoNotWaitForEachOthe
   EXPECT_KNOWN_BUG(EXPECT_FALSE(has_recall_timed_out));
 }
 
-// The kernel applies the reply to a stat from before the truncation, and so discards the seek's.
+TEST_F(MountRequestOrderTest, SearchOfDotAndDotDotSeesRemoteChmodDuringStat) {
+  const fs::path traced = add_stat_delaying_mount(/*can_trace=*/true);
+  const fs::path untraced = add_stat_delaying_mount(/*can_trace=*/false);
+  for (const char* path : {".", ".."}) {
+    SCOPED_TRACE(path);
+    const auto search_after_chmod = [&](const fs::path& mount, int old_mode, int new_mode) {
+      run_script(second, fmt::format("rm -df directory; mkdir -m {:o} directory", old_mode));
+      const FileDescriptor directory = open_file(mount / "directory", O_PATH);
+      const auto change_mode = [&] { fs::permissions(second / "directory", fs::perms(new_mode)); };
+      return call_during_stat(directory, change_mode, [&] {
+        setfsuid(4001);
+        const int error = get_errno(FileDescriptor(openat(directory.get(), path, O_PATH)).get());
+        setfsuid(0);
+        return error;
+      });
+    };
+    // The mount cannot read the system call of a caller that is preempted.
+    EXPECT_TRUE(wait_until([&] { return search_after_chmod(traced, 0755, 0700) == EACCES; }));
+    EXPECT_KNOWN_BUG(EXPECT_EQ(search_after_chmod(untraced, 0755, 0700), EACCES));
+    EXPECT_KNOWN_BUG(EXPECT_EQ(search_after_chmod(traced, 0700, 0755), 0));
+  }
+}
+
+TEST_F(MountRequestOrderTest, UntraceableAccessSeesRemoteChmodDuringStat) {
+  const fs::path mount = add_stat_delaying_mount(/*can_trace=*/false);
+  run_script(second, "mkfifo -m 666 fifo");
+  const FileDescriptor file = open_file(mount / "fifo", O_PATH);
+  const auto change_mode = [&] { run_script(second, "chmod 600 fifo"); };
+  const int64_t error = call_during_stat(file, change_mode, [&] {
+    setfsuid(4001);
+    const int result =
+        get_errno(syscall(SYS_faccessat2, file.get(), "", R_OK, AT_EACCESS | AT_EMPTY_PATH));
+    setfsuid(0);
+    return result;
+  });
+  ASSERT_THAT(error, AnyOf(0, EACCES));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+}
+
 TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {
   const auto seek_after_truncation = [&](bool can_trace) {
     write_text(second / "file", "contents");
-    const fs::path mount = add_hooked_mount(FUSE_GETATTR, R"(
-      if [ $1 = reply ] && [ -e armed ]; then
-        mv armed replying; wait_for_file seeking
-      elif [ $1 = request ] && [ -e truncated ]; then
-        mv truncated seeking; wait_for_file applied
-      fi)",
-                                            can_trace);
-    const FileDescriptor file = open_file(mount / "file", O_RDONLY);
-    run_script(get_scratch().get_path(), "rm -f replying seeking applied; touch armed");
-    auto stat_call = std::async(std::launch::async, [&] {
-      struct stat attributes {};
-      EXPECT_EQ(fstat(file.get(), &attributes), 0);
-      write_text(get_marker("applied"), "");
-    });
-    EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
-    fs::resize_file(second / "file", 1);
-    write_text(get_marker("truncated"), "");
-    return lseek(file.get(), 0, SEEK_END);
+    const FileDescriptor file = open_file(add_stat_delaying_mount(can_trace) / "file", O_RDONLY);
+    return call_during_stat(
+        file, [&] { fs::resize_file(second / "file", 1); },
+        [&] { return lseek(file.get(), 0, SEEK_END); });
   };
   EXPECT_EQ(seek_after_truncation(/*can_trace=*/true), 1);
   const off_t size = seek_after_truncation(/*can_trace=*/false);

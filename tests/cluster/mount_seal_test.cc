@@ -3,6 +3,7 @@
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -110,6 +111,30 @@ TEST_F(MountSealTest, ChangesFailUntilUnsealAndAreThenSeenAtOnce) {
   EXPECT_EQ(read_text(open_file(tree / "lib/file", O_RDONLY)), "newer");
   fs::rename(second / "software", second / "renamed");
   EXPECT_EQ(stat_name(AT_FDCWD, first / "software"), ENOENT);
+}
+
+// The set-up is repeated, because a mount without a valid lease caches nothing.
+TEST_F(MountSealTest, DescriptorShowsRemoteWriteAfterUnseal) {
+  const fs::path path = "software/tree/lib/file";
+  const bool is_outdated = wait_until([&] {
+    write_text(second / path, "old");
+    seal_tree();
+    cache_path(first / path);
+    const FileDescriptor file = open_file(first / path, O_RDONLY);
+    unseal_tree();
+    EXPECT_EQ(read_text(file), "old");
+    write_text(open_file(second / path, O_WRONLY), "new");
+    return read_text(file) == "old";
+  });
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_outdated));
+}
+
+// The call is repeated until the mount has cached the file.
+TEST_F(MountSealTest, AccessDeniesWriting) {
+  seal_tree();
+  const fs::path path = first / "software/tree/lib/file";
+  const bool is_granted = wait_until([&] { return access(path.c_str(), W_OK) == 0; });
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
 }
 
 TEST_F(MountSealTest, RefusesFileThatIsOpenForWritingAndHardLink) {

@@ -21,7 +21,9 @@ struct BalancerContext {
   bool is_congested() const;
   bool is_paused() const { return pause_version % 2 == 1; }
   bool accepts_imports() const {
-    return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused();
+    constexpr Nanoseconds kMaxCommitStallNs = kSecond;
+    return capacity_level == CapacityLevel::kNormal && settings.is_enabled && !is_paused() &&
+           commit_stall_ns < kMaxCommitStallNs;
   }
   LoadWindow find_short_window() const {
     return meter.find_window(settings.short_window_ns, settings.short_window_access_count);
@@ -42,6 +44,7 @@ struct BalancerContext {
   const Clock& clock;
   const StateStore& state;
   const CapacityLevel& capacity_level;
+  const Nanoseconds& commit_stall_ns;
   BalancerHost& host;
   uint64_t pause_version = 0;
   uint64_t client_arrival_count = 0;

@@ -87,6 +87,7 @@ struct ShardContext {
   TurnBudget budget;
   ShardCounters counters;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
+  Nanoseconds commit_stall_ns = 0;  // See Primary::get_commit_stall_ns.
 
   const StateStore& get_state() const { return store.get_state(); }
 };

@@ -194,6 +194,7 @@ void Primary::check_health() {
       get_uncommitted_entry_count() == 0) {
     commit_progress_ns_ = now_ns;
   }
+  commit_stall_ns_ = now_ns - commit_progress_ns_;
   update_stalled_servers();
 }
 

@@ -34,6 +34,8 @@ class Primary : public ReplicaRole {
   uint64_t get_uncommitted_entry_count() const {
     return context_.store.get_log().get_last_index() - context_.store.get_committed_index();
   }
+  // How long entries had waited without any commit, as of the last heartbeat.
+  Nanoseconds get_commit_stall_ns() const { return commit_stall_ns_; }
   const HeldReads& get_held_reads() const { return held_reads_; }
   LogPosition get_committed_position() const {
     return context_.store.get_log().get_position(context_.store.get_committed_index());
@@ -114,6 +116,7 @@ class Primary : public ReplicaRole {
   LatencyMeter disk_latency_;
   uint64_t checked_durable_index_ = 0;
   uint64_t checked_committed_index_ = 0;
+  Nanoseconds commit_stall_ns_ = 0;
   // On the DetectorClock.
   Nanoseconds disk_progress_ns_;
   Nanoseconds commit_progress_ns_ = marker_ns_;

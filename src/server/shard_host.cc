@@ -290,6 +290,7 @@ Nanoseconds ShardHost::finish_turn() {
                                 find_long_session_timeout_ms(replica_.get_state())};
   }
   primary_state_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
+  primary_state_->shard.set_commit_stall_ns(primary->get_commit_stall_ns());
   primary_state_->output.release_messages(*primary);
   const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.

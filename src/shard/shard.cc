@@ -164,6 +164,7 @@ class Shard::Components : public BalancerHost {
   }
 
   void set_capacity_level(CapacityLevel level) { transport_.context.capacity_level = level; }
+  void set_commit_stall_ns(Nanoseconds stall_ns) { transport_.context.commit_stall_ns = stall_ns; }
 
   // Each phase may create work for the later ones, and none for an earlier one.
   Nanoseconds finish_turn() {
@@ -479,6 +480,10 @@ void Shard::handle_disconnect(ShardId shard) { components_->handle_disconnect(sh
 void Shard::handle_cluster_map(const ClusterMap& map) { components_->handle_cluster_map(map); }
 
 void Shard::set_capacity_level(CapacityLevel level) { components_->set_capacity_level(level); }
+
+void Shard::set_commit_stall_ns(Nanoseconds stall_ns) {
+  components_->set_commit_stall_ns(stall_ns);
+}
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
 

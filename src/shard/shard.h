@@ -43,6 +43,7 @@ class Shard {
   // Call after construction and with each new version.
   void handle_cluster_map(const ClusterMap& map);
   void set_capacity_level(CapacityLevel level);
+  void set_commit_stall_ns(Nanoseconds stall_ns);
 
   // Runs timers and a slice of each migration, and emits batched messages. The caller then appends
   // LoggedStore::take_changes to the log as one entry; it must take changes at no other time.

@@ -162,13 +162,13 @@ TEST_F(OutageIsolationTest, WaitingListingsDoNotBlockOtherReadsOfTheirProcess) {
     EXPECT_THAT(request.awaited_shards, ElementsAre(kShardC));
 }
 
-// Starts a burst `delay_ns` after three shards have failed. Returns the number of its creates that
-// have not succeeded 20 s later.
-int count_blocked_creates(Nanoseconds delay_ns, CrashKind kind = CrashKind::kKill) {
+// Starts a burst after `inject_fault`. Returns the number of its creates that have not succeeded
+// 20 s later.
+int count_blocked_creates(const std::function<void(SimulatedCluster&)>& inject_fault) {
   SimulatedCluster cluster({.server_count = 9, .records_history = false});
   cluster.require_success(make_mkdir("/job"));
   cluster.run_for(2 * kSecond);
-  start_outage(cluster, {2, 5, 8}, delay_ns, kind);  // A split takes six of the eight peers.
+  inject_fault(cluster);
   cluster.require_success(make_create("/job/first"));
   constexpr int kCreateCount = 200;
   int success_count = 0;
@@ -181,6 +181,33 @@ int count_blocked_creates(Nanoseconds delay_ns, CrashKind kind = CrashKind::kKil
   cluster.run_for(20 * kSecond);
   EXPECT_GT(cluster.get_trace_point_count("balancer.split_by_burst"), 0);
   return kCreateCount - success_count;
+}
+
+// The burst starts `delay_ns` after three shards have failed. A split takes six of the eight peers.
+int count_blocked_creates(Nanoseconds delay_ns, CrashKind kind = CrashKind::kKill) {
+  return count_blocked_creates([&](SimulatedCluster& cluster) {
+    start_outage(cluster, {2, 5, 8}, delay_ns, kind);
+  });
+}
+
+// The burst starts `delay_ns` after the disks of all servers without a replica of shard 0 hang.
+int count_creates_blocked_by_disks(Nanoseconds delay_ns) {
+  return count_blocked_creates([&](SimulatedCluster& cluster) {
+    const std::vector<ServerId> members = cluster.get_cluster_map().shards[0].members;
+    for (ServerId server = 0; server < cluster.get_server_count(); ++server)
+      cluster.set_disk_stalled(server, std::ranges::count(members, server) == 0);
+    cluster.run_for(delay_ns);
+  });
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToAShardWhoseCommitsHaveStalled) {
+  // An idle shard logs its clocks every 30 s.
+  EXPECT_EQ(count_creates_blocked_by_disks(35 * kSecond), 0);
+}
+
+TEST(BurstDuringOutageTest, ExportsNothingToAnIdleShardWhoseDisksHang) {
+  const int blocked_count = count_creates_blocked_by_disks(10 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(blocked_count, 0));
 }
 
 TEST(BurstDuringOutageTest, ExportsNothingToASilentShard) {

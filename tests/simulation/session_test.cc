@@ -123,6 +123,26 @@ TEST_F(SessionTest, LockSurvivesRenameMoveAndOutageLongerThanTheTimeout) {
   EXPECT_EQ(set_lock(first, contender), 0);
 }
 
+TEST_F(SessionTest, LockSurvivesCallsOfOtherMountsWhileAllDisksHang) {
+  const auto held = require_value(second.create_file("/a/f"));
+  ASSERT_EQ(set_lock(second, held), 0);
+  run_mounts({&first, &second});
+  const Request renewal = make_mount_request(
+      get_session_table_handle(),
+      RenewSession{.timeout_ms = kSessionTimeout / kMillisecond, .data_directory_id = 1});
+  for (ServerId server = 0; server < get_server_count(); ++server) set_disk_stalled(server, true);
+  for (int index = 0; index < 16; ++index) {
+    add_client().start_request(renewal);
+    run_for(kSessionTimeout / 4);
+  }
+  for (ServerId server = 0; server < get_server_count(); ++server) set_disk_stalled(server, false);
+  run_mounts({&first, &second});
+  const auto contender = require_value(first.open_file(make_stat("/a/f")));
+  ASSERT_EQ(set_lock(first, contender), EAGAIN);
+  run_mounts({&first});
+  EXPECT_EQ(set_lock(first, contender), 0);
+}
+
 TEST_F(SessionTest, ExpiredSessionLosesLockedAndUnlinkedFilesOnly) {
   const auto locked = require_value(first.create_file("/a/locked"));
   const auto unlinked = require_value(first.create_file("/a/unlinked"));

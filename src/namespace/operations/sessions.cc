@@ -123,10 +123,11 @@ class Partition {
            now_ms - header.logical_time_ms > header.get_max_time_step_ms() / 2;
   }
 
+  // A mount renews again only after a commit, so a stall of commits is an outage too.
   void advance_clock(Header& header) const {
     const uint64_t now_ms = execution_.get_logical_time_ms();
     const uint64_t previous_ms = std::exchange(header.logical_time_ms, now_ms);
-    if (now_ms > previous_ms)
+    if (now_ms > previous_ms && execution_.get_commit_stall_ms() <= header.get_max_time_step_ms())
       header.time_ms += std::min(now_ms - previous_ms, header.get_max_time_step_ms());
   }
 

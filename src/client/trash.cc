@@ -23,6 +23,12 @@ InodeAddress get_handle_address(const Handle& handle) {
   return decode_handle(handle).value_or(InodeAddress{});
 }
 
+// As in POSIX, a final "/" or "/." selects the target of a symlink.
+uint32_t get_lookup_flags(const std::string& path) {
+  const bool follows_symlink = path.ends_with('/') || path.ends_with("/.");
+  return kSkipDirectoryTimes | (follows_symlink ? uint32_t{kFollowSymlink} : 0);
+}
+
 struct ScannedItem {
   SharedPath path;
   TrashEntry entry;
@@ -50,6 +56,7 @@ class TrashScanner {
   TrashScanner(const TrashContext& context, const std::string& path, const TrashFilter& filter)
       : queue_(context, "searching"),
         filter_(filter),
+        path_flags_(get_lookup_flags(path)),
         names_(absl::StrSplit(normalize_path(path), '/', absl::SkipEmpty())) {}
 
   std::vector<ScannedItem> find_items() {
@@ -89,7 +96,8 @@ class TrashScanner {
       if (depth < 0) return visit_child(get_next_name(directory));
       queue_.list_subdirectories(path, directory.handle, visit_child);
     };
-    const uint32_t flags = kSkipDirectoryTimes | (depth < 0 ? uint32_t{kFollowSymlink} : 0);
+    const uint32_t flags = (depth == 0 ? path_flags_ : uint32_t{kSkipDirectoryTimes}) |
+                           (depth < 0 ? uint32_t{kFollowSymlink} : 0);
     queue_.add_lookup(path, {.location = std::move(location), .flags = flags}, handle_attributes);
   }
 
@@ -147,6 +155,7 @@ class TrashScanner {
 
   RequestQueue queue_;
   const TrashFilter filter_;
+  const uint32_t path_flags_;  // For the last component of the requested path.
   const std::vector<std::string> names_;
   std::vector<ScannedItem> items_;
   std::set<uint64_t> directory_numbers_;  // Of the removed directories in `items_`.
@@ -385,7 +394,7 @@ RestoreCounts restore_from_trash(const TrashContext& context, const std::string&
   };
   if (!destination.empty())
     return make_restorer(filter).restore_top(path, normalize_path(destination));
-  const Request stat{.location = {{}, normalize_path(path)}, .flags = kSkipDirectoryTimes};
+  const Request stat{.location = {{}, normalize_path(path)}, .flags = get_lookup_flags(path)};
   if (const Response existing = execute_request(context, stat); S_ISDIR(existing.attributes.mode)) {
     if (!filter.id) return make_restorer(filter).restore_missing_names(path);
     if (is_restored_from(context, existing, *filter.id))

@@ -146,5 +146,18 @@ TEST_F(TrashTest, RestoreOfFileRefusesAncestorWithWiderAccess) {
   }
 }
 
+TEST_F(TrashTest, FinalSlashSelectsTargetOfSymlink) {
+  execute_as_owner({make_symlink("top/sub", "/a/link")});
+  for (const char* path : {"/a/top/sub/first", "/a/top/sub/second"})
+    execute_as_owner({make_create(path), make_unlink(path)});
+  EXPECT_THAT(list_paths("/a/link"), IsEmpty());
+  EXPECT_EQ(purge_trash(root, "/a/link"), 0);
+  for (const char* path : {"/a/link/", "/a/link/."})
+    EXPECT_THAT(list_paths(path), ElementsAre("/a/link/first", "/a/link/second"));
+  EXPECT_EQ(restore_from_trash(root, "/a/link/").restored_count, 2);
+  execute_as_owner({make_unlink("/a/top/sub/first")});
+  EXPECT_EQ(purge_trash(root, "/a/link/"), 1);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -85,4 +85,12 @@ Nanoseconds TrashClock::get_delayed_wall_ns(const TrashClockState& state) const 
   return state.wall_ns + get_elapsed_ns(state) - get_delay_ns(state);
 }
 
+void skip_trash_clock_time(LoggedStore& store, uint64_t step_ms) {
+  const auto value = store.get_state().find_value(Table::kCounters, kStateKey);
+  if (!value) return;
+  auto state = decode<TrashClockState>(*value);
+  state.logical_time_ms += step_ms;
+  store.put_record(Table::kCounters, kStateKey, encode(state));
+}
+
 }  // namespace canopy

@@ -38,4 +38,8 @@ class TrashClock {
   Nanoseconds wall_ns_ = 0;
 };
 
+// Call with a step of the logical time in which no time has passed, while no TrashClock exists.
+// The step would otherwise count as a backward step of the wall clock, and shorten the delay.
+void skip_trash_clock_time(LoggedStore& store, uint64_t step_ms);
+
 }  // namespace canopy

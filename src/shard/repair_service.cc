@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "namespace/operations/sessions.h"
+#include "namespace/trash_clock.h"
 #include "runtime/trace_point.h"
 #include "shard/admin_service.h"
 #include "transaction/directory_time.h"
@@ -110,7 +111,10 @@ void RepairService::reset_protocols(const RepairCounters& counters) {
     for (const std::string& key : keys) context_.store.erase_record(table, key);
   }
   end_all_sessions(context_.store, context_.clock.get_wall_ns());
+  clocks_.advance_logical_time(context_.clock.get_monotonic_ns());
+  const uint64_t previous_time_ms = clocks_.get_logical_time_ms();
   clocks_.observe_peer_times(0, counters.logical_time_ms);
+  skip_trash_clock_time(context_.store, clocks_.get_logical_time_ms() - previous_time_ms);
   clocks_.raise_retry_watermark(counters.logical_time_ms);
   clocks_.skip_lost_inode_numbers(counters.allocated_inode_count);
 }

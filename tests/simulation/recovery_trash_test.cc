@@ -33,6 +33,26 @@ TEST_F(RecoveryTrashTest, RestoreKeepsTheDelayAfterAStepOfTheClock) {
   EXPECT_EQ(list_trash(get_context(), "/", {}).size(), 1);
 }
 
+TEST_F(RecoveryTrashTest, RepairKeepsTheDelayAfterAStepOfTheClock) {
+  constexpr Nanoseconds kSweepIntervalNs = NamespaceSettings().forwarding_retention_ns / 4;
+  constexpr Nanoseconds kClockStepNs = 1800 * kSecond;
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  shift_wall_clocks(-wall_offset_ns);  // Removes any delay that the fixture has caused.
+  set_trash_policy(context, "/b", 10 * kSweepIntervalNs / kSecond);
+  create_file("/b/file");
+  cluster->require_success(make_unlink("/b/file"));
+  shift_wall_clocks(kClockStepNs);
+  cluster->run_for(2 * kSweepIntervalNs);
+  ASSERT_EQ(list_trash(context, "/", {}).size(), 1);
+
+  run_repair();
+  cluster->run_for(2 * kSweepIntervalNs);
+  EXPECT_EQ(list_trash(context, "/", {}).size(), 1);
+  cluster->run_for(8 * kSweepIntervalNs);
+  EXPECT_EQ(list_trash(context, "/", {}).size(), 0);
+}
+
 // Release 0.2 cannot restore a backup with a delay.
 TEST_F(RecoveryTrashTest, BackupHasTheDelayOnlyIfItHasARemoval) {
   const auto fetch_backup_delay_ns = [&] {

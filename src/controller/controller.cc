@@ -201,7 +201,7 @@ class Controller::Components {
     } else if (call_ || ((std::holds_alternative<RebuildMap>(call.request) ||
                           std::holds_alternative<SalvageShards>(call.request)) &&
                          !monitor_.has_waited_for_reports())) {
-      send_reply(call, AdminError{true, "the controller is starting or busy"});
+      send_reply(call, AdminError{true, std::string(kBusyControllerRefusal)});
     } else {
       call_ = std::move(call);
     }

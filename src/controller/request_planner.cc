@@ -226,7 +226,7 @@ Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map) {
 Plan plan_map_rebuild(const RebuildMap& request, const ClusterMap& map,
                       const ServerMonitor& monitor, Nanoseconds wall_ns) {
   if (request.accepts_loss && has_unrepaired_salvage(map)) return plan_repeated_salvage();
-  if (map.version != 0) refuse_request("etcd already has a cluster map (version {})", map.version);
+  if (map.version != 0) refuse_request("{} (version {})", kExistingMapRefusal, map.version);
   check_server_count(request, monitor);
   Plan plan;
   for (ServerId server = 0; server < request.server_count; ++server) {

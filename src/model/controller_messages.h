@@ -29,6 +29,10 @@ struct RebuildMap {
 };
 CANOPY_EXTENSIBLE_FIELDS(RebuildMap, server_count, absent_servers, accepts_loss)
 
+// Parts of a controller's errors that clients recognize. All releases use these texts.
+inline constexpr std::string_view kExistingMapRefusal = "etcd already has a cluster map";
+inline constexpr std::string_view kBusyControllerRefusal = "the controller is starting or busy";
+
 struct RevokeKey {
   uint64_t key_id = 0;
 };

@@ -199,6 +199,44 @@ TEST_F(DisasterRecoveryTest, RebuildWithoutTwoMembersCountsNoReplicaOfEarlierEpo
               HasSubstr("shard 0 has fewer than 2 intact replicas of its last epoch"));
 }
 
+TEST_F(DisasterRecoveryTest, RebuildWithoutDrainedServersAcceptsMemberOfEarlierEpoch) {
+  start_with_client(5);
+  for (const ServerId server : {3, 4}) drain_server(*client, server);
+  wait_until([&] { return cluster->is_healthy(); });
+  cluster->run_for(kSecond);
+  cluster->crash_server(0);
+  cluster->require_success(make_create("/file"));
+  lose_etcd_data();
+  cluster->get_disk(1).wipe();
+  for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
+  cluster->run_for(5 * kSecond);
+  const std::string refusal = get_refusal(RebuildMap{5, {3, 4}});
+  EXPECT_THAT(refusal, testing::AnyOf("", HasSubstr("intact replicas of its last epoch")));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(refusal, ""));
+  for (const ServerId server : {3, 4}) cluster->restart_server(server);
+  cluster->run_for(5 * kSecond);
+  ASSERT_EQ(get_refusal(RebuildMap{5}), "");
+  cluster->require_success(make_stat("/file"));
+}
+
+TEST_F(DisasterRecoveryTest, RebuildReportsUnknownOutcomeAfterLostReply) {
+  start_with_client(3);
+  lose_etcd_data();
+  restart_all_servers();
+  client.emplace(cluster->add_client().make_blocking_client());
+  bool is_reply_lost = false;
+  const FilterId filter =
+      cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
+        return get_message_type(message) == MessageType::kControllerReply &&
+               cluster->get_cluster_map().version != 0 && !std::exchange(is_reply_lost, true);
+      });
+  EXPECT_THAT([&] { call_controller(*client, RebuildMap{3}); },
+              testing::ThrowsMessage<UnavailableError>(HasSubstr("may have rebuilt")));
+  release_messages(filter);
+  ASSERT_TRUE(is_reply_lost);
+  EXPECT_THAT(get_refusal(RebuildMap{3}), testing::EndsWith(")"));
+}
+
 TEST_F(DisasterRecoveryTest, SalvageUsesLastReplicaAfterLossOfEtcdData) {
   start_with_client(3);
   create_files(1);

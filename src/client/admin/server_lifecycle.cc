@@ -144,6 +144,7 @@ void set_map_version(Body& body, [[maybe_unused]] uint64_t map_version) {
 ControllerResult execute_controller_request(BlockingClient& client, ControllerRequest request) {
   ControllerCaller& caller = client.get_core().get_controller_caller();
   const Nanoseconds start_ns = client.get_monotonic_ns();
+  bool has_unknown_outcome = false;  // Of an earlier attempt.
   while (true) {
     const uint64_t map_version = client.get_core().get_cluster_map().version;
     std::visit([&](auto& body) { set_map_version(body, map_version); }, request);
@@ -152,7 +153,13 @@ ControllerResult execute_controller_request(BlockingClient& client, ControllerRe
                       client.get_monotonic_ns() + kControllerTimeoutNs);
     const std::optional<AdminError>& error = caller.get_error();
     if (!error) return {caller.get_events(), map_version};
+    if (has_unknown_outcome && error->message.starts_with(kExistingMapRefusal)) {
+      throw UnavailableError(error->message +
+                             ", which an unanswered attempt of this command may have rebuilt; "
+                             "check `canopy status`, then run `canopy fsck`");
+    }
     if (!error->is_retryable) throw std::runtime_error(error->message);
+    has_unknown_outcome |= map_version == 0 && error->message != kBusyControllerRefusal;
     if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("no controller completed the request: " + error->message);
     }

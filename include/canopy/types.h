@@ -29,9 +29,9 @@ inline constexpr int kClientEvicted = ESHUTDOWN;
 inline constexpr int kUnsupportedRequest = EOPNOTSUPP;
 
 // Opaque reference to an inode, valid on every client. The empty handle is the root directory.
-// A handle follows its inode through migrations and renames, and yields ESTALE once it has no link
-// and no mount has it open. That of a non-directory also expires two minutes after its rename,
-// unless it was replaced by the handle in a later response or returned by kRetainHandle.
+// A handle follows its inode through migrations and renames. It yields ESTALE once no link remains
+// and a mount has reclaimed any contents. That of a non-directory also expires two minutes after
+// its rename, unless it was replaced by a later response's handle or returned by kRetainHandle.
 using Handle = std::string;
 
 // `path` relative to the directory `base`, as in openat(2). An absolute `path` ignores `base`.

@@ -4,4 +4,3 @@ Found by a model that compared the manual with its promises. It did not reproduc
 
 | Symptom | Cause | Page |
 | --- | --- | --- |
-| An eviction from the trash counts twice | [Entries and inodes are counted separately](bug-eviction-of-inode-is-not-counted.md). | [Undelete](../docs/trash.md#memory-and-space) |

@@ -6,7 +6,7 @@ Found by the benchmarks: [populated directories](populated-directories.md), [har
 | --- | --- |
 | A populated directory on one shard | The split starts at the first writes, and all its handoffs leave within 100 ms. The old owner then forwards 4,500 requests/s for half a second, while the importers hold requests until the handoffs arrive. No timeout is involved before the bound is missed. |
 | Hard links to four inodes | The split is as early, and further splits by heat follow. Each inode gets 3,000 links/s, above the 2,500 requests/s of its server, and cannot be divided. |
-| A pause, kill or power loss 2 to 80 ms into a burst (2.4 to 4 s on real machines) | Not reproduced: 28 runs with 8 servers, failing the first owner, an exporter or an importer, had longest writes of 66 to 528 ms. The cases of 3 and 4 s are attributed to a [repaired relay](fault-series.md#three-faults-of-the-relays). |
+| A pause, kill or power loss 2 to 80 ms into a burst (2.4 to 4 s on real machines) | A power loss of the first owner after 30 ms, on servers with 2,500 requests/s, gives 840 ms. The seconds are not reproduced: 28 runs with 8 servers, failing the first owner, an exporter or an importer, had longest writes of 66 to 528 ms. The cases of 3 and 4 s are attributed to a [repaired relay](fault-series.md#three-faults-of-the-relays). |
 
 The first two are limits of capacity; [moving slots ahead of the cursor](populated-directories.md#why-slots-ahead-lost) was slower. A forwarded request that waits for over a second is still repeated,
 because its client cannot tell it from a lost one.
@@ -33,4 +33,4 @@ was queued for 180 to 290 ms in its client, and its call took another 180 to 215
 Halving both would fail listings and backups on slow networks. The single writes of 1,117 ms [during a checkpoint](full-size.md#not-explained), 524 ms [in a spread directory](populated-directories.md) and 7.5 s with ACLs remain
 unexplained; they were not measured again.
 
-**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound`, `CreatesInPopulatedDirectoryMeetBound` and `WritePauseLatencyTest.StalledListingAndStalledBackupMeetBound` are expected to fail.
+**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound`, `CreatesInPopulatedDirectoryMeetBound`, `PowerLossOfOwnerMeetsBound` and `WritePauseLatencyTest.StalledListingAndStalledBackupMeetBound` are expected to fail.

@@ -9,6 +9,6 @@ Found by a model that tested storage and replication.
 **Fix.** A backup also moves if that gives its shard another failure domain. The counts are then evened out without new conflicts.
 
 **Limits.** A domain with under a third of the servers [gets about three replicas per server](bug-added-domain-server-fills-up.md), so some shards keep
-two replicas in one domain until it has grown.
+two replicas in one domain until it has grown. No placement avoids both: a domain with a replica of every shard needs the capacity of a third of the cluster.
 
-**Tests.** `ReplicaRecoveryTest.SpreadsReplicasOverAddedFailureDomain`.
+**Tests.** `ReplicaRecoveryTest.SpreadsReplicasOverAddedFailureDomain`. `ReplicaPlacementTest.SmallThirdDomainSeparatesAllReplicas` is expected to fail.

@@ -1,6 +1,8 @@
 // Member changes with slow links, nearly full servers and unequal failure domains.
+#include "controller/placement.h"
 #include "replication/membership.h"
 #include "simulation/operator_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -68,6 +70,20 @@ TEST_F(ReplicaPlacementTest, OnlyServerOfAddedDomainIsNotOverloaded) {
   cluster->add_server();
   cluster->run_for(20 * kSecond);
   EXPECT_EQ(count_replicas().at(8), 3);
+}
+
+TEST_F(ReplicaPlacementTest, SmallThirdDomainSeparatesAllReplicas) {
+  for (ServerId server = 0; server < 5; ++server)
+    options.failure_domains[server] = fmt::format("rack-{}", server / 2);
+  start_with_client(4);
+  cluster->add_server();
+  cluster->run_for(20 * kSecond);
+  ASSERT_GE(count_replicas().at(4), 3);
+  const ClusterMap map = cluster->get_cluster_map();
+  const auto exposed_shard_count = std::ranges::count_if(map.shards, [&](const ShardEntry& entry) {
+    return count_domains(map.servers, entry.members) < 3;
+  });
+  EXPECT_KNOWN_BUG(EXPECT_EQ(exposed_shard_count, 0));
 }
 
 TEST_F(ReplicaPlacementTest, AddedServerGetsOnlyTheReplicasThatFit) {

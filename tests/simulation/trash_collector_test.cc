@@ -74,6 +74,27 @@ TEST_F(TrashEvictionTest, CountsAndOmitsRemovalWhoseInodeAnotherShardEvicts) {
   EXPECT_LT(eviction_count, lost_count + lost_count / 10);
 }
 
+TEST_F(TrashEvictionTest, CountsRemovalOnceIfTwoShardsEvictItsRecords) {
+  constexpr size_t kFileCount = 2000;
+  create_files("/a/", kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/a/{}", index);
+    const std::string link_path = fmt::format("/b/{}", index);
+    require_success(make_link(path, link_path));
+    require_success(
+        {.operation = Operation::kUnlink, .location = {{}, path}, .flags = kBypassTrash});
+    require_success(make_unlink(link_path));
+  }
+  run_for(3 * kSweepIntervalNs);
+  uint64_t eviction_count = 0;
+  for (const ShardStatus& status : client.call_all_shards(GetShardStatus{}))
+    eviction_count += status.counters.trash_eviction_count;
+  const size_t lost_count = kFileCount - list_trash(root, "/").size();
+  ASSERT_GT(lost_count, 0);
+  ASSERT_GE(eviction_count, lost_count);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(eviction_count, lost_count));
+}
+
 TEST_F(TrashEvictionTest, DividesLimitAmongUsersBeforeTrees) {
   churn_files("/a/result", 100, kOwner);
   for (int index = 0; index < 50; ++index) {

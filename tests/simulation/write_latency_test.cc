@@ -71,6 +71,18 @@ TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
   EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
+TEST_F(BurstLatencyTest, PowerLossOfOwnerMeetsBound) {
+  ASSERT_NO_FATAL_FAILURE(slow_down_servers());
+  const ShardId owner = *fetch_owners(fetch_subtree_range("/job")).begin();
+  int index = 0;
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
+    if (++index == kBurstWriteCount * 3 / 100)  // 30 ms after the start.
+      crash_server(get_cluster_map().shards[owner].primary, CrashKind::kPowerLoss);
+    return make_create(path);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
 // As in `canopy_simulator --congested`: a server receives 1.3 MB/s, and records have 10 kB.
 class SlowLinkLatencyTest : public testing::Test, public ScriptedCluster {
  protected:

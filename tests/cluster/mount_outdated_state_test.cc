@@ -74,6 +74,39 @@ TEST_F(MountOutdatedStateTest, PinnedFileCanBeOpenedAfterItsLockHasExpired) {
   EXPECT_EQ(SharedMapping(path).load_byte(), 'b');
 }
 
+// The kernel reports a failed write-back of a node to the first description that syncs afterwards.
+TEST_F(MountOutdatedStateTest, NewDescriptorDoesNotInheritErrorOfExpiredHolder) {
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4", "--passthrough", "off"});
+  write_text(first / "file", "aaaa");
+  const FileDescriptor contender = open_file(first / "file", O_RDWR);
+  const FileDescriptor pinned = open_file(paused / "file", O_PATH);
+  const fs::path path = fmt::format("/proc/self/fd/{}", pinned.get());
+  {
+    const SharedMapping expired(path);
+    ASSERT_EQ(flock(expired.get_descriptor(), LOCK_EX), 0);
+    ASSERT_EQ(expired.load_byte(), 'a');
+    signal_mount(paused, SIGSTOP);
+    EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
+    signal_mount(paused, SIGCONT);
+    // A store that fails with EFAULT instead of SIGBUS.
+    const auto store_zero = [&] {
+      std::ignore = read(open_file("/dev/zero", O_RDONLY).get(), expired.get_address(), 1);
+    };
+    store_zero();
+    EXPECT_EQ(get_errno(msync(expired.get_address(), 1, MS_SYNC)), EIO);
+    store_zero();
+    EXPECT_EQ(get_errno(close(dup(expired.get_descriptor()))), EIO);
+  }
+  FileDescriptor current;
+  ASSERT_TRUE(wait_until([&] {
+    current = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    return current.is_open();
+  }));
+  ASSERT_EQ(pwrite(current.get(), "b", 1, 1), 1);
+  EXPECT_EQ(get_errno(fsync(current.get())), 0);
+  EXPECT_EQ(read_text(contender), "abaa");
+}
+
 class MountOutdatedNameTest : public MountTest {
  protected:
   // Returns whether the link of a descriptor has made `mount` look up the file's former name. That

@@ -103,10 +103,14 @@ Status handle_write(KernelRequest& request, uint64_t inode_number, const char* b
   KernelWrite write{{bytes, size}, static_cast<uint64_t>(offset), WritePath::kWriteback};
   if (info->writepage) {
     // The close that reports the kernel's own record of an error sends no flush, and so would keep
-    // its locks. But the kernel also writes back through a lost file for other descriptions.
+    // its locks. That record also outlasts the last close. But if the node is open for a usable
+    // file too, the kernel can write back its pages through a lost one.
     const Status result = file->write_bytes(request, description.user, write).get_status();
     file->writebacks.remove_writeback(offset);
-    if (file->is_lost()) RETURN_IF_ERROR(result);
+    if (file->is_lost()) {
+      const std::shared_ptr<OpenFile> usable = request.file_system.files.find_file(inode_number);
+      if (usable && usable->mappable_node == request.node) RETURN_IF_ERROR(result);
+    }
     return send_reply(request, fuse_reply_write, size);
   }
   write.path = description.bypasses_cache ? WritePath::kUncached : WritePath::kCached;

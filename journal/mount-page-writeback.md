@@ -47,7 +47,7 @@ Tokens and recalls are OFD locks on `import.lock` in the data directory (`PageLo
 
 Without a recall, the first half still holds: a write-back keeps the other's bytes. But the mapping is outdated, and a store of the byte that it shows is not written.
 
-- A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount.
+- A mount of 0.2 recalls nothing, and neither does an `msync` with passthrough, which never reaches the mount, or a mount that is killed just after its change.
 - A recall ends after 10 s [without progress](bug-slow-writeback-undoes-write.md). The late mount drops its pages when it resumes.
 - A truncation, and a `write` before Linux 6.6, can block their own mount's invalidation. Two such calls could wait for each other, so after 50 ms one that waits for another [releases its mount's tokens](bug-truncation-hides-remote-write.md).
 

@@ -51,6 +51,25 @@ TEST_F(MountPageRecallTest, KilledFsyncDoesNotCancelRecallOfStore) {
   EXPECT_EQ(remote.load_byte(), 'b');
 }
 
+// sync_file_range starts no recall, so the mount ends between a change and its recall.
+TEST_F(MountPageRecallTest, StoreFollowsUnrecalledChangeOfKilledMount) {
+  write_text(first / "file", "a");
+  const SharedMapping local(first / "file");
+  const FileDescriptor object = open_file(find_object(first / "file"), O_RDONLY);
+  {
+    const SharedMapping remote(second / "file");
+    ASSERT_EQ(local.load_byte(), 'a');
+    remote.store_byte('b');
+    ASSERT_EQ(sync_file_range(remote.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+    ASSERT_TRUE(wait_until([&] { return read_text(object) == "b"; }));
+    signal_mount(second, SIGKILL);
+  }
+  local.store_byte('a');
+  ASSERT_EQ(msync(local.get_address(), 1, MS_SYNC), 0);
+  remove_mount(second);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_text(object), "a"));
+}
+
 // A pause of the source's mount keeps the read between the pin of its destination and its reply.
 void MountPageRecallTest::read_into_mapping_during_write(off_t write_offset, char& loaded_byte) {
   write_text(first / "file", std::string(kOtherPageOffset + 1, 'a'));

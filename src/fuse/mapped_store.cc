@@ -52,6 +52,13 @@ bool exceeds_size_limit(uint64_t end_offset) {
   return getrlimit(RLIMIT_FSIZE, &limit) < 0 || end_offset > limit.rlim_cur;
 }
 
+// A store allocates the blocks of its whole folio, also in a hole. MADV_COLD splits a clean folio
+// that is mapped and exceeds the range. Both calls are hints, which older kernels refuse.
+void split_large_folios(void* address, size_t size) {
+  madvise(address, size, MADV_POPULATE_READ);
+  madvise(address, size, MADV_COLD);
+}
+
 // `bytes` are zero outside `mask`.
 void store_word(uint64_t& word, WordBytes bytes, WordBytes mask) {
   const std::atomic_ref target(word);
@@ -96,6 +103,7 @@ bool store_ranges(int descriptor, std::string_view bytes, uint64_t offset,
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor,
                        static_cast<off_t>(begin_offset));
   if (address == MAP_FAILED) return false;
+  split_large_folios(address, size);
   is_mapping_revoked = false;
   mapping_size = (size + kWordSize - 1) / kWordSize * kWordSize;
   mapping_address = static_cast<char*>(address);

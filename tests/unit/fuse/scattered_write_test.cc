@@ -1,12 +1,14 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <random>
 
 #include "fuse/concurrent_writes.h"
 #include "fuse/mapped_store.h"
 #include "io/files.h"
+#include "support/temporary_directory.h"
 
 namespace canopy::fuse {
 namespace {
@@ -59,6 +61,23 @@ TEST(ScatteredWriteTest, StoreBeyondTruncatedFileFailsAndKeepsItsSize) {
   }
   EXPECT_TRUE(store_ranges(file.get(), bytes, 0, std::vector<ByteRange>{{0, 1}}));
   EXPECT_EQ(read_contents(file), "XXa");
+}
+
+// The read caches the holes in large folios, where the file system has those. A split can fail
+// while the kernel uses the folio, so the limit only has to be far below the file's size.
+TEST(ScatteredWriteTest, StoresLeaveCachedFileSparse) {
+  constexpr off_t kFileSize = 64 << 20;
+  const TemporaryDirectory directory;
+  const FileDescriptor file = open_file(directory.get_path() / "object", O_RDWR | O_CREAT);
+  ASSERT_EQ(ftruncate(file.get(), kFileSize), 0);
+  std::string buffer(1 << 20, '\0');
+  while (check_system_call(read(file.get(), buffer.data(), buffer.size()), "read") > 0) {
+  }
+  for (uint64_t offset = 0; offset < kFileSize; offset += buffer.size())
+    ASSERT_TRUE(store_ranges(file.get(), "X", offset, std::vector<ByteRange>{{offset, 1}}));
+  struct stat state {};
+  ASSERT_EQ(fstat(file.get(), &state), 0);
+  EXPECT_LT(state.st_blocks * 512, kFileSize / 4);
 }
 
 TEST(ScatteredWriteTest, FailsIfOneConcurrentWriteFails) {

@@ -1,5 +1,6 @@
 #include "fuse/open_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 namespace canopy::fuse {
@@ -156,6 +157,8 @@ Result<size_t> OpenFile::append_bytes(const KernelWrite& write) {
 Result<WriteOutcome> OpenFile::write_bytes(Caller& caller, const Credentials& user,
                                            const KernelWrite& write, PageCache* cache) {
   if (write.path == WritePath::kWriteback) {
+    ++calls.services.page_tokens.writeback_count;
+    const absl::Cleanup end_writeback = [&] { --calls.services.page_tokens.writeback_count; };
     const auto write_changes = [&](std::string_view bytes, const std::vector<ByteRange>& changes) {
       if (changes.empty()) return Status{};
       const Status status = object.write_ranges(bytes, write.offset, changes,

@@ -62,10 +62,17 @@ void PageTokens::request_renewal(uint64_t inode_number, bool releases_tokens) {
 
 void PageTokens::report_progress(uint64_t inode_number) {
   const std::lock_guard lock(mutex_);
-  const auto entry = files_.find(inode_number);
-  if (entry == files_.end() || !entry->second.is_renewing) return;
-  FileTokens& file = entry->second;
-  if (Clock::now() - file.progress_time < kProgressInterval) return;
+  if (writeback_count >= kCongestedWritebackCount &&
+      Clock::now() - shared_progress_time_ >= kProgressInterval) {
+    shared_progress_time_ = Clock::now();
+    for (auto& [other_number, file] : files_) toggle_progress_flag(other_number, file);
+  } else if (const auto entry = files_.find(inode_number); entry != files_.end()) {
+    toggle_progress_flag(inode_number, entry->second);
+  }
+}
+
+void PageTokens::toggle_progress_flag(uint64_t inode_number, FileTokens& file) {
+  if (!file.is_renewing || Clock::now() - file.progress_time < kProgressInterval) return;
   file.progress_time = Clock::now();
   file.has_progress_flag = !file.has_progress_flag;
   std::ignore = locks.set_flag(inode_number, PageFlag::kProgress, file.has_progress_flag);

@@ -27,6 +27,8 @@ class PageTokens {
   static constexpr std::chrono::seconds kRecallTimeout{10};
   // The minimum time between two reports of progress for a file.
   static constexpr std::chrono::milliseconds kProgressInterval{500};
+  // From this `writeback_count` on, the kernel may be queueing further background requests.
+  static constexpr size_t kCongestedWritebackCount = 128;
 
   // Renews all tokens whenever the baselines of all files exceed `max_baseline_bytes`.
   PageTokens(const DataDirectory& data, uint64_t max_baseline_bytes)
@@ -42,6 +44,7 @@ class PageTokens {
   // Renews the file's token soon, if it has one. With `releases_tokens`, no recall waits for that.
   void request_renewal(uint64_t inode_number, bool releases_tokens = false);
   // Follows each write-back. During a renewal, it restarts the timeout of the file's recalls.
+  // From kCongestedWritebackCount on, it does so for all files, whose write-backs may be queued.
   void report_progress(uint64_t inode_number);
   // Another mount's token whose recall has timed out is unresponsive until serve_recalls sees its
   // release. So a later token with the same value is recalled again.
@@ -52,6 +55,7 @@ class PageTokens {
 
   PageLockFile locks;
   std::atomic<uint64_t> baseline_bytes = 0;
+  std::atomic<size_t> writeback_count = 0;  // Of all files; those whose handlers are running.
 
  private:
   struct FileTokens {
@@ -73,6 +77,7 @@ class PageTokens {
   // These require `mutex_`.
   void acquire_token(uint64_t inode_number, FileTokens& file);
   void release_token(std::optional<PageToken>& token);
+  void toggle_progress_flag(uint64_t inode_number, FileTokens& file);
   std::future<void> start_renewal(uint64_t inode_number, FileTokens& file, bool frees_memory,
                                   const DropPages& drop_pages);
 
@@ -82,6 +87,7 @@ class PageTokens {
   std::map<uint64_t, FileTokens> files_;  // By inode number.
   size_t cached_file_count_ = 0;          // Of those with `has_pages`.
   bool has_renewal_request_ = false;
+  std::chrono::steady_clock::time_point shared_progress_time_;  // Of the last report for all files.
   std::set<PageToken> unresponsive_tokens_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 // Releases are background requests. A low limit would delay the unlock that a close implies.
 constexpr unsigned kMaxBackgroundCount = 256;
+static_assert(PageTokens::kCongestedWritebackCount < kMaxBackgroundCount);
 
 // Without these, the kernel applies the umask despite a default ACL, sends one lookup per directory
 // at a time, clears set-ID bits with a getattr and a chmod as the caller (the servers clear them),

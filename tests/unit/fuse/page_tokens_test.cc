@@ -57,6 +57,21 @@ TEST_F(PageTokensTest, RecalledTokenIsHeldUntilPagesAreDroppedAndLaterReadTakesA
   EXPECT_EQ(remote.list_tokens(kInodeNumber).size(), 1);
 }
 
+TEST_F(PageTokensTest, WritebackOfOtherFileIsProgressOnlyDuringCongestion) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  const std::jthread server =
+      start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto /*ranges*/) {
+        tokens.writeback_count = PageTokens::kCongestedWritebackCount - 1;
+        tokens.report_progress(inode_number + 1);
+        EXPECT_FALSE(remote.has_flag(token, PageFlag::kProgress));
+        ++tokens.writeback_count;
+        tokens.report_progress(inode_number + 1);
+        EXPECT_TRUE(remote.has_flag(token, PageFlag::kProgress));
+      });
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
+  while (remote.is_token_held(token)) std::this_thread::yield();
+}
+
 TEST_F(PageTokensTest, ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps) {
   const PageToken token = remote.list_tokens(kInodeNumber).at(0);
   for (int count = 0; count < 511; ++count)

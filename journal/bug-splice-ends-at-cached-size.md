@@ -29,5 +29,6 @@ In 5,000 rounds of a remote `pwrite` and a `sendfile` on a loaded machine, 2,586
 
 An `open`, `stat` or lock raises the size, so close-to-open consistency holds, and `cp` and `cat` miss nothing that was written before their `open`.
 While a proxied `O_RDWR` descriptor is open, a recall and the read of the last page also raise it, and a recall drops outdated pages.
+So `copy_file_range` keeps such a file's pages, and copies old bytes after a change by a mount of 0.2, which recalls nothing. Dropping them for each copy would [lose a concurrent read into a mapping](bug-recall-drops-pinned-pages.md), even with a single mount.
 
-**Tests.** In `MountCachedSizeTest`, `CopyFileRangeFromCachedSizeIncludesRemoteAppend`, `SendfileIncludesRemoteAppend` and `SendfileShowsRemoteOverwrite` are expected to fail. The zeros are a race inside the kernel, and have no test.
+**Tests.** In `MountCachedSizeTest`, `CopyFileRangeOfWritableSourceShowsWriteWithoutRecall`, `CopyFileRangeFromCachedSizeIncludesRemoteAppend`, `SendfileIncludesRemoteAppend` and `SendfileShowsRemoteOverwrite` are expected to fail. The zeros are a race inside the kernel, and have no test.

@@ -267,6 +267,20 @@ TEST_F(MountCachedSizeTest, CopyFileRangeShowsRemoteChanges) {
   }
 }
 
+// A write to the object recalls no pages, like one of release 0.2.
+TEST_F(MountCachedSizeTest, CopyFileRangeOfWritableSourceShowsWriteWithoutRecall) {
+  if (!has_kernel_version("6.6") || (has_kernel_version("6.12.124") && !has_kernel_version("6.13")))
+    GTEST_SKIP() << "this kernel has another splice path";
+  const fs::path mount = add_proxied_mount();
+  const FileDescriptor object = open_file(find_object(second / "file"), O_WRONLY);
+  const FileDescriptor source = open_file(mount / "file", O_RDWR);
+  ASSERT_EQ(copy_to_end(source, 0, mount), "aaaa");
+  write_text(object, "BB");
+  const std::string contents = copy_to_end(source, 0, mount);
+  ASSERT_THAT(contents, AnyOf("BBaa", "aaaa"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "BBaa"));
+}
+
 TEST_F(MountCachedSizeTest, CopyFileRangeWithinFileIncludesStoreToMapping) {
   for (const fs::path& mount : {first, add_proxied_mount()}) {
     const std::string name = mount.filename();

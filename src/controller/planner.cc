@@ -70,6 +70,31 @@ void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
   }
 }
 
+// A registration can let a restarted shard recover, so the same plan must decide on its suspension.
+// That takes the reports of its other members, which a controller may lack just after its start.
+bool needs_more_reports(const ClusterMap& map, const ServerMonitor& monitor) {
+  if (monitor.has_waited_for_reports()) return false;
+  const auto is_unregistered = [&](ServerId member) {
+    const ServerReport* report = monitor.find_report(member);
+    return report != nullptr && report->incarnation != map.servers[member].incarnation;
+  };
+  const auto is_report_pending = [&](ServerId member) {
+    return map.servers[member].is_up && !monitor.is_up(member) && !monitor.is_down(member);
+  };
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const auto is_eligible = [&](ServerId member) {
+      const ReplicaReport* replica = monitor.find_replica(member, shard);
+      return replica != nullptr && replica->is_eligible;
+    };
+    const std::vector<ServerId>& members = map.shards[shard].members;
+    if (absl::c_any_of(members, is_unregistered) && absl::c_any_of(members, is_report_pending) &&
+        absl::c_none_of(members, is_eligible)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void plan_shards(Plan& plan, const ServerMonitor& monitor) {
   ShardPlanner planner(plan.map, monitor);
   for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
@@ -158,6 +183,7 @@ void freeze_shards(ClusterMap& map, uint64_t repair_id) {
 
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
                                   const ControllerSettings& settings, bool records_all_commits) {
+  if (needs_more_reports(map, monitor)) return std::nullopt;
   const bool is_new_cluster = map.version == 0;
   Plan plan{.map = map};
   ++plan.map.version;

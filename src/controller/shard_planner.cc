@@ -186,9 +186,9 @@ bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
     if (!monitor_.is_up(member) && !is_absent_old) return false;
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
     if (replica == nullptr) continue;
-    // A backup that hears its primary reports no position.
+    // A backup reports no position while it catches up, or in release 0.2 hears its primary.
     if (replica->is_eligible || replica->last >= committed ||
-        (replica->is_intact && replica->last.index == 0)) {
+        (!is_absent_old && replica->is_intact && replica->last.index == 0)) {
       return false;
     }
     intact_count += replica->is_intact;

@@ -28,7 +28,8 @@ class ShardPlanner {
  private:
   bool allows_early_failover(ServerId server, ServerId reporter) const;
   // Whether the logs of all members end before the last known commit, and a seal quorum of them is
-  // intact. With `is_absent_old`, members that are not up or not intact count as such logs.
+  // intact. With `is_absent_old`, members that are not up, not intact or report no position count
+  // as such logs.
   bool has_old_disks(ShardId shard, bool is_absent_old) const;
   // The members that belong to other shards that have old disks.
   std::vector<ServerId> list_old_disk_servers(ShardId shard, bool is_absent_old) const;

@@ -123,6 +123,27 @@ class DisasterRecoveryTest : public OperatorFixture {
     const DiskCopies current_disks = replace_disks_after_unrecorded_write();
     for (const ServerId server : {0, 4, 5}) cluster->restart_server(server);
     cluster->run_for(delay_ns);
+    return list_names_after_refusal(current_disks);
+  }
+
+  // Server 5 starts with the controller, which servers 0 and 4 reach only after `delay_ns`.
+  std::vector<std::string> list_names_after_controller_restart(Nanoseconds delay_ns) {
+    const DiskCopies current_disks = replace_disks_after_unrecorded_write();
+    for (const ServerId server : {0, 4}) cluster->restart_server(server);
+    cluster->run_for(3 * kSecond);
+    cluster->crash_controller(0);
+    for (const ServerId server : {0, 4})
+      cluster->get_network().block_link(make_server_node(server), make_controller_node(0));
+    cluster->restart_controller(0);
+    cluster->restart_server(5);
+    cluster->run_for(delay_ns);
+    heal_partitions();
+    cluster->run_for(3 * kSecond);
+    return list_names_after_refusal(current_disks);
+  }
+
+  // Starts servers 1 to 3, and puts back the disks that shard 0 refuses. Returns the names in "/d".
+  std::vector<std::string> list_names_after_refusal(const DiskCopies& current_disks) {
     for (const ServerId server : {1, 2, 3}) cluster->restart_server(server);
     cluster->run_for(20 * kSecond);
     for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);
@@ -315,6 +336,24 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterOrderlyStop) {
   EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 
+TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfEtcdStopsFirst) {
+  const DiskCopies old_disks = start_and_copy_old_disks();
+  // Unlike after set_etcd_down, no request of the controller takes effect.
+  EtcdSettings& etcd_settings = cluster->get_etcd().get_settings();
+  etcd_settings.minimum_delay_ns = etcd_settings.maximum_delay_ns = 3600 * kSecond;
+  SimulatedHost& host = cluster->get_host(make_controller_node(0));
+  host.post_task(0, [&] { static_cast<Controller*>(host.get_process())->record_commits([] {}); });
+  cluster->run_for(kSecond);  // The timeout after SIGTERM.
+  cluster->crash_controller(0);
+  replace_disks(old_disks);
+  etcd_settings = options.etcd;
+  cluster->restart_controller(0);
+  restart_all_servers();
+  const Future<Response> stat = start_request(make_stat("/file-0"));
+  const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+}
+
 TEST_F(DisasterRecoveryTest, StoppingStandbyRecordsCommitsWithoutTakeover) {
   options.controller_count = 2;
   start_and_copy_old_disks();
@@ -424,6 +463,15 @@ TEST_F(DisasterRecoveryTest, ShardWithTwoUndetectedOldDisksWaitsForItsCurrentDis
 
 TEST_F(DisasterRecoveryTest, SuspendsShardThatStartsBeforeTheRefusingOne) {
   EXPECT_THAT(list_names_after_staggered_start(5 * kSecond), ElementsAre("unrecorded"));
+}
+
+TEST_F(DisasterRecoveryTest, SuspendsShardWhoseLastMemberReportsFirstToRestartedController) {
+  EXPECT_THAT(list_names_after_controller_restart(500 * kMillisecond), ElementsAre("unrecorded"));
+}
+
+TEST_F(DisasterRecoveryTest, SuspendsShardWhoseMembersReportLateToRestartedController) {
+  const std::vector<std::string> names = list_names_after_controller_restart(4 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(names, ElementsAre("unrecorded")));
 }
 
 TEST_F(DisasterRecoveryTest, SuspendsShardThatStartsLongBeforeTheRefusingOne) {

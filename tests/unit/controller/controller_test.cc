@@ -7,11 +7,13 @@
 #include <set>
 
 #include "controller/placement.h"
+#include "controller/planner.h"
 #include "controller/stored_map.h"
 #include "model/client_messages.h"
 #include "model/format1.h"
 #include "replication/control_messages.h"
 #include "replication/membership.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -163,6 +165,45 @@ TEST_F(ControllerTest, CreatesShardsOnceAllServersHaveReportedAndThenWritesNothi
   run_for(60 * kSecond);
   EXPECT_EQ(get_map().version, 2);
   EXPECT_THAT(get_map().shards[8].members, testing::ElementsAre(8, 0, 1));
+}
+
+class ProvisionalSuspensionTest : public ControllerTest {
+ protected:
+  // Returns the next entry of shard 8, which is on servers 8, 0 and 1 and provisionally suspended.
+  // `servers` run on old disks, and shard 0 is on servers 0 to 2. Its backup on server 1 reports
+  // `backup_position`, which is empty for one of release 0.2 that hears its primary.
+  ShardEntry plan_shard(const std::vector<ServerId>& servers, LogPosition backup_position) {
+    run_for(5 * kSecond);
+    ClusterMap map = get_map();
+    map.shards[0].committed_epoch = 1;
+    map.shards[0].committed_index = 10;
+    map.shards[8].primary_incarnation = 0;
+    const ControllerSettings settings;
+    ServerMonitor monitor(settings, environment);
+    monitor.record_map({}, map);
+    for (const ServerId server : servers) {
+      ServerReport report = make_report(server);
+      for (ReplicaReport& replica : report.replicas) {
+        replica.is_eligible = replica.is_marker_durable = replica.is_serving = false;
+        replica.ready_backups.clear();
+        replica.last = server == 1 ? backup_position : LogPosition{1, 5};
+      }
+      monitor.record_report(server, report);
+    }
+    const auto plan = plan_next_map(map, monitor, settings, /*records_all_commits=*/false);
+    return (plan ? plan->map : map).shards[8];
+  }
+};
+
+TEST_F(ProvisionalSuspensionTest, ContinuesIfBackupReportsNoPosition) {
+  EXPECT_TRUE(is_suspended(plan_shard({8, 0, 1}, {})));
+  EXPECT_FALSE(is_suspended(plan_shard({8, 0, 1}, {1, 10})));
+}
+
+TEST_F(ProvisionalSuspensionTest, DetectsRefusalIfBackupReportsNoPosition) {
+  ASSERT_THAT(plan_shard({8, 0, 1, 2}, {1, 5}).old_disk_servers, testing::ElementsAre(0, 1));
+  const ShardEntry entry = plan_shard({8, 0, 1, 2}, {});
+  EXPECT_KNOWN_BUG(EXPECT_THAT(entry.old_disk_servers, testing::ElementsAre(0, 1)));
 }
 
 TEST_F(ControllerTest, ReplacesLostServerAfterDelayWithinItsFailureDomain) {

@@ -1,0 +1,13 @@
+# A stop that includes etcd can record no commits (open)
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** The controllers, etcd and the servers got SIGTERM together. In 2 of 5 attempts, [recent copies of all disks](bug-recent-disk-copies-undetected.md) then served without a later write.
+
+**Cause.** A controller's last write raced with the exit of etcd. The packaged systemd units did not order the two.
+
+**Partial fix.** `canopy-controller.service` is ordered after `canopy-etcd.service`, so systemd stops it first. This was not run under systemd, and orders only one host. The manual says to stop a controller before etcd.
+
+**No complete fix exists.** A controller stores nothing outside etcd, so without etcd's quorum its exit equals a crash.
+
+**Test.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfEtcdStopsFirst` is expected to fail.

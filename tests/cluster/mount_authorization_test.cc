@@ -288,6 +288,25 @@ TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsForm
             "600\n");
 }
 
+TEST_P(DefaultMountAuthorizationTest, ClientKeyIgnoresAclEntryOfGroupZero) {
+  fs::permissions(get_scratch().get_path(), fs::perms::group_exec, fs::perm_options::add);
+  const fs::path squashed = add_client_key_mount();
+  run_script(second, R"(touch file; mkdir directory; touch directory/entry; chmod 700 file directory
+    chown -R 4001:4001 file directory; setfacl -m g:0:rwx,g:5000:rwx file directory
+    mkdir -m 711 searchable; touch searchable/entry; chown -R 4001:4001 searchable
+    setfacl -m g:0:rwx,g:5000:rwx searchable)");
+  const auto get_errors = [&](const std::vector<gid_t>& groups) {
+    return std::vector{open_as_user(kOtherUser, squashed / "file", O_RDONLY, groups),
+                       open_as_user(kOtherUser, squashed / "file", O_WRONLY | O_TRUNC, groups),
+                       open_as_user(kOtherUser, squashed / "directory", O_RDONLY, groups),
+                       unlink_as_user(kOtherUser, squashed / "directory/entry", groups),
+                       unlink_as_user(kOtherUser, squashed / "searchable/entry", groups)};
+  };
+  EXPECT_THAT(get_errors({0}), testing::Each(EACCES));
+  EXPECT_THAT(get_errors({0, 5000}), testing::Each(0));
+  EXPECT_EQ(open_as_user(kOtherUser, first / "file", O_RDWR, {0}), 0);
+}
+
 TEST_P(DefaultMountAuthorizationTest, StatWithClientKeyKeepsSetIdBitsAfterWriteOfRoot) {
   const fs::path squashed = add_client_key_mount();
   run_script(second, "touch file; chown 4001:4001 file; chmod 6755 file");

@@ -2,6 +2,7 @@
 #include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 
 #include <future>
 
@@ -100,7 +101,7 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDots) {
   const auto get_errors = [&] {
     std::vector<int> errors;
     struct stat state {};
-    for (const char* path : {"../private/.", "../private/../file"})
+    for (const char* path : {"../private/.", "../private/./", "../private/../file"})
       errors.push_back(get_errno(fstatat(work.get(), path, &state, 0)));
     for (const char* path : {"../work", "../work/child"})
       errors.push_back(get_errno(faccessat(work.get(), path, W_OK, 0)));
@@ -108,9 +109,31 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDots) {
   };
   EXPECT_THAT(get_errors(), testing::Each(EACCES));
   run_script(first, "chmod 777 work/child");
-  EXPECT_THAT(get_errors(), testing::ElementsAre(EACCES, EACCES, EACCES, 0));
+  EXPECT_THAT(get_errors(), testing::ElementsAre(EACCES, EACCES, EACCES, EACCES, 0));
   run_script(first, "chmod 711 private; chmod 777 work");
   EXPECT_THAT(get_errors(), testing::Each(0));
+}
+
+TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDotAfterSymlink) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
+  run_script(first, "chmod 755 .; mkdir -m 700 private; ln -s private link");
+  const std::filesystem::path mount =
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  struct stat state {};
+  const int error = get_errno(stat((mount / "link/.").c_str(), &state));
+  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+}
+
+TEST_F(MountUnforwardedCallTest, ListxattrOmitsNamesThatGetxattrRefuses) {
+  write_text(first / "file", "");
+  for (const char* name : {"security.capability", "security.selinux", "user.note"})
+    check_canopy({"fs", "xattr", "set", "/file", name, "1"});
+  const std::string expected_names("user.note\0", 10);
+  EXPECT_EQ(listxattr((first / "file").c_str(), nullptr, 0), std::ssize(expected_names));
+  std::string names(expected_names.size(), 'x');
+  EXPECT_EQ(listxattr((first / "file").c_str(), names.data(), names.size()), std::ssize(names));
+  EXPECT_EQ(names, expected_names);
 }
 
 // The mount sends no request to another file system, so it cannot tell where this path enters it.

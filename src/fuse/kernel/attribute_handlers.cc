@@ -1,5 +1,6 @@
 // Attributes, extended attributes and statfs.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <sys/xattr.h>
 
 #include "fuse/kernel/acl_handlers.h"
@@ -202,7 +203,14 @@ Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char
 
 Status handle_listxattr(KernelRequest& request, uint64_t inode_number, size_t buffer_size) {
   ASSIGN_OR_RETURN(response, request.execute_at(inode_number, {Operation::kListXattr}));
-  return send_xattr_value(request, response.value, buffer_size);
+  // An import or the library can store xattrs that handle_getxattr does not return.
+  const std::vector<std::string> names = absl::StrSplit(response.value, '\0', absl::SkipEmpty());
+  std::string readable_names;
+  for (const std::string& name : names) {
+    if (name != kCapabilityXattr && !is_unsupported_xattr(name))
+      readable_names.append(name).push_back('\0');
+  }
+  return send_xattr_value(request, readable_names, buffer_size);
 }
 
 Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char* name,

@@ -82,6 +82,21 @@ bool is_checked_by_kernel(const KernelRequest& request, const Attributes& attrib
   return checked == current;
 }
 
+// Whether the caller is subject to an ACL entry for group 0 that root squash disables. The kernel
+// applies such an entry, because it checks the unsquashed groups.
+Result<bool> has_squashed_acl_entry(KernelRequest& request, KernelNodeId node,
+                                    const Attributes& attributes) {
+  if (!request.file_system.squashes_root || get_acl_digest(attributes) == 0 ||
+      !is_subject_to_acl(get_caller_uid(request), attributes)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(acl, fetch_access_acl(request, node, attributes));
+  ASSIGN_OR_RETURN(entries, decode_acl(acl.value));
+  return std::ranges::any_of(entries, [](const AclEntry& entry) {
+    return entry.tag == AclTag::kNamedGroup && entry.id == 0;
+  });
+}
+
 // For a change that either `access` or the rights of the owner permit.
 Result<Requirement> require_access_or_ownership(KernelRequest& request,
                                                 const Attributes& attributes, uint32_t access) {
@@ -192,6 +207,11 @@ Result<std::optional<InodePermissions>> approve_node(KernelRequest& request,
   ASSIGN_OR_RETURN(credentials, request.read_credentials());
   const bool omits_groups = credentials->groups.size() > kMaxGroupCount;
   const InodePermissions current = get_inode_permissions(checked.attributes);
+  if (approved == current) {
+    ASSIGN_OR_RETURN(is_squashed,
+                     has_squashed_acl_entry(request, checked.node, checked.attributes));
+    if (is_squashed) approved.reset();
+  }
   if (!omits_groups && (credentials->capabilities == 0 || approved == current)) return approved;
   Result<bool> is_sufficient = check_requirement(request, checked);
   const int error = is_sufficient.get_status().error;
@@ -277,10 +297,11 @@ Status check_node_access(KernelRequest& request, const Attributes& attributes, u
   // With an approval of every inode, this checks only seals and root squash.
   const Status status = check_access(request.make_approved_user(), Inode{attributes}, access);
   if (status.error == EROFS) return status;
-  if ((status.is_ok() && is_checked_by_kernel(request, attributes)) ||
-      request.is_from_mount_process()) {
-    return {};
+  if (status.is_ok() && is_checked_by_kernel(request, attributes)) {
+    Result<bool> is_squashed = has_squashed_acl_entry(request, request.node, attributes);
+    if (is_squashed.get_status().is_ok() && !is_squashed.get_value()) return {};
   }
+  if (request.is_from_mount_process()) return {};
   return check_access_by_credentials(request, request.node, attributes, access);
 }
 

@@ -253,7 +253,8 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
   InnerPath rest = std::move(pending_paths_.front());
   pending_paths_.pop_front();
   // Such a path follows its last symlink even in an lstat.
-  const bool ends_with_dot = rest.path.ends_with("/.");
+  const bool ends_with_dot =
+      std::string_view(rest.path).substr(0, rest.path.find_last_not_of('/') + 1).ends_with("/.");
   const bool needs_directory = rest.path.ends_with('/') || ends_with_dot;
   const std::vector<std::string> names = take_names(rest.path);
   if (!names.empty()) {

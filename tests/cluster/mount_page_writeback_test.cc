@@ -394,7 +394,7 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
   std::atomic<bool> has_lost_write = false;
   auto writebacks = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 500 && !has_lost_write; ++round) {
+    for (int round = 0; round < 50000 && !has_lost_write; ++round) {
       for (const size_t offset : {0, 2048, 3072})
         file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
       file.sync_mapping();
@@ -425,7 +425,7 @@ TEST_F(MountPageWritebackTest, WritesCompleteAndAreKeptDuringPausedWriteback) {
     signal_mount(paused, SIGSTOP);
     EXPECT_EQ(pwrite(open_file(object, O_WRONLY).get(), "B", 1, 1), 1);
     write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "C", 1, 3); });
-    EXPECT_EQ(write.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+    EXPECT_EQ(write.wait_for(std::chrono::seconds(12)), std::future_status::ready);
     signal_mount(paused, SIGCONT);
   };
   ASSERT_EQ(pause_writeback(mapping, 8, store, write_between_changes), 0);

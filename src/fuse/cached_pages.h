@@ -71,6 +71,11 @@ class CachedPages {
   // that no growth is unconfirmed while the pages are dirty.
   void expect_pages();
   bool may_have_pages() const { return may_have_pages_; }
+  // Whether a mapping can have changed a page of the range. A `length` of 0 has no end.
+  bool has_baseline(uint64_t offset, uint64_t length) {
+    const std::optional<uint64_t> page_offset = baselines_.find_page(offset);
+    return page_offset && (length == 0 || *page_offset < offset + length);
+  }
   // Drops the pages, unless the last call had the same arguments. `content_version` is std::nullopt
   // while another mount may be writing.
   void revalidate_pages(PageCache& cache, uint64_t node, std::optional<uint64_t> content_version);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kMapNodeSize = 96;
 
+std::atomic<uint64_t> total_page_count = 0;
+
 }  // namespace
 
 uint64_t get_page_size() { return sysconf(_SC_PAGESIZE); }
@@ -65,6 +67,8 @@ std::vector<ByteRange> PageBaselines::find_changes(std::string_view bytes, uint6
   return changes;
 }
 
+uint64_t PageBaselines::get_total_page_count() { return total_page_count; }
+
 uint64_t PageBaselines::get_sequence() {
   const std::lock_guard lock(mutex_);
   return sequence_;
@@ -84,6 +88,7 @@ void PageBaselines::discard_pages(uint64_t sequence, ByteRange range) {
     if (page->second.sequence > sequence) continue;
     total_bytes_ -= page->second.get_memory_size();
     pages_.erase(page);
+    --total_page_count;
   }
 }
 
@@ -95,6 +100,7 @@ void PageBaselines::add_page(uint64_t index, std::string_view bytes) {
   }
   total_bytes_ += page.get_memory_size();
   const auto [entry, is_new] = pages_.try_emplace(index);
+  if (is_new) ++total_page_count;
   if (!is_new) total_bytes_ -= entry->second.get_memory_size();
   std::swap(entry->second, page);  // An assignment could keep the capacity of the old bytes.
 }

@@ -49,6 +49,8 @@ class PageBaselines {
   // The stores in a write-back, in order. That is all of a page without a baseline.
   std::vector<ByteRange> find_changes(std::string_view bytes, uint64_t offset);
 
+  // Of all files in this process.
+  static uint64_t get_total_page_count();
   // Increases with each read and write.
   uint64_t get_sequence();
   // The offset of the first page from the one at `offset` on.

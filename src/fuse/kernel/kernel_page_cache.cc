@@ -4,9 +4,11 @@
 #include <linux/fuse.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
 #include <fstream>
 
 #include "fuse/kernel/kernel_request.h"
@@ -24,6 +26,14 @@ bool is_blocked_in_notification(pid_t thread) {
   return !std::getline(file, line) || line.substr(line.rfind(')')).starts_with(") D");
 }
 
+bool does_invalidation_await_writebacks() {
+  static const bool is_awaited = [] {
+    utsname system{};
+    return uname(&system) == 0 && strverscmp(system.release, "6.16") >= 0;
+  }();
+  return is_awaited;
+}
+
 }  // namespace
 
 void KernelPageCache::invalidate_pages(uint64_t inode_number, uint64_t offset, uint64_t length) {
@@ -35,7 +45,11 @@ void KernelPageCache::invalidate_pages(uint64_t inode_number, uint64_t offset, u
   if (is_writable) file->pages.end_invalidation();
   // Before Linux 6.16, that does not wait for a write-back that had already begun.
   if (!file || file->writable_description_count == 0 || !file->pages.may_have_pages()) return;
-  connection_.receiver.wait_for_queued_requests(connection_.session, file_node);
+  if (!does_invalidation_await_writebacks() && file->pages.has_baseline(offset, length)) {
+    connection_.receiver.wait_for_queued_writebacks(connection_.session, file_node);
+  } else {
+    connection_.receiver.wait_for_queued_requests(connection_.session, file_node);
+  }
   file->writebacks.wait_for_writebacks(offset, length);
 }
 

@@ -33,6 +33,11 @@ std::optional<Body> read_body(const fuse_buf& buffer, size_t size, uint32_t opco
   return request.header.opcode == opcode ? std::optional(request.body) : std::nullopt;
 }
 
+std::optional<fuse_write_in> read_writeback(const fuse_buf& buffer, size_t size) {
+  const auto write = read_body<fuse_write_in>(buffer, size, FUSE_WRITE);
+  return write && (write->write_flags & FUSE_WRITE_CACHE) != 0 ? write : std::nullopt;
+}
+
 OpenFile& get_open_file(uint64_t handle) {
   const fuse_file_info info{.fh = handle};
   return *get_file_description(&info).file;
@@ -48,12 +53,16 @@ int RequestReceiver::receive_request(fuse_session* session, fuse_buf& buffer) {
   if (size <= 0) return size;
   if (const auto release = read_body<fuse_release_in>(buffer, size, FUSE_RELEASE))
     --get_open_file(release->fh).description_count;
-  if (const auto write = read_body<fuse_write_in>(buffer, size, FUSE_WRITE);
-      write && (write->write_flags & FUSE_WRITE_CACHE) != 0) {
+  if (const auto write = read_writeback(buffer, size)) {
     get_open_file(write->fh).writebacks.add_writeback(write->offset, write->size);
+    backlog_.record_receipt();
   }
   if (read_body<fuse_notify_retrieve_in>(buffer, size, FUSE_NOTIFY_REPLY)) ++received_marker_count_;
   return size;
+}
+
+void RequestReceiver::end_request(const fuse_buf& buffer) {
+  if (read_writeback(buffer, buffer.size)) backlog_.record_reply();
 }
 
 uint64_t RequestReceiver::queue_marker(fuse_session* session, uint64_t file_node) {
@@ -64,17 +73,24 @@ uint64_t RequestReceiver::queue_marker(fuse_session* session, uint64_t file_node
 }
 
 // The kernel's queue is first in, first out, and that of a busy mount is never empty.
-void RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t file_node) {
+bool RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t file_node) {
   pollfd input{.fd = fuse_session_fd(session), .events = POLLIN};
   const auto has_input = [&] { return poll(&input, 1, 0) > 0 && input.revents == POLLIN; };
+  int count = 0;
   if (has_input()) {
     const uint64_t marker = queue_marker(session, file_node);
-    for (int count = 0; count < kMaxPollCount && received_marker_count_ < marker && has_input();
-         ++count)
+    for (; count < kMaxPollCount && received_marker_count_ < marker && has_input(); ++count)
       std::this_thread::sleep_for(kPollInterval);
   }
   const std::lock_guard entry_lock(entry_mutex_);
   const std::lock_guard lock(receive_mutex_);
+  return count < kMaxPollCount;
+}
+
+// A page has a baseline, and at most one write-back in the kernel's queue.
+void RequestReceiver::wait_for_queued_writebacks(fuse_session* session, uint64_t file_node) {
+  backlog_.wait_for_receipts(PageBaselines::get_total_page_count(),
+                             [&] { return wait_for_queued_requests(session, file_node); });
 }
 
 }  // namespace canopy::fuse

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "fuse/writeback_backlog.h"
+
 struct fuse_buf;
 struct fuse_session;
 
@@ -18,14 +20,20 @@ class RequestReceiver {
   // fuse_session_receive_buf on a non-blocking device. Updates OpenFile::description_count and
   // OpenFile::writebacks.
   int receive_request(fuse_session* session, fuse_buf& buffer);
+  // Follows the handler of the request in `buffer`.
+  void end_request(const fuse_buf& buffer);
   // Waits until the requests that the kernel has queued so far are accounted for. On a busy
-  // mount that takes long, unless `file_node` is a regular file that the kernel knows.
-  void wait_for_queued_requests(fuse_session* session, uint64_t file_node = 0);
+  // mount that takes long, unless `file_node` is a regular file that the kernel knows. Returns false
+  // after a timeout.
+  bool wait_for_queued_requests(fuse_session* session, uint64_t file_node = 0);
+  // The same, including the write-backs beyond max_background.
+  void wait_for_queued_writebacks(fuse_session* session, uint64_t file_node);
 
  private:
   // Makes the kernel queue a FUSE_NOTIFY_REPLY. Returns its sequence number, or UINT64_MAX.
   uint64_t queue_marker(fuse_session* session, uint64_t file_node);
 
+  WritebackBacklog backlog_;
   std::mutex marker_mutex_;  // Guards the next member.
   uint64_t queued_marker_count_ = 0;
   std::atomic<uint64_t> received_marker_count_ = 0;

@@ -52,7 +52,7 @@ Result<KnownInode> InodeTable::find_inode(uint64_t inode_number) const {
 void InodeTable::add_reference(const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.attributes.inode_number];
-  ++entry.reference_count;
+  if (entry.reference_count++ == 0) entry.inode.generation = ++last_generation_;
   merge_inode(entry, inode);
   if (!inode.symlink_target.empty()) entry.inode.symlink_target = inode.symlink_target;
   entry.inode.parent_inode_number = inode.parent_inode_number;

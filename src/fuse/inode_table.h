@@ -21,6 +21,7 @@ struct KnownInode {
   uint64_t linked_sequence = 0;
   std::string symlink_target;
   uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup or local rename.
+  uint64_t generation = 0;  // Changes when the kernel has forgotten the inode and finds it again.
 };
 
 // Thread-safe. Responses can arrive out of order, so the table keeps the latest inode. A salvage
@@ -66,6 +67,7 @@ class InodeTable {
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
   Nanoseconds latest_time_ns_ = 0;
+  uint64_t last_generation_ = 0;
 };
 
 }  // namespace canopy::fuse

@@ -134,21 +134,41 @@ void OpenFileTable::abandon_creation(PendingResponse creation, const Registratio
 }
 
 void OpenFileTable::retain_removed_file(uint64_t inode_number) {
-  const Attributes attributes = services_.inodes.find_attributes(inode_number);
+  Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
+  if (!inode.get_status().is_ok()) return;
+  const Attributes& attributes = inode.get_value().attributes;
   if (attributes.link_count != 1 ||
       (attributes.content_version == 0 && attributes.writer_count == 0))
     return;
+  const uint64_t sequence = services_.session.get_status().sequence;
   const std::lock_guard lock(mutex_);
-  removed_inode_numbers_.push_back(inode_number);
+  pending_retentions_.push_back({inode_number, inode.get_value().generation, sequence});
+}
+
+// A restore from the trash gives the inode a dentry, which the kernel may keep indefinitely.
+bool OpenFileTable::has_retention_ended(const Retention& retention) const {
+  Result<KnownInode> inode = services_.inodes.find_inode(retention.inode_number);
+  return !inode.get_status().is_ok() || inode.get_value().generation != retention.generation ||
+         inode.get_value().linked_sequence > retention.removal_sequence;
+}
+
+bool OpenFileTable::erase_ended_retention(const std::shared_ptr<OpenFile>& file) {
+  const std::lock_guard lock(mutex_);
+  for (auto [entry, end] = removed_files_.equal_range(file); entry != end; ++entry) {
+    if (!has_retention_ended(entry->second)) continue;
+    removed_files_.erase(entry);
+    return true;
+  }
+  return false;
 }
 
 void OpenFileTable::open_removed_files() {
   std::unique_lock lock(mutex_);
-  const std::vector<uint64_t> inode_numbers = std::exchange(removed_inode_numbers_, {});
+  const std::vector<Retention> retentions = std::exchange(pending_retentions_, {});
   lock.unlock();
-  for (const uint64_t inode_number : inode_numbers) {
-    Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
-    if (!inode.get_status().is_ok()) continue;
+  for (const Retention& retention : retentions) {
+    Result<KnownInode> inode = services_.inodes.find_inode(retention.inode_number);
+    if (!inode.get_status().is_ok() || has_retention_ended(retention)) continue;
     // After the session of the removal, the file may have been reclaimed. A new entry would hide
     // that from is_file_lost until its registration fails.
     const SessionId session = services_.session.get_status().session;
@@ -158,7 +178,7 @@ void OpenFileTable::open_removed_files() {
         add_open(inode.get_value(), /*may_replace_lost_file=*/is_session_current);
     if (file == nullptr) continue;
     const std::lock_guard guard(mutex_);
-    removed_files_.insert(file);
+    removed_files_.emplace(file, retention);
   }
 }
 
@@ -174,17 +194,13 @@ Status OpenFileTable::resume_releases(Caller& caller) {
     }
   }
   lock.lock();
-  std::set files(removed_files_.begin(), removed_files_.end());
-  std::erase_if(files, [&](const auto& file) {
-    return services_.inodes.find_inode(file->get_inode_number()).get_status().is_ok();
-  });
-  files.insert(unreleased_files_.begin(), unreleased_files_.end());
+  std::set<std::shared_ptr<OpenFile>> files = unreleased_files_;
+  for (const auto& [file, retention] : removed_files_) {
+    if (has_retention_ended(retention)) files.insert(file);
+  }
   lock.unlock();
   return run_for_files(caller, files, [this](Caller& worker, const auto& file) {
-    if (std::unique_lock guard(mutex_); removed_files_.extract(file)) {
-      guard.unlock();
-      return close_file(worker, file);
-    }
+    if (erase_ended_retention(file)) return close_file(worker, file);
     const Status status = end_registrations(worker, *file);
     if (const std::lock_guard guard(mutex_); !file->registration.needs_retry(status))
       unreleased_files_.erase(file);

@@ -32,7 +32,7 @@ class OpenFileTable {
   // The same for a kCreate that may still take effect.
   void abandon_creation(PendingResponse creation, const Registration& writer);
   // Follows the removal of a name. If it was the last one of a file with contents, that file counts
-  // as open while it is in the InodeTable.
+  // as open until the kernel forgets it or a later request finds it linked.
   void retain_removed_file(uint64_t inode_number);
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
@@ -77,8 +77,18 @@ class OpenFileTable {
     bool was_writable = false;  // At the previous register_open_writers.
   };
 
+  struct Retention {
+    uint64_t inode_number = 0;
+    uint64_t generation = 0;        // KnownInode::generation at the removal.
+    uint64_t removal_sequence = 0;  // SessionStatus::sequence after the removal.
+  };
+
   std::shared_ptr<OpenFile> add_open(const KnownInode& inode, bool may_replace_lost_file = true);
   void open_removed_files();
+  // Once true, it stays true.
+  bool has_retention_ended(const Retention& retention) const;
+  // Returns whether `removed_files_` had an ended retention of `file`.
+  bool erase_ended_retention(const std::shared_ptr<OpenFile>& file);
   // Calls `read_unsettled` if the object is the authority and may differ from the inode.
   Result<Attributes> read_attributes(
       PageCache& cache, uint64_t inode_number,
@@ -101,8 +111,8 @@ class OpenFileTable {
   std::map<Registration, PendingResponse> abandoned_creations_;
   std::set<std::shared_ptr<OpenFile>> unreleased_files_;  // For resume_releases.
   // Of retain_removed_file. Most are forgotten before register_files would open them.
-  std::vector<uint64_t> removed_inode_numbers_;
-  std::multiset<std::shared_ptr<OpenFile>> removed_files_;  // Each counts as one open.
+  std::vector<Retention> pending_retentions_;
+  std::multimap<std::shared_ptr<OpenFile>, Retention> removed_files_;  // Each counts as one open.
   std::map<uint64_t, WrittenFile> written_files_;
   // Of write-backs that failed after the last close of a descriptor. The next open takes them over.
   std::map<uint64_t, Status> unreported_errors_;

@@ -105,6 +105,17 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheOpenedLink) {
   EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
 }
 
+TEST_F(MountOpenFileQuotaTest, AppliesAfterLookupOfLinkOutsideTheQuota) {
+  set_byte_limit();
+  write_text(second / "project/log", "");
+  fs::create_hard_link(second / "project/log", second / "link");
+  exceed_byte_limit();
+  const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
+  ASSERT_TRUE(wait_until([&] { return is_write_refused(file); }));
+  read_attributes(first / "link");
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
+}
+
 TEST_F(MountOpenFileQuotaTest, FollowsAnotherMountsRenameIntoAndOutOfTheQuota) {
   write_text(second / "log", "");
   const FileDescriptor file = open_file(first / "log", O_WRONLY);

@@ -55,6 +55,39 @@ TEST_F(MountRemovedInodeTest, OutdatedDentryDoesNotKeepContents) {
   EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
 }
 
+// Only the restored file's new dentry refers to the inode on `first` after the `close`.
+TEST_F(MountRemovedInodeTest, DentryOfRestoredFileDoesNotKeepContents) {
+  check_canopy({"trash", "enable", "/"});
+  write_text(first / "file", "data");
+  {
+    const FileDescriptor file = open_file(first / "file", O_PATH);
+    ASSERT_TRUE(fs::remove(first / "file"));
+    check_canopy({"trash", "restore", "/file"});
+    check_canopy({"trash", "disable", "/"});
+    // Each reclamation requires a newer sequence number on every mount.
+    write_text(second / "control", "data");
+    ASSERT_TRUE(fs::remove(second / "control"));
+    ASSERT_TRUE(wait_until([&] { return count_objects() == 1; }));
+    EXPECT_EQ(read_attributes(first / "file").st_size, 4);
+  }
+  ASSERT_TRUE(fs::remove(second / "file"));
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+}
+
+TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRestoreAndSecondRemoval) {
+  check_canopy({"trash", "enable", "/"});
+  run_script(first, "printf data > file; printf data > control");
+  const FileDescriptor file = open_file(first / "file", O_PATH);
+  ASSERT_TRUE(fs::remove(first / "file"));
+  check_canopy({"trash", "restore", "/file"});
+  check_canopy({"trash", "disable", "/"});
+  ASSERT_TRUE(fs::remove(first / "file"));
+  const fs::path control = find_object(first / "control");
+  ASSERT_TRUE(fs::remove(first / "control"));
+  ASSERT_TRUE(wait_until([&] { return !fs::exists(control); }));
+  EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
+}
+
 TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {
   run_script(first, "mkdir -m 755 directory");
   const FileDescriptor directory = open_file(first / "directory", O_RDONLY);

@@ -1,5 +1,8 @@
 // A passthrough mapping that outlasts the session of its mount.
+#include <thread>
+
 #include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -53,6 +56,26 @@ TEST_F(MountSealedMappingTest, MappingOfTerminatedMountPreventsSeal) {
   check_seal_is_refused();
   mapping.reset();
   EXPECT_TRUE(wait_for_seal());
+}
+
+// With the default session timeout, so that no eviction removes the writer.
+using MountClosedWriterTest = MountObjectTest;
+
+TEST_F(MountClosedWriterTest, ReadOnlyDescriptorDoesNotPreventSeal) {
+  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+  run_script(first, "mkdir tree; printf old > tree/file");
+  const auto try_seal = [&] { return run_canopy({"subtree", "seal", "/tree"}).exit_code == 0; };
+  {
+    const FileDescriptor reader = open_file(first / "tree/file", O_RDONLY);
+    write_text(open_file(first / "tree/file", O_RDWR), "new");
+    bool is_sealed = false;
+    for (int attempt = 0; attempt < 5 && !is_sealed; ++attempt) {
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      is_sealed = try_seal();
+    }
+    EXPECT_KNOWN_BUG(EXPECT_TRUE(is_sealed));
+  }
+  EXPECT_TRUE(wait_until(try_seal));
 }
 
 }  // namespace

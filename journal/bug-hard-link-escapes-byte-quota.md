@@ -1,0 +1,13 @@
+# A file with a hard link outside a quota escapes its byte limit (open)
+
+Found by a model that tested the mount. Release 0.2 has it too.
+
+**Symptom.** A file has one name in a tree that is at its byte limit, and one outside. Writes through the outer name succeed. After a mere `stat` of that name on the same mount,
+so do writes to a descriptor of the inner one. They count toward the quota, and the overshoot has no bound.
+
+**Cause.** For a link count above 1, `find_quota_directory` answers ENOTDIR. `QuotaGuard` then asks for the directory of the inode's last lookup on that mount, which every lookup replaces.
+
+**Why it is open.** No fix was built. An inode does not list all of its names, so neither the server nor a mount that has seen only the outer name can find every quota.
+Checking the directory of the open too would cover the descriptor of the inner name, but would refuse its writes wrongly after that name has left the quota.
+
+**Test.** `MountOpenFileQuotaTest.AppliesAfterLookupOfLinkOutsideTheQuota` expects the failure.

@@ -9,3 +9,5 @@ Found by a model that checked the fix of [the backup's version](bug-backup-claim
 **Fix.** The backup omits the delay unless it has a trash entry or a separate inode with a retention. The delay protects only removals from before the step of the clock.
 
 **Test.** `RecoveryTrashTest.BackupHasTheDelayOnlyIfItHasARemoval`.
+
+**Second fix.** A model that checked this fix found that `trash enable /` and `trash disable /` still caused version 3. The backup now ignores the `Retention` of an existing directory, which only covers trash entries.

@@ -11,3 +11,6 @@ A salvage had brought back a trash entry: the purge of the file's other removals
 One with neither keeps it, so that a repair deletes no contents; `fsck` counts that inode until the removal expires.
 
 **Tests.** `SalvagedRetentionTest`.
+
+**Second fix.** A model that checked this fix found that the repair skipped a file without a `Retention`, as after the restore of its only entry.
+It now creates one for a file with a name, and extends an existing one to the entry that expires last. `PurgeKeepsFileForItsOnlyRemovalWhoseRestoreWasLost` shows the first.

@@ -65,6 +65,8 @@ TEST_F(RecoveryTrashTest, BackupHasTheDelayOnlyIfItHasARemoval) {
   create_file("/b/file");
   shift_wall_clocks(3600 * kSecond);
   EXPECT_EQ(fetch_backup_delay_ns(), 0);
+  for (const uint32_t seconds : {kSecondsPerDay, 0U}) set_trash_policy(context, "/", seconds);
+  EXPECT_EQ(fetch_backup_delay_ns(), 0);
   set_trash_policy(context, "/b", kSecondsPerDay);
   EXPECT_EQ(fetch_backup_delay_ns(), 0);
   cluster->require_success(make_unlink("/b/file"));
@@ -183,6 +185,17 @@ TEST_F(SalvagedRetentionTest, PurgeKeepsFileForRemovalWhoseRestoreWasLost) {
       "/lost+found/#{}", list_trash(context, "/link").at(0).entry.address.inode_number)));
   purge_trash(context, "/lost+found");
   purge_trash(context, "/link");
+  EXPECT_EQ(restore_from_trash(context, "/b/file").restored_count, 1);
+}
+
+TEST_F(SalvagedRetentionTest, PurgeKeepsFileForItsOnlyRemovalWhoseRestoreWasLost) {
+  const uint64_t number = cluster->require_success(make_stat("/b/file")).attributes.inode_number;
+  cluster->require_success(make_unlink("/b/file"));
+  const DiskCopies copies = copy_disks({3, 4, 5});
+  ASSERT_EQ(restore_from_trash(context, "/b/file").restored_count, 1);
+  salvage_from_disks(copies);
+  cluster->require_success(make_unlink(fmt::format("/lost+found/#{}", number)));
+  purge_trash(context, "/lost+found");
   EXPECT_EQ(restore_from_trash(context, "/b/file").restored_count, 1);
 }
 

@@ -13,8 +13,9 @@ namespace {
 // Whether the trash's clock decides when `record`, or its Retention, expires.
 bool has_removal(Record& record) {
   const Inode* inode = find_any_inode(record);
-  return inode != nullptr ? inode->retention.has_value()
-                          : std::holds_alternative<TrashEntry>(record);
+  if (inode == nullptr) return std::holds_alternative<TrashEntry>(record);
+  // The Retention of an existing directory only covers trash entries, which are records too.
+  return inode->retention && (!inode->is_directory() || inode->attributes.link_count == 0);
 }
 
 // Leaves the records in `writer`, which it does not commit. `trash_delay_ns` is 0 if no record has
@@ -26,7 +27,6 @@ SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::pat
   SnapshotResult snapshot = read_snapshot(
       client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
-        // The Retention of an inline directory only covers trash entries, which have inode keys.
         if (table == Table::kInode) {
           Record record = decode_record(value);
           // A forwarding record expires by the uptime of its own cluster.

@@ -6,6 +6,7 @@
 #include "client/admin/tree_checker.h"
 #include "model/inode_number.h"
 #include "model/mount_messages.h"
+#include "model/retention.h"
 #include "model/tree_seal_messages.h"
 
 namespace canopy {
@@ -330,23 +331,28 @@ class TreeRepairPlanner {
   // would keep the contents, and with a lower one erase those of another entry. An inode without
   // names and entries keeps its Retention, and so its contents, until that expires.
   void repair_retentions() {
-    std::map<std::string, std::vector<Nanoseconds>> removal_times;  // By inode key.
+    std::map<std::string, std::vector<Removal>> removals;  // By inode key.
     for (const auto& [key, entry] : trash_entries_) {
-      removal_times[make_inode_key(entry.address.key, entry.address.inode_number)].push_back(
-          entry.removal.time_ns);
+      removals[make_inode_key(entry.address.key, entry.address.inode_number)].push_back(
+          entry.removal);
     }
     const auto repair_retention = [&](const std::string& key, Inode& inode) {
-      if (inode.is_directory() || !inode.retention) return;
-      if (const auto times = removal_times.find(key); times != removal_times.end()) {
-        Retention& retention = *inode.retention;
-        const Nanoseconds first_time_ns = std::ranges::min(times->second);
-        if (retention.entry_count == times->second.size() &&
-            retention.first_time_ns <= first_time_ns) {
+      // A mount may be deleting the object of an orphan without a Retention.
+      if (inode.is_directory() || (inode.is_orphan() && !inode.retention)) return;
+      if (const auto found = removals.find(key); found != removals.end()) {
+        const std::vector<Removal>& listed = found->second;
+        const Nanoseconds first_time_ns = std::ranges::min(listed, {}, &Removal::time_ns).time_ns;
+        const Nanoseconds expiry_ns =
+            std::ranges::max(listed, {}, &Removal::get_expiry_ns).get_expiry_ns();
+        if (inode.retention && inode.retention->entry_count == listed.size() &&
+            inode.retention->first_time_ns <= first_time_ns &&
+            inode.retention->removal.get_expiry_ns() >= expiry_ns) {
           return;
         }
-        retention.entry_count = times->second.size();
-        retention.first_time_ns = first_time_ns;
-      } else if (inode.attributes.link_count > 0) {
+        for (const Removal& removal : listed) add_retention(inode, removal);
+        inode.retention->entry_count = listed.size();
+        inode.retention->first_time_ns = first_time_ns;
+      } else if (inode.retention && inode.attributes.link_count > 0) {
         inode.retention.reset();
       } else {
         return;

@@ -2,6 +2,7 @@
 #include "namespace/operations/trash.h"
 
 #include "model/removal_flags.h"
+#include "model/retention.h"
 #include "model/trash_id.h"
 #include "namespace/entry_hints.h"
 #include "namespace/operations/mount_calls.h"
@@ -66,16 +67,6 @@ void extend_removal(Removal& removal, Inode& directory) {
     seconds =
         std::clamp<int64_t>((remaining_ns + kSecond - 1) / kSecond, seconds, kMaxRetentionSeconds);
   }
-}
-
-void add_retention(Inode& inode, const Removal& removal) {
-  if (!inode.retention) inode.retention = {removal, 0, removal.time_ns};
-  ++inode.retention->entry_count;
-  Removal& last = inode.retention->removal;
-  const uint64_t users = is_user_set(last.policy.tree) ? last.policy.tree : make_user_set(last.uid);
-  const bool is_shared = last.uid != removal.uid || is_user_set(last.policy.tree);
-  if (removal.get_expiry_ns() > last.get_expiry_ns()) last = removal;
-  if (is_shared) last.policy.tree = users | make_user_set(removal.uid);
 }
 
 // Changes no attribute, so it also applies to a sealed directory.

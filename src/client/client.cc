@@ -14,17 +14,6 @@ namespace {
 // Keeps deadlines within the range of Nanoseconds.
 constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::years(100);
 
-// Keeps `thread` allocated until the process ends, and reachable for leak checkers.
-void retain_until_exit(std::unique_ptr<ClientThread> thread) {
-  struct Node {
-    std::unique_ptr<ClientThread> thread;
-    const Node* next = nullptr;
-  };
-  static std::atomic<const Node*> head = nullptr;
-  auto* node = new Node{std::move(thread)};
-  node->next = head.exchange(node);
-}
-
 }  // namespace
 
 Credentials get_process_credentials() {
@@ -104,13 +93,22 @@ ClusterConnection::~ClusterConnection() {
   // A child shares the parent's sockets. It must not end their TLS sessions or reuse their nonces.
   if (thread_->is_inherited()) {
     std::ignore = thread_.release();
-  } else if (thread_->close()) {
-    retain_until_exit(std::move(thread_));  // For the next calls of threads that outlast an `exit`.
+  } else if (thread_->is_current_thread()) {
+    // A callback has called `exit`, or was the last owner. No request completes until it returns.
+    std::thread(&ClientThread::close_and_release, std::move(thread_)).detach();
+  } else {
+    ClientThread::close_and_release(std::move(thread_));
   }
 }
 
 Client ClusterConnection::make_client(Credentials credentials) {
-  return {*thread_, make_location_cache(), std::move(credentials)};
+  // A client can outlast its connection during `exit`. It shares the ownership of `thread_` through
+  // its cache pointer, because the layout of Client is part of the ABI.
+  std::shared_ptr<LocationCache> cache = make_location_cache();
+  LocationCache* const cache_pointer = cache.get();
+  const auto owners = std::make_shared<std::pair<ClientThread::SharedOwner, decltype(cache)>>(
+      thread_->get_shared_owner(), std::move(cache));
+  return {*thread_, {owners, cache_pointer}, std::move(credentials)};
 }
 
 std::string ClusterConnection::get_last_network_error() {

@@ -1,6 +1,20 @@
 #include "client/client_thread.h"
 
 namespace canopy {
+namespace {
+
+// Keeps `thread` allocated until the process ends, and reachable for leak checkers.
+void retain_until_exit(std::unique_ptr<ClientThread> thread) {
+  struct Node {
+    std::unique_ptr<ClientThread> thread;
+    const Node* next = nullptr;
+  };
+  static std::atomic<const Node*> head = nullptr;
+  auto* node = new Node{std::move(thread)};
+  node->next = head.exchange(node);
+}
+
+}  // namespace
 
 ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
                            Nanoseconds request_timeout_ns)
@@ -18,6 +32,15 @@ bool ClientThread::close() {
   has_other_callers |= submissions_.close();
   runtime_.reset();
   return has_other_callers;
+}
+
+void ClientThread::close_and_release(std::unique_ptr<ClientThread> thread) {
+  if (thread->close()) {
+    retain_until_exit(std::move(thread));  // The other callers may still access the gates.
+  } else {
+    const SharedOwner owner = std::move(thread->shared_owner_);
+    *owner = std::move(thread);
+  }
 }
 
 std::optional<CallGate::Call> ClientThread::begin_blocking_call() {

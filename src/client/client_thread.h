@@ -15,6 +15,8 @@ namespace canopy {
 // Passes calls from any thread to a ClientRuntime on its own thread.
 class ClientThread {
  public:
+  using SharedOwner = std::shared_ptr<std::unique_ptr<ClientThread>>;
+
   // Returns once the cluster map has arrived.
   ClientThread(const ClientConfiguration& configuration, Nanoseconds connect_timeout_ns,
                Nanoseconds request_timeout_ns);
@@ -22,7 +24,11 @@ class ClientThread {
 
   // Waits for outstanding requests, and releases the thread and the sockets. Later calls never
   // return. Returns whether another thread was in a call, and so may make another one.
+  // Must not be called from a callback.
   bool close();
+  // Calls `close`, and deletes `thread` once no result of `get_shared_owner` remains.
+  static void close_and_release(std::unique_ptr<ClientThread> thread);
+  SharedOwner get_shared_owner() const { return shared_owner_; }
   // `close` waits for the result's release. Calls may be nested.
   std::optional<CallGate::Call> begin_blocking_call();
   void submit_request(std::shared_ptr<LocationCache> cache, Request request,
@@ -36,12 +42,14 @@ class ClientThread {
   std::string get_last_network_error();
   // Whether the caller is a child process that has inherited this object.
   bool is_inherited() const { return getpid() != pid_; }
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
 
  private:
-  bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
   void run_until_closed();
 
   const pid_t pid_ = getpid();
+  // Points to null until `close_and_release`.
+  SharedOwner shared_owner_ = std::make_shared<std::unique_ptr<ClientThread>>();
   std::unique_ptr<ClientRuntime> runtime_;  // Null after `close`.
   CallGate blocking_calls_;
   CallGate submissions_;  // Stays open for callbacks until `thread_` has ended.

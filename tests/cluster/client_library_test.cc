@@ -25,6 +25,10 @@ std::vector<std::string> list_names(const Response& listing) {
   return names;
 }
 
+ptrdiff_t count_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
 void check_inode_operations(Client& client, const PathArgument& file) {
   EXPECT_EQ(client.set_mode(file, 0600).error, 0);
   EXPECT_EQ(client.set_owner(file, geteuid(), std::nullopt).error, 0);
@@ -180,9 +184,6 @@ TEST_F(ClientLibraryTest, DestructorInForkedChildLeavesConnectionsOfParentOpen) 
   ASSERT_EQ(client.get_attributes("/left").error, 0);
   const pid_t child = fork();
   if (child == 0) {
-    const auto count_descriptors = [] {
-      return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-    };
     const auto open_count = count_descriptors();
     connection.reset();
     _exit(static_cast<int>(open_count - count_descriptors()));
@@ -236,6 +237,35 @@ TEST_F(ClientLibraryTest, DestructorDoesNotWaitForLaterCalls) {
   }
   ASSERT_TRUE(wait_until([&] { return *started_count == kThreadCount; }));
   connection.reset();
+}
+
+// As when `exit` destroys a static connection while a thread is between two calls.
+TEST_F(ClientLibraryTest, IdleClientDoesNotAccessFreedConnection) {
+  Client client = connection->make_client();
+  connection.reset();
+  // Usually reuses any freed memory, so that the fault also shows without AddressSanitizer.
+  connection = std::make_unique<ClusterConnection>(get_client_configuration());
+  std::packaged_task<Response()> call([client]() mutable { return client.get_attributes("/"); });
+  const std::future<Response> response = call.get_future();
+  std::thread(std::move(call)).detach();
+  EXPECT_EQ(response.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+}
+
+// As when a callback calls `exit`, or is the last owner of the connection.
+TEST_F(ClientLibraryTest, CallbackDestroysItsConnection) {
+  Client client = connection->make_client();
+  ASSERT_EQ(client.get_attributes("/left").error, 0);
+  const auto open_count = count_descriptors();
+  std::atomic<int> error = -1;
+  const auto destroy_connection = [&](const Response&) {
+    client.bind_callback([&](const Response& response) { error = response.error; })
+        .create_file("/left/file");
+    connection.reset();
+  };
+  client.bind_callback(destroy_connection).get_attributes("/left");
+  ASSERT_TRUE(wait_until([&] { return error != -1; }));
+  EXPECT_EQ(error, 0);
+  EXPECT_TRUE(wait_until([&] { return count_descriptors() < open_count; }));
 }
 
 TEST_F(ClientLibraryTest, ListsADirectoryThatIsBeingReplaced) {

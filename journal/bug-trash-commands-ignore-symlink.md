@@ -1,4 +1,4 @@
-# The trash commands found nothing below a symlink with a final slash
+#The trash commands found nothing below a symlink with a final slash
 
 Found by a model that tested the servers. Release 0.2 has it too.
 
@@ -6,6 +6,6 @@ Found by a model that tested the servers. Release 0.2 has it too.
 
 **Cause.** `normalize_path` dropped the final `/` or `/.`, and the last component was never followed.
 
-**Fix.** It is followed if the path ends so. Without them, the path still names the removals of the symlink's own name, as for `rm` and `find`.
+**Fix.** It is followed if the path ends so, except by [`purge`](bug-purge-follows-symlink-of-listed-path.md), which refuses. Without that ending, the path still names the removals of the symlink's own name, as for `rm` and `find`.
 
 **Tests.** `TrashTest.FinalSlashSelectsTargetOfSymlink`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <stdexcept>
 
 #include "client/path.h"
 #include "client/trash_requests.h"
@@ -389,8 +390,10 @@ std::vector<TrashItem> list_trash(const TrashContext& context, const std::string
 
 RestoreCounts restore_from_trash(const TrashContext& context, const std::string& path,
                                  const TrashFilter& filter, const std::string& destination) {
+  // Only a removal of `path` itself can get a `destination`, so no final symlink is followed then.
+  const std::string scanned_path = destination.empty() ? path : normalize_path(path);
   const auto make_restorer = [&](const TrashFilter& selection) {
-    return TrashRestorer(context, TrashScanner(context, path, selection).find_items());
+    return TrashRestorer(context, TrashScanner(context, scanned_path, selection).find_items());
   };
   if (!destination.empty())
     return make_restorer(filter).restore_top(path, normalize_path(destination));
@@ -413,7 +416,17 @@ Nanoseconds fetch_cluster_time(const TrashContext& context) {
 // Purges the deepest items first, because an item is reachable only through its directory.
 uint64_t purge_trash(const TrashContext& context, const std::string& path,
                      const TrashFilter& filter) {
-  const std::vector<ScannedItem> items = TrashScanner(context, path, filter).find_items();
+  // Never follows a final symlink: `trash list` prints a removed directory with a final slash, and
+  // a symlink may have its name by now.
+  const std::string normal_path = normalize_path(path);
+  const std::vector<ScannedItem> items = TrashScanner(context, normal_path, filter).find_items();
+  const bool has_removed_directory = std::ranges::any_of(
+      items, [](const ScannedItem& item) { return item.depth == 0 && S_ISDIR(item.entry.mode); });
+  if ((get_lookup_flags(path) & kFollowSymlink) != 0 && !has_removed_directory) {
+    const Request stat{.location = {{}, normal_path}, .flags = kSkipDirectoryTimes};
+    if (S_ISLNK(execute_request(context, stat).attributes.mode))
+      throw std::runtime_error(path + ": purge follows no final symlink; give its target's path");
+  }
   std::map<int, std::vector<size_t>, std::greater<>> indexes_by_depth;
   for (size_t index = 0; index < items.size(); ++index) {
     if (items[index].depth >= 0) indexes_by_depth[items[index].depth].push_back(index);

@@ -156,7 +156,24 @@ TEST_F(TrashTest, FinalSlashSelectsTargetOfSymlink) {
     EXPECT_THAT(list_paths(path), ElementsAre("/a/link/first", "/a/link/second"));
   EXPECT_EQ(restore_from_trash(root, "/a/link/").restored_count, 2);
   execute_as_owner({make_unlink("/a/top/sub/first")});
-  EXPECT_EQ(purge_trash(root, "/a/link/"), 1);
+  EXPECT_THROW(purge_trash(root, "/a/link/"), std::runtime_error);
+  EXPECT_EQ(purge_trash(root, "/a/top/sub/"), 1);
+}
+
+TEST_F(TrashTest, RestoreToDestinationIgnoresLoopingSymlink) {
+  execute_as_owner(
+      {make_mkdir("/a/top/old"), make_rmdir("/a/top/old"), make_symlink("old", "/a/top/old")});
+  const TrashContext context{
+      root.client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  EXPECT_EQ(restore_from_trash(context, "/a/top/old/", {}, "/a/top/new").restored_count, 1);
+}
+
+TEST_F(TrashTest, PurgeOfRemovedDirectoryKeepsRemovalsOfSymlinkTarget) {
+  execute_as_owner({make_create("/a/top/sub/file"), make_unlink("/a/top/sub/file"),
+                    make_mkdir("/a/top/old"), make_rmdir("/a/top/old"),
+                    make_symlink("sub", "/a/top/old")});
+  EXPECT_EQ(purge_trash(root, "/a/top/old/"), 1);
+  EXPECT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file"));
 }
 
 }  // namespace

@@ -169,6 +169,7 @@ void Primary::advance_commit() {
   context_.process.is_report_stale |= is_new_shard_;  // Its report depends on each voter's sync.
   const uint64_t quorum_index = find_quorum_value(own_index, &BackupLink::get_durable_index);
   if (quorum_index >= marker_index_ && !is_new_shard_) context_.store.commit_through(quorum_index);
+  if (context_.store.get_committed_index() != checked_committed_index_) commit_stall_ns_ = 0;
 }
 
 void Primary::begin_serving() {

@@ -143,6 +143,23 @@ TEST_F(SessionTest, LockSurvivesCallsOfOtherMountsWhileAllDisksHang) {
   EXPECT_EQ(set_lock(first, contender), 0);
 }
 
+TEST_F(SessionTest, SessionExpiresWhileEachSyncExceedsTheTimeStep) {
+  constexpr Nanoseconds kTimeStepNs = kSecond / 4;
+  const auto held = require_value(second.create_file("/a/f"));
+  ASSERT_EQ(set_lock(second, held), 0);
+  const Request renewal = make_mount_request(
+      get_session_table_handle(), RenewSession{.timeout_ms = 1000, .data_directory_id = 1});
+  const auto set_sync_latency = [&](Nanoseconds latency_ns) {
+    for (ServerId server = 0; server < get_server_count(); ++server)
+      get_disk(server).set_extra_latency(latency_ns);
+  };
+  set_sync_latency(600 * kMillisecond);
+  for (int index = 0; index < 2 * kSessionTimeout / kTimeStepNs; ++index) require_success(renewal);
+  set_sync_latency(0);
+  second.run_periodic_tasks();
+  EXPECT_TRUE(held->is_lost());
+}
+
 TEST_F(SessionTest, ExpiredSessionLosesLockedAndUnlinkedFilesOnly) {
   const auto locked = require_value(first.create_file("/a/locked"));
   const auto unlinked = require_value(first.create_file("/a/unlinked"));

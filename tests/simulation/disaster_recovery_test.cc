@@ -258,6 +258,22 @@ TEST_F(DisasterRecoveryTest, RebuildReportsUnknownOutcomeAfterLostReply) {
   EXPECT_THAT(get_refusal(RebuildMap{3}), testing::EndsWith(")"));
 }
 
+TEST(RebuildMapTest, ReportsDefiniteRefusalIfFirstControllerIsDown) {
+  SimulatedCluster cluster({.server_count = 3, .controller_count = 2});
+  cluster.require_success(make_mkdir("/a"));
+  cluster.crash_controller(0);
+  cluster.run_for(15 * kSecond);
+  BlockingClient client = cluster.add_client().make_blocking_client();
+  std::string message;
+  try {
+    call_controller(client, RebuildMap{3});
+  } catch (const std::runtime_error& error) {
+    message = error.what();
+  }
+  ASSERT_THAT(message, HasSubstr(std::string(kExistingMapRefusal)));
+  EXPECT_THAT(message, testing::Not(HasSubstr("may have rebuilt")));
+}
+
 TEST_F(DisasterRecoveryTest, SalvageUsesLastReplicaAfterLossOfEtcdData) {
   start_with_client(3);
   create_files(1);

@@ -159,7 +159,9 @@ ControllerResult execute_controller_request(BlockingClient& client, ControllerRe
                              "check `canopy status`, then run `canopy fsck`");
     }
     if (!error->is_retryable) throw std::runtime_error(error->message);
-    has_unknown_outcome |= map_version == 0 && error->message != kBusyControllerRefusal;
+    const bool is_connection_refused = error->message.ends_with("Connection refused");
+    has_unknown_outcome |=
+        map_version == 0 && error->message != kBusyControllerRefusal && !is_connection_refused;
     if (client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
       throw UnavailableError("no controller completed the request: " + error->message);
     }

@@ -6,7 +6,7 @@ Found by a model that tested [the removal of the merge](bug-merged-writeback-und
 
 **Cause.** The kernel sends at most 256 background requests, and queues the rest. The write-back for the [recall](mount-page-writeback.md) waited there. Only write-backs of the same file counted as [progress](bug-slow-writeback-undoes-write.md), so the recall timed out.
 
-**Fix.** While 128 or more write-backs are running, each counts as progress for every file that is being recalled. Below that it does not, so a recall that is blocked for another reason still ends.
+**Fix.** While 128 or more write-backs are running, each counts as progress for every file that is being recalled. Below that it does not, so a recall that is blocked for another reason ends, but [only after 10 s without such congestion](bug-unrelated-msync-prolongs-stall.md).
 
 **Cost.** Another mount's change can wait for the queued write-backs of other files.
 

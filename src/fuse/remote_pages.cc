@@ -25,18 +25,18 @@ uint64_t compute_gap_size(ByteRange left, ByteRange right) {
 // No cycle of waits remains: a mount that blocks its pages and waits for another such mount
 // releases its tokens. It does so after it has listed those of the others, and waits for no token
 // that is newer than that list.
-Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_own_pages) {
-  std::ignore = object_.flush_writes();  // The object keeps an error for the next sync.
-  if (tokens_.locks.list_tokens(inode_number_).empty()) return {};
+Status recall_tokens(PageTokens& own_tokens, uint64_t inode_number,
+                     std::span<const ByteRange> ranges, bool blocks_own_pages) {
+  if (own_tokens.locks.list_tokens(inode_number).empty()) return {};
   // The tokens are listed again afterwards, as PageTokens::renew_token requires.
-  const Status naming = tokens_.locks.add_recalled_ranges(inode_number_, ranges);
+  const Status naming = own_tokens.locks.add_recalled_ranges(inode_number, ranges);
   const absl::Cleanup remove_ranges = [&] {
-    tokens_.locks.remove_recalled_ranges(inode_number_, ranges);
+    own_tokens.locks.remove_recalled_ranges(inode_number, ranges);
   };
   // The holders would drop only the ranges that are named, which can be those of another recall.
   if (!naming.is_ok()) return {ENOLCK};
-  std::vector<PageToken> tokens = tokens_.locks.list_tokens(inode_number_);
-  std::erase_if(tokens, [&](PageToken token) { return tokens_.is_token_unresponsive(token); });
+  std::vector<PageToken> tokens = own_tokens.locks.list_tokens(inode_number);
+  std::erase_if(tokens, [&](PageToken token) { return own_tokens.is_token_unresponsive(token); });
   // The sum of the intervals, so that a pause of this mount does not count.
   std::chrono::microseconds wait_time{0};
   std::chrono::microseconds progress_time{0};  // The `wait_time` when a progress flag last changed.
@@ -44,18 +44,18 @@ Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks
   bool has_blocked_flag = false;
   const absl::Cleanup clear_blocked_flag = [&] {
     if (has_blocked_flag)
-      std::ignore = tokens_.locks.set_flag(inode_number_, PageFlag::kBlocked, false);
+      std::ignore = own_tokens.locks.set_flag(inode_number, PageFlag::kBlocked, false);
   };
   const auto is_holder_blocked = [&](PageToken token) {
-    return tokens_.locks.has_flag(token, PageFlag::kBlocked);
+    return own_tokens.locks.has_flag(token, PageFlag::kBlocked);
   };
   for (auto interval = kMinPollInterval; !tokens.empty();
        interval = std::min(2 * interval, kMaxPollInterval)) {
     // Repeated, because another thread of this mount can withdraw the same recall.
     if (!std::ranges::all_of(tokens, [&](PageToken token) {
-          return tokens_.locks.set_recall(token, true).is_ok();
+          return own_tokens.locks.set_recall(token, true).is_ok();
         })) {
-      for (const PageToken token : tokens) std::ignore = tokens_.locks.set_recall(token, false);
+      for (const PageToken token : tokens) std::ignore = own_tokens.locks.set_recall(token, false);
       return {ENOLCK};
     }
     std::this_thread::sleep_for(interval);
@@ -63,29 +63,36 @@ Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks
     if (wait_time > kDeadlockTimeout && blocks_own_pages) {
       // Repeated, because another thread of this mount can clear the same flag.
       has_blocked_flag = true;
-      if (!tokens_.locks.set_flag(inode_number_, PageFlag::kBlocked, true).is_ok() ||
+      if (!own_tokens.locks.set_flag(inode_number, PageFlag::kBlocked, true).is_ok() ||
           std::ranges::any_of(tokens, is_holder_blocked)) {
-        tokens_.request_renewal(inode_number_, /*releases_tokens=*/true);
+        own_tokens.request_renewal(inode_number, /*releases_tokens=*/true);
         blocks_own_pages = false;
       }
     }
     if (wait_time - progress_time > PageTokens::kProgressInterval) {
       for (const PageToken token : tokens) {
-        const bool is_set = tokens_.locks.has_flag(token, PageFlag::kProgress);
+        const bool is_set = own_tokens.locks.has_flag(token, PageFlag::kProgress);
         if (std::exchange(progress_flags[token], is_set) != is_set) progress_time = wait_time;
       }
+      // This mount's renewal waits for this recall, so those who wait for it must not time out.
+      if (progress_time == wait_time && blocks_own_pages) own_tokens.report_progress(inode_number);
     }
     const bool is_expired = wait_time - progress_time > PageTokens::kRecallTimeout;
     std::erase_if(tokens, [&](PageToken token) {
-      if (tokens_.locks.is_token_held(token)) {
+      if (own_tokens.locks.is_token_held(token)) {
         if (!is_expired) return false;
-        tokens_.add_unresponsive_token(token);
+        own_tokens.add_unresponsive_token(token);
       }
-      std::ignore = tokens_.locks.set_recall(token, false);
+      std::ignore = own_tokens.locks.set_recall(token, false);
       return true;
     });
   }
   return {};
+}
+
+Status RemotePages::recall_ranges(std::span<const ByteRange> ranges, bool blocks_own_pages) {
+  std::ignore = object_.flush_writes();  // The object keeps an error for the next sync.
+  return recall_tokens(tokens_, inode_number_, ranges, blocks_own_pages);
 }
 
 // Extends the nearest range if `range` touches it, or if the list is full.

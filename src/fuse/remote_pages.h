@@ -7,6 +7,10 @@
 
 namespace canopy::fuse {
 
+// The wait of RemotePages::recall_pages, without the flush of the object.
+Status recall_tokens(PageTokens& own_tokens, uint64_t inode_number,
+                     std::span<const ByteRange> ranges, bool blocks_own_pages);
+
 // Thread-safe.
 class RemotePages {
  public:

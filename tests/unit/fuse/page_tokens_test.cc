@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "fuse/remote_pages.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::fuse {
@@ -68,6 +70,41 @@ TEST_F(PageTokensTest, WritebackOfOtherFileIsProgressOnlyDuringCongestion) {
         tokens.report_progress(inode_number + 1);
         EXPECT_TRUE(remote.has_flag(token, PageFlag::kProgress));
       });
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
+  while (remote.is_token_held(token)) std::this_thread::yield();
+}
+
+// The renewal has no write-back, queued or received, so the recall's timeout should keep running.
+TEST_F(PageTokensTest, CongestionIsNoProgressForRenewalWithoutWriteback) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  const std::jthread server =
+      start_server([&](uint64_t inode_number, bool /*frees_memory*/, auto /*ranges*/) {
+        // The kernel's queue is empty at first, and then fills with another file's write-backs.
+        tokens.report_progress(inode_number + 1);
+        tokens.writeback_count = PageTokens::kCongestedWritebackCount;
+        tokens.report_progress(inode_number + 1);
+        EXPECT_KNOWN_BUG(EXPECT_FALSE(remote.has_flag(token, PageFlag::kProgress)));
+      });
+  ASSERT_TRUE(remote.set_recall(token, true).is_ok());
+  while (remote.is_token_held(token)) std::this_thread::yield();
+}
+
+TEST_F(PageTokensTest, RecallThatBlocksRenewalForwardsHolderProgress) {
+  const PageToken token = remote.list_tokens(kInodeNumber).at(0);
+  const PageToken remote_token = remote.acquire_token(kInodeNumber).get_value();
+  ASSERT_TRUE(remote.set_flag(kInodeNumber, PageFlag::kProgress, true).is_ok());
+  const std::jthread server = start_server([&](uint64_t inode_number, bool /*frees_memory*/,
+                                               auto /*ranges*/) {
+    const std::array ranges{ByteRange{0, 1}};
+    const auto recall = std::async(std::launch::async, [&] {
+      EXPECT_TRUE(recall_tokens(tokens, inode_number, ranges, /*blocks_own_pages=*/true).is_ok());
+    });
+    while (!remote.has_flag(token, PageFlag::kProgress) &&
+           recall.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
+    }
+    EXPECT_TRUE(remote.has_flag(token, PageFlag::kProgress));
+    remote.release_token(remote_token);
+  });
   ASSERT_TRUE(remote.set_recall(token, true).is_ok());
   while (remote.is_token_held(token)) std::this_thread::yield();
 }

@@ -8,6 +8,7 @@
 #include "fuse/concurrent_writes.h"
 #include "fuse/mapped_store.h"
 #include "io/files.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::fuse {
@@ -78,6 +79,43 @@ TEST(ScatteredWriteTest, StoresLeaveCachedFileSparse) {
   struct stat state {};
   ASSERT_EQ(fstat(file.get(), &state), 0);
   EXPECT_LT(state.st_blocks * 512, kFileSize / 4);
+}
+
+// Every second store is a plain one, which shows whether the file is cached in large folios.
+TEST(ScatteredWriteTest, StoresAfterWritesLeaveCachedFileSparse) {
+  constexpr off_t kFileSize = 128 << 20;
+  constexpr off_t kStepSize = 4 << 20;
+  const auto page_size = static_cast<off_t>(get_page_size());
+  const off_t limit_bytes = 4 * page_size * (kFileSize / kStepSize);
+  const TemporaryDirectory directory;
+  const FileDescriptor file = open_file(directory.get_path() / "object", O_RDWR | O_CREAT);
+  ASSERT_EQ(ftruncate(file.get(), kFileSize), 0);
+  std::string buffer(1 << 20, '\0');
+  while (check_system_call(read(file.get(), buffer.data(), buffer.size()), "read") > 0) {
+  }
+  const auto get_allocated_bytes = [&] {
+    struct stat state {};
+    check_system_call(fstat(file.get(), &state), "fstat");
+    return state.st_blocks * 512;
+  };
+  off_t plain_bytes = 0;
+  off_t stored_bytes = 0;
+  for (off_t offset = 0; offset < kFileSize; offset += kStepSize) {
+    const off_t initial_bytes = get_allocated_bytes();
+    ASSERT_EQ(pwrite(file.get(), "W", 1, offset + page_size), 1);
+    const auto position = static_cast<uint64_t>(offset);
+    ASSERT_TRUE(store_ranges(file.get(), "X", position, std::vector<ByteRange>{{position, 1}}));
+    const off_t intermediate_bytes = get_allocated_bytes();
+    void* address =
+        mmap(nullptr, page_size, PROT_WRITE, MAP_SHARED, file.get(), offset + kStepSize / 2);
+    ASSERT_NE(address, MAP_FAILED);
+    *static_cast<volatile char*>(address) = 'X';
+    munmap(address, page_size);
+    stored_bytes += intermediate_bytes - initial_bytes;
+    plain_bytes += get_allocated_bytes() - intermediate_bytes;
+  }
+  if (plain_bytes < 16 * limit_bytes) GTEST_SKIP() << "the file is not cached in large folios";
+  EXPECT_KNOWN_BUG(EXPECT_LT(stored_bytes, limit_bytes));
 }
 
 TEST(ScatteredWriteTest, FailsIfOneConcurrentWriteFails) {

@@ -28,3 +28,8 @@ A test of real processes must tolerate a failover at any time.
 
 Both instances of `RandomImportTest`, whose seeds start at 1 and 9, failed under AddressSanitizer at 16105ea. The test destroyed its `FaultInjector` while repair events were still scheduled, and they read
 its stack memory. The injector now drops its events when it is destroyed (372342c). The seeds and assertions are unchanged, and pass in all three presets.
+
+## A tear-down without end
+
+Two tests that stop a mount timed out together. In a repetition, eight stopped mounts in five mount namespaces exited with code 0 at the same moment, after six or seven clean rounds, and the running mounts stayed.
+That suggests a signal from outside the tests; its sender was not identified. `MountTest::TearDown` then repeated the failed unmount forever. It now reports the failure once.

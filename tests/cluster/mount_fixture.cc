@@ -90,7 +90,9 @@ CommandResult MountTest::wait_for_mount_exit(const std::filesystem::path& mount_
 
 void MountTest::remove_mount(const std::filesystem::path& mount_point) {
   signal_mount(mount_point, SIGCONT);
-  ASSERT_EQ(Subprocess({"fusermount3", "-uz", mount_point}).wait_for_exit().exit_code, 0);
+  const CommandResult unmount = Subprocess({"fusermount3", "-uz", mount_point}).wait_for_exit();
+  EXPECT_EQ(unmount.exit_code, 0) << unmount;
+  if (unmount.exit_code != 0) signal_mount(mount_point, SIGKILL);
   const CommandResult result = wait_for_mount_exit(mount_point);
   EXPECT_THAT(result.exit_code, testing::AnyOf(0, 128 + SIGKILL)) << result;
 }

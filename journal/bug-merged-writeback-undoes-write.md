@@ -27,4 +27,4 @@ Meanwhile the session and the program's lock remained, and another mount could `
 and calls for that file on the same mount can wait too.
 On a network file system, separate writes also [tear an aligned word](bug-writeback-tears-aligned-word.md).
 
-**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentWriteBetweenItsChanges`, `WritesCompleteAndAreKeptDuringPausedWriteback`, `PausedWritebackDoesNotOverwriteTheNextHolder`, and `ScatteredWriteTest`.
+**Tests.** `MountWritebackRaceTest.WritebackKeepsConcurrentWriteBetweenItsChanges`, `MountPageWritebackTest.WritesCompleteAndAreKeptDuringPausedWriteback`, `PausedWritebackDoesNotOverwriteTheNextHolder`, and `ScatteredWriteTest`.

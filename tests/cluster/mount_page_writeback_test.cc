@@ -387,14 +387,19 @@ TEST_F(MountPageWritebackTest, WritebackKeepsWriteWithoutRecall) {
   EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 8), "XaXBXaXa");
 }
 
+// Five instances run 50,000 rounds in parallel.
+class MountWritebackRaceTest : public MountPageWritebackTest,
+                               public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Instances, MountWritebackRaceTest, testing::Range(0, 5));
+
 // Such a writer takes no lock that a write-back could wait for.
-TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
+TEST_P(MountWritebackRaceTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   create_file("file");
   const MappedFile file(first / "file");
   const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
   std::atomic<bool> has_lost_write = false;
   auto writebacks = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 50000 && !has_lost_write; ++round) {
+    for (int round = 0; round < 10000 && !has_lost_write; ++round) {
       for (const size_t offset : {0, 2048, 3072})
         file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
       file.sync_mapping();

@@ -132,26 +132,34 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [In an outage, SIGABRT did not end a waiting `mkdir`](bug-abort-does-not-end-waiting-change.md)
 - [An aborted restore overwrote later files](bug-aborted-restore-overwrites-used-cluster.md)
 - [A server that was absent from a salvage kept its old replica](bug-absent-server-keeps-salvaged-replica.md)
+- [`access(W_OK)` succeeds in a sealed tree (open)](bug-access-grants-write-in-sealed-tree.md)
 - [access(2) ignored root's permitted capabilities](bug-access-ignores-permitted-capabilities.md)
 - [An ACL's denial was ignored at the mount's descriptor limit](bug-acl-denial-ignored-at-descriptor-limit.md)
 - [An ACL's denial was ignored for a caller with over 1,024 groups](bug-acl-denial-ignored-with-many-groups.md)
 - [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
+- [Setting an ACL ignored `CAP_FSETID`](bug-acl-ignored-cap-fsetid.md)
 - [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
+- [With `--acl restrict`, the kernel ignores an ACL's denial (open)](bug-acl-restrict-ignores-denial.md)
+- [An ACL entry for group 0 applied on a mount with a client key](bug-acl-unsquashes-group-0.md)
 - [One server in a new failure domain limited the capacity of the cluster](bug-added-domain-server-fills-up.md)
 - [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)
 - [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
 - [`io_submit` ignored RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
+- [The mount mistakes one write of an `io_submit` for another (open)](bug-aio-write-is-mistaken-for-another.md)
+- [An append fails with EINTR without a signal (open)](bug-append-fails-with-eintr-without-signal.md)
 - [An append waited 200 ms after a truncation](bug-append-waits-for-truncation.md)
-- [An io_uring read ended at the cached size, before its own append](bug-async-read-ends-at-cached-size.md)
+- [An io_uring read ended at the cached size, before its own append (open)](bug-async-read-ends-at-cached-size.md)
 - [Calls waited for seconds after two shards had reconnected](bug-backoff-ignores-connection-reset.md)
 - [A backup that release 0.2 cannot read claimed version 2](bug-backup-claims-version-2.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
+- [Release 0.2 could not restore the backup of a cluster without a trash](bug-backup-without-trash-needs-version-3.md)
 - [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
-- [Connection resets used up a client's lane tokens](bug-batch-stalls-after-resets.md)
+- [Connection resets used up a client's lane tokens (open)](bug-batch-stalls-after-resets.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
 - [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
-- [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
+- [A blocked reader stopped an unseal (open)](bug-blocked-reader-stops-unseal.md)
 - [One broken link ended the suspension of early failovers](bug-broken-link-ends-suspension.md)
+- [A burst was exported to a shard whose disks hung (open)](bug-burst-exports-to-hung-shard.md)
 - [A burst exports to an unavailable shard (open)](bug-burst-exports-to-unavailable-shard.md)
 - [Moves of large records delay writes on slow links (open)](bug-burst-splits-congest-slow-links.md)
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
@@ -169,19 +177,22 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Churn evicted a file that another user had removed too](bug-churn-evicts-linked-file.md)
 - [Churn in many trees evicted other users' removals](bug-churn-in-many-trees-evicts-others.md)
 - [A client key could end another key's session](bug-client-key-ends-other-session.md)
-- [A crashed mount's writers stayed in root's files while the oldest mount had a client key](bug-client-key-scanner-keeps-crashed-writer.md)
+- [A crashed mount's writers stayed in root's files while the oldest mount had a client key (open)](bug-client-key-scanner-keeps-crashed-writer.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
+- [A closed writer prevents a seal while a reader remains (open)](bug-closed-writer-blocks-seal.md)
 - [Lookups of names with one hash made a handoff arbitrarily large](bug-colliding-grants-accumulate.md)
 - [Colliding names block another user's create (open)](bug-colliding-names-block-create.md)
 - [Commands used the cluster map of a partitioned server](bug-commands-use-stale-map.md)
 - [No standby recorded commit positions](bug-commit-position-not-recorded.md)
 - [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
-- [A confined key's handle failed although its file had a link inside](bug-confined-handle-stale-after-unlink.md)
+- [A confined key's handle failed although its file had a link inside (open)](bug-confined-handle-stale-after-unlink.md)
 - [A confined key saw the usage of an enclosing quota](bug-confined-key-reads-outer-quota.md)
 - [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
 - [A constructed handle bypasses search permission (open)](bug-constructed-handle-skips-search-permission.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
+- [A restart of the controllers skipped a provisional suspension (open)](bug-controller-restart-skips-suspension.md)
+- [`copy_file_range` copied old bytes, and ended before another mount's append](bug-copy-file-range-copies-old-bytes.md)
 - [After a correction of the clocks, a change keeps a directory's mtime (open)](bug-corrected-clock-keeps-directory-mtime.md)
 - [A crashed mount blocked its callers on a host without fusectl](bug-crashed-mount-blocks-without-fusectl.md)
 - [The new files of a crashed mount were never settled](bug-crashed-mount-escapes-quota.md)
@@ -193,6 +204,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The dashboard gave wrong reports during faults](bug-dashboard-reports-wrongly.md)
 - [A directory rename at depth 40,000 never finished](bug-deep-directory-rename-hangs.md)
 - [An abandoned attempt took effect after later commands](bug-delayed-freeze-stops-cluster.md)
+- [A descriptor from a sealed tree reads old bytes after the unseal (open)](bug-descriptor-reads-old-bytes-after-unseal.md)
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
 - [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
@@ -203,20 +215,26 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
 - [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
+- [A shard that started before the refusing one served from old copies (open)](bug-early-shard-is-not-suspended.md)
 - [An empty argument meant server 0 or shard 0](bug-empty-argument-means-zero.md)
-- [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
+- [Drained servers started an empty cluster (open)](bug-empty-cluster-after-etcd-loss.md)
 - [An empty disk among old copies, or an outage of etcd, prevented the suspension](bug-empty-disk-prevents-suspension.md)
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
+- [An eviction from the trash can count twice (open)](bug-eviction-is-counted-twice.md)
 - [The eviction of a removed inode was not counted, and its removal stayed listed](bug-eviction-of-inode-is-not-counted.md)
+- [`exit` freed the connection of a thread that was between two calls](bug-exit-frees-connection-of-idle-thread.md)
+- [A program that exited during a library call hung](bug-exit-hangs-during-call.md)
+- [`exit` in a callback aborted the process](bug-exit-in-callback-aborts.md)
 - [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
 - [Retry records of exited clients made another client time out](bug-exited-clients-fill-retry-table.md)
-- [Without passthrough, an expired holder's store overwrote the next holder's data](bug-expired-holder-written-back-through-other-mapping.md)
-- [A failed io_uring or AIO write truncated the file to the mount's cached size](bug-failed-async-write-truncates-file.md)
+- [Without passthrough, an expired holder's store overwrote the next holder's data (open)](bug-expired-holder-written-back-through-other-mapping.md)
+- [A failed io_uring or AIO write truncated the file to the mount's cached size (open)](bug-failed-async-write-truncates-file.md)
 - [A create that failed with ENFILE left its file](bug-failed-create-leaves-file.md)
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
 - [After a failed hole punch, a dirty page undid another mount's locked write](bug-failed-punch-discards-page-baseline.md)
+- [`fgetxattr` returns a former ACL (open)](bug-fgetxattr-returns-former-acl.md)
 - [After a remount, a kernel file handle opened another file](bug-file-handle-opens-other-file.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
 - [A `flock` does not end with the last reference to its file (open)](bug-flock-does-not-end-with-last-reference.md)
@@ -226,6 +244,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A forked child hung when it opened its own client](bug-forked-child-open-hangs.md)
 - [A child still hung if threads closed clients during the fork](bug-forked-child-still-hangs.md)
 - [A former owner could still change the mode](bug-former-owner-keeps-fchmod.md)
+- [The kernel checks former permissions after a discarded reply (open)](bug-former-permissions-after-discarded-reply.md)
 - [fsck reported lost contents during an import](bug-fsck-during-import-reports-missing-objects.md)
 - [fsck did not check the objects of files in the trash](bug-fsck-misses-trash-objects.md)
 - [`fsck` misses a transaction that waits indefinitely](bug-fsck-misses-waiting-transaction.md)
@@ -234,8 +253,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [getcwd is outdated after another mount's move (open)](bug-getcwd-outdated-after-move.md)
 - [A handle expires early after a failover](bug-handle-expires-early-after-failover.md)
 - [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
+- [A file with a hard link outside a quota escapes its byte limit (open)](bug-hard-link-escapes-byte-quota.md)
 - [After a hole punch, a dirty page undid another mount's locked byte](bug-hole-punch-discards-page-baseline.md)
+- [A hole punch hides another mount's concurrent write in a mapping (open)](bug-hole-punch-hides-later-write.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
+- [Hung disks expired the session of a running mount](bug-hung-disks-expire-sessions.md)
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
 - [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
 - [Python executed an interrupted batch twice](bug-interrupted-batch-executes-twice.md)
@@ -251,39 +273,46 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A killed `subtree move` left the tree half moved](bug-killed-move-stops-halfway.md)
 - [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
 - [A shard refused retransmissions right after an outage of over an hour](bug-lagging-shard-expires-retransmission.md)
-- [A path that loses only large packets stalled a client](bug-large-packet-loss-stalls-client.md)
+- [A path that loses only large packets stalled a client (open)](bug-large-packet-loss-stalls-client.md)
 - [A batch of large requests made no progress](bug-large-requests-time-out.md)
 - [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
+- [During an upgrade, an unconfined link made a confined key's handle stale](bug-link-displaces-first-entry-hint.md)
 - [link failed while its source was replaced (open)](bug-link-misses-replaced-source.md)
 - [The test of linked inodes depended on its seed](bug-linked-inode-test-depends-on-seed.md)
 - [A listing by path failed with `ESTALE`](bug-listdir-returns-estale.md)
+- [A mount listed xattrs that it refused to read](bug-listed-xattr-is-unreadable.md)
 - [A lock on another byte made `msync` drop stores](bug-lock-drops-mapped-store.md)
 - [A lock call succeeded with a lock of an ended session](bug-lock-granted-to-expired-session.md)
 - [Writes to locked files failed once `RLIMIT_SIGPENDING` was used up](bug-locked-write-needs-timer.md)
 - [A partition of over 11 minutes failed a waiting call (open)](bug-long-partition-fails-fsync.md)
 - [Writes exceed 300 ms in some bursts (open)](bug-long-writes-in-bursts.md)
 - [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
-- [A cluster that had lost its session table accepted any data directory](bug-lost-session-table-accepts-any-directory.md)
+- [A cluster that had lost its session table accepted any data directory (open)](bug-lost-session-table-accepts-any-directory.md)
 - [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
 - [A store to a mapping changed a sealed file after its mount had stalled](bug-mapping-changes-sealed-file.md)
+- [A mapping raises SIGBUS for pages that another mount has appended (open)](bug-mapping-misses-remote-growth.md)
 - [With passthrough, a store to a mapping outlasts its lock (open)](bug-mapping-outlasts-lock.md)
 - [LeakSanitizer reported a marker at a mount's exit](bug-marker-leaks-at-exit.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
-- [A merged write-back undoes writes that take no page lock (open)](bug-merged-writeback-undoes-write.md)
+- [A merged write-back undid other mounts' writes](bug-merged-writeback-undoes-write.md)
 - [After a missed recall, a stored record is mixed with the previous one (open)](bug-missed-recall-mixes-records.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
 - [Finding the ranges of a tree took quadratic time (open)](bug-move-of-many-ranges-is-quadratic.md)
 - [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
+- [A new descriptor's first `fsync` failed with the error of an expired one](bug-new-descriptor-inherits-expiry-error.md)
 - [The kernel refuses a new owner's fchmod (open)](bug-new-owner-fchmod-refused.md)
 - [A new shard of a nearly full cluster kept two members](bug-new-shard-keeps-two-members.md)
 - [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
-- [On NFS 3, appends were lost and written files read as empty](bug-nfs3-loses-appends.md)
-- [The loser of two identical renames got EEXIST](bug-no-replace-loser-gets-eexist.md)
+- [On NFS 3, appends were lost and written files read as empty (open)](bug-nfs3-loses-appends.md)
+- [The loser of two identical renames got EEXIST (open)](bug-no-replace-loser-gets-eexist.md)
 - [`F_OFD_GETLK` with `F_UNLCK` found no lock](bug-ofd-query-misses-own-lock.md)
+- [The file offset after an append follows the cached size (open)](bug-offset-after-append-follows-cached-size.md)
+- [Before Linux 6.6, a read at the end of a growing file can return zeros (open)](bug-old-kernel-read-returns-zeros.md)
+- [During an upgrade, the handle from a confined link can be stale (open)](bug-old-primary-reads-one-entry-hint.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
 - [`rmdir` loses the removals of a trash that release 0.2 disabled (open)](bug-old-trash-period-is-not-kept.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
@@ -295,7 +324,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An unavailable shard stops the reclamation of all files (open)](bug-outage-stops-reclamation.md)
 - [Concurrent adoptions gave two files one object](bug-overlapping-adoptions-share-objects.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
-- [An overlay refused permitted calls after a chmod](bug-overlay-denied-after-chmod.md)
+- [An overlay refused permitted calls after a chmod (open)](bug-overlay-denied-after-chmod.md)
 - [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
 - [An owner's `trash enable` broke renames in a private directory](bug-owner-enable-breaks-member-renames.md)
 - [getxattr("..") returned an outdated ACL](bug-parent-acl-is-outdated.md)
@@ -308,12 +337,12 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
 - [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
-- [A mount that pauses in a merge blocks other mounts' writes (open)](bug-paused-merge-blocks-writes.md)
+- [A mount that paused in a merge blocked other mounts' writes](bug-paused-merge-blocks-writes.md)
 - [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)
 - [A paused mount delays other mounts' small appends (open)](bug-paused-mount-delays-small-appends.md)
 - [A pause of the mount split a large append](bug-paused-mount-splits-append.md)
-- [A write that a pause of its mount interrupted changed a sealed file](bug-paused-write-changes-sealed-file.md)
-- [A paused write landed after its lock had expired](bug-paused-write-outlasts-lock.md)
+- [A write that a pause of its mount interrupted changed a sealed file (open)](bug-paused-write-changes-sealed-file.md)
+- [A paused write landed after its lock had expired (open)](bug-paused-write-outlasts-lock.md)
 - [After one short pause, a server that paused repeatedly kept its shards](bug-pausing-server-never-marked.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
 - [A pin misses later directories](bug-pin-misses-later-directories.md)
@@ -321,12 +350,15 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Two pins of one path that were made during an upgrade remove each other](bug-pins-of-upgrade-remove-each-other.md)
 - [A prefetched lookup can answer a later call (open)](bug-prefetch-answers-later-call.md)
 - [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
+- [`fs.protected_hardlinks=0` is ignored for a changed inode (open)](bug-protected-hardlinks-setting-is-ignored.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
+- [A purge of a listed directory also purged another tree](bug-purge-follows-symlink-of-listed-path.md)
 - [A purge keeps the contents of a file whose other removal has expired (open)](bug-purge-keeps-contents-after-expiry.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
 - [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
 - [Five Python calls differed from those of `os`](bug-python-arguments-differ-from-os.md)
 - [Requests timed out in the client's own queue](bug-queued-requests-time-out.md)
+- [A write-back that waited behind another file's undid a later write](bug-queued-writeback-undoes-write.md)
 - [`quota list` printed a nonexistent path after a salvage](bug-quota-list-names-wrong-path-after-salvage.md)
 - [`quota list` printed `?` for a directory that release 0.1 had renamed](bug-quota-path-has-unknown-name.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
@@ -336,20 +368,25 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
 - [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
 - [A reader kept another mount's closed writer registered](bug-reader-keeps-closed-writer.md)
+- [`rebuild-map` reported an unknown outcome after a refused connection](bug-rebuild-claims-unknown-outcome.md)
 - [`rebuild-map` counted the replica of a former member](bug-rebuild-counts-former-member.md)
 - [`rebuild-map` forgot a lost disk once its server had started](bug-rebuild-forgets-lost-disk.md)
 - [`rebuild-map` refused drained servers of 0.2, and its advice froze the cluster](bug-rebuild-freezes-old-servers.md)
 - [Nothing used the last replica after the loss of etcd's data](bug-rebuild-ignores-last-replica.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
+- [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member (open)](bug-rebuild-refuses-lagging-member.md)
+- [`rebuild-map` reported a failure after it had taken effect](bug-rebuild-reports-failure-after-lost-reply.md)
 - [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
+- [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
 - [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
 - [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
-- [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
+- [A refused lookup broke another user's getcwd (open)](bug-refused-lookup-breaks-getcwd.md)
 - [A mount whose key had expired blocked writes for good, and did not name the key](bug-rejected-key-blocks-writes.md)
 - [A lock that was closed while the server key had expired was never released](bug-rejected-release-leaves-lock.md)
 - [A client keeps a relay that does not reach the destination (open)](bug-relay-without-link-is-kept.md)
 - [Replies to a relayed client were sent over its broken link](bug-relayed-reply-is-lost.md)
+- [A backup of release 0.2 hid the old disks of its shard (open)](bug-release-02-backup-hides-old-disks.md)
 - [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
 - [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
 - [A removed directory, FIFO or O_PATH file has no record (open)](bug-removed-inode-has-no-record.md)
@@ -362,8 +399,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A repair that started just after `rebuild-map` missed the salvage](bug-repair-after-rebuild-misses-salvage.md)
 - [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
 - [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
-- [A repair freed a lock whose holder could still write](bug-repair-lock-holder-keeps-writing.md)
+- [A repair freed a lock whose holder could still write (open)](bug-repair-lock-holder-keeps-writing.md)
 - [`fsck --repair` on a healthy cluster failed the requests in flight](bug-repair-of-healthy-cluster-fails-requests.md)
+- [A repair expired removals early after a step of the clock](bug-repair-shortens-trash-delay.md)
 - [Short stalls caused series of failovers, and `degraded` for minutes](bug-repeated-false-failovers.md)
 - [A stalled import deleted files from the tree that its repetition had finished](bug-repeated-import-removes-files.md)
 - [The restore that a salvage advised loaded nothing](bug-repeated-restore-after-salvage-skips-load.md)
@@ -371,7 +409,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Repeated snapshots hid the hung disk of a joining server](bug-repeated-snapshots-hide-hung-disk.md)
 - [A repeated `trash enable` missed renamed directories](bug-repeated-trash-enable-misses-directories.md)
 - [A replaced process registered again](bug-replaced-process-registers-again.md)
-- [Two replicas stayed in one failure domain after a third was added](bug-replicas-stay-in-one-domain.md)
+- [Two replicas stayed in one failure domain after a third was added (open)](bug-replicas-stay-in-one-domain.md)
 - [A restart after a failed sync acknowledged an entry that was not on the disk](bug-restart-after-failed-sync.md)
 - [`server restart` did not notice an idle hung disk](bug-restart-ignores-idle-hung-disk.md)
 - [A rolling restart undid a drain](bug-restart-undoes-drain.md)
@@ -385,6 +423,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A restore silently omitted a directory that had been created again](bug-restore-omits-recreated-directory.md)
 - [One lookup after `abort-restore` blocked every further restore](bug-restore-refused-after-abort.md)
 - [A restore brought back a file that an import had omitted](bug-restore-revives-failed-import.md)
+- [A mount kept a restored file open, so its object was never reclaimed](bug-restored-file-is-never-reclaimed.md)
 - [Restored sessions did not end](bug-restored-sessions-never-end.md)
 - [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
 - [A repeated import finishes from another file system without birth times (open)](bug-resumed-import-accepts-other-file-system.md)
@@ -395,6 +434,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A resumed import published files without contents](bug-resumed-import-publishes-unreadable-files.md)
 - [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
 - [A path through a symlink to a moved directory failed with ESTALE](bug-retry-repeats-failed-move.md)
+- [Reused addresses of drained servers counted as a rejected key](bug-reused-addresses-count-as-rejected-key.md)
 - [A reused directory name needs an unavailable shard (open)](bug-reused-name-needs-unavailable-shard.md)
 - [`RWF_APPEND` from io_uring overwrites another mount's append (open)](bug-ring-append-overwrites-append.md)
 - [An io_uring write with `RWF_NOAPPEND` is appended (open)](bug-ring-overwrite-is-appended.md)
@@ -403,7 +443,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
-- [Root was not squashed in some paths with "." or ".."](bug-root-not-squashed-after-dots.md)
+- [Root was not squashed in some paths with "." or ".." (open)](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [A salvage after three malformed replicas emptied the shard](bug-salvage-discards-valid-log-prefix.md)
 - [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
@@ -411,6 +451,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A trash entry of a lost inode hid an earlier removal](bug-salvage-keeps-dangling-trash-entries.md)
 - [A salvage left several trash entries for one directory, and cycles](bug-salvage-leaves-trash-cycle.md)
 - [A salvage lifted the fence of a restore from one shard](bug-salvage-lifts-restore-fence.md)
+- [After a salvage, a purge kept contents or erased those of another removal](bug-salvage-miscounts-removals.md)
 - [A salvage reused the inode numbers of a lost repair](bug-salvage-reuses-inode-numbers.md)
 - [The lock of an ended mount stayed after a salvage](bug-salvage-reuses-session-ids.md)
 - [Two mounts shared a session after a salvage](bug-salvage-shared-session.md)
@@ -422,11 +463,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)
 - [A second salvage made lost+found contain itself](bug-second-repair-reuses-lost-and-found-number.md)
-- [A second restore of a backup reused inode numbers](bug-second-restore-reuses-inode-numbers.md)
-- [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
+- [A second restore of a backup reused inode numbers (open)](bug-second-restore-reuses-inode-numbers.md)
+- [`lseek(SEEK_END)` returned an outdated size during `stat` calls (open)](bug-seek-end-outdated-during-stat.md)
 - [A server that reached no controller kept sending to a dead primary](bug-server-without-controllers-keeps-old-map.md)
 - [A set-ID bit that is set while a file is open is removed late or wrongly (open)](bug-set-id-bit-set-during-writes.md)
-- [Set-ID bits followed uid 0 instead of CAP_FSETID](bug-set-id-ignores-capabilities.md)
+- [Set-ID bits followed uid 0 instead of CAP_FSETID (open)](bug-set-id-ignores-capabilities.md)
 - [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
 - [After a restore, a file that was overwritten in place keeps its old mtime (open)](bug-settle-keeps-mtime-of-overwritten-file.md)
 - [`fsck --settle` left `st_blocks` 0 for a file with contents](bug-settle-keeps-zero-blocks.md)
@@ -436,7 +477,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A signal failed an `O_SYNC` append that had been written](bug-signal-fails-completed-append.md)
 - [A routine signal failed a waiting `mkdir` (open)](bug-signal-fails-waiting-mkdir.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
-- [An etcd that needs over a second for every request allowed no failover](bug-slow-etcd-allows-no-failover.md)
+- [Slow disks stopped the session clock](bug-slow-disks-stop-session-clock.md)
+- [An etcd that needs over a second for every request allowed no failover (open)](bug-slow-etcd-allows-no-failover.md)
 - [A rebuild never ended if the joining server was slower than the log](bug-slow-joining-server-blocks-rebuild.md)
 - [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
 - [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)
@@ -447,7 +489,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A server paused while it loaded a spilled snapshot](bug-spill-load-pauses-server.md)
 - [A snapshot that would fit the disk was not spilled](bug-spill-refused-although-it-fits.md)
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
-- [`copy_file_range`, `sendfile` and `splice` use the cached size (open)](bug-splice-ends-at-cached-size.md)
+- [`sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)](bug-splice-ends-at-cached-size.md)
+- [A suspension outlasted a restart just after a power loss (open)](bug-stale-reports-prolong-suspension.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled reply is cached after an unseal (open)](bug-stalled-reply-outlasts-unseal.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
@@ -462,9 +505,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`df` of an idle mount point missed its first quota](bug-statfs-misses-first-quota.md)
 - [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
 - [open(O_CREAT | O_TRUNC) failed with ESTALE](bug-sticky-truncating-create-gives-estale.md)
+- [A stop that includes etcd can record no commits (open)](bug-stop-with-etcd-records-no-commits.md)
 - [A stopped clock breaks the read lease](bug-stopped-clock-breaks-lease.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
-- [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)
+- [A write-back after a write fills the holes of a sparse file (open)](bug-store-after-write-fills-sparse-file.md)
+- [A store to appended bytes was lost despite `msync` (open)](bug-store-beyond-cached-size.md)
 - [Without a recall, a store of the byte that a mapping shows is lost (open)](bug-store-of-outdated-byte-is-lost.md)
 - [`subtree move` omitted directories and reported success](bug-subtree-move-omits-directories.md)
 - [A suspension ended while the shard's members still had old disks](bug-suspension-ends-on-old-disks.md)
@@ -474,10 +519,14 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`syncfs` does not reach the mount (open)](bug-syncfs-does-not-sync.md)
 - [A renewal could release the token that it had just acquired](bug-token-wrap-disables-recalls.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
+- [he trash commands found nothing below a symlink with a final slash](bug-trash-commands-ignore-symlink.md)
 - [Renames fail with EXDEV during `trash enable` (open)](bug-trash-enable-fails-concurrent-renames.md)
 - [`trash enable` waits for a shard that owns no directory of the tree (open)](bug-trash-enable-waits-for-other-shard.md)
+- [`trash list` misses the removals in a directory that is being removed (open)](bug-trash-list-misses-removed-directory.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
-- [`ftruncate` zeroes another mount's locked append (open)](bug-truncation-zeroes-remote-append.md)
+- [During concurrent truncations, a mapping misses other mounts' writes (open)](bug-truncation-hides-remote-write.md)
+- [A truncation that waited for a slow write-back let a store undo a later write](bug-truncation-wait-undoes-write.md)
+- [`ftruncate` zeroed another mount's locked append](bug-truncation-zeroes-remote-append.md)
 - [A chmod fails if its target is replaced twice (open)](bug-twice-replaced-target-gives-estale.md)
 - [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
 - [An open file on an unavailable shard stopped the settlement of others](bug-unavailable-open-file-stops-settlements.md)
@@ -488,11 +537,13 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An open for reading disabled the library's truncation](bug-unlink-disables-library-truncate.md)
 - [A file that was unlinked just after a session's replacement gave EIO (open)](bug-unlink-in-new-session-loses-file.md)
 - [An unlinked file that was never written gave EIO (open)](bug-unlinked-unwritten-file-gives-eio.md)
+- [Before Linux 6.16, an unlock or a recall missed write-backs that the kernel had queued](bug-unlock-misses-queued-writeback.md)
 - [On older kernels, an unlock overtook a running write-back](bug-unlock-overtakes-writeback.md)
 - [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
 - [An unpin fails if its path has become a symlink loop](bug-unpin-fails-for-symlink-loop.md)
+- [An unrelated msync prolongs the stall of an append and a truncation (open)](bug-unrelated-msync-prolongs-stall.md)
 - [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
-- [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
+- [An append to NFS fell back to an unsafe write (open)](bug-unsafe-nfs-append.md)
 - [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
 - [`unseal` did not cancel a `seal` that was checking the tree](bug-unseal-misses-starting-seal.md)
 - [An unsealed tree escaped its quota](bug-unsealed-tree-escapes-quota.md)
@@ -500,12 +551,15 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A mount of 0.2 again left a permanent writer after a chown to root](bug-untagged-writer-cannot-settle.md)
 - [`RWF_APPEND` from an untraceable caller overwrites an append (open)](bug-untraceable-append-flag-overwrites.md)
 - [An append of many buffers was split if the mount could not read the call](bug-untraceable-append-is-split.md)
+- [An untraceable append and another mount's truncation wait for each other (open)](bug-untraceable-append-stalls-truncation.md)
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
 - [A concurrent write-back undid a hole punch](bug-write-back-undoes-hole-punch.md)
+- [A write ignores `CAP_FSETID` for another mount's new set-ID bit (open)](bug-write-ignores-cap-fsetid-for-new-bit.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
-- [A write-back tore an aligned word](bug-writeback-tears-aligned-word.md)
-- [A write-back undoes another mount's truncation](bug-writeback-undoes-truncation.md)
-- [The kernel kept the old mode of a file that was being written](bug-written-file-keeps-old-mode.md)
+- [A write-back filled the holes of a sparse file](bug-writeback-fills-sparse-file.md)
+- [A write-back to a network file system tears an aligned word (open)](bug-writeback-tears-aligned-word.md)
+- [A write-back to a network file system undoes another mount's truncation (open)](bug-writeback-undoes-truncation.md)
+- [The kernel kept the old mode of a file that was being written (open)](bug-written-file-keeps-old-mode.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

@@ -95,9 +95,11 @@ ClusterConnection::~ClusterConnection() {
     std::ignore = thread_.release();
   } else if (thread_->is_current_thread()) {
     // A callback has called `exit`, or was the last owner. No request completes until it returns.
-    std::thread(&ClientThread::close_and_release, std::move(thread_)).detach();
+    std::thread([thread = std::move(thread_)]() mutable {
+      ClientThread::close_and_release(thread);
+    }).detach();
   } else {
-    ClientThread::close_and_release(std::move(thread_));
+    ClientThread::close_and_release(thread_);
   }
 }
 

@@ -34,7 +34,7 @@ bool ClientThread::close() {
   return has_other_callers;
 }
 
-void ClientThread::close_and_release(std::unique_ptr<ClientThread> thread) {
+void ClientThread::close_and_release(std::unique_ptr<ClientThread>& thread) {
   if (thread->close()) {
     retain_until_exit(std::move(thread));  // The other callers may still access the gates.
   } else {

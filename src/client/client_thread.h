@@ -27,7 +27,8 @@ class ClientThread {
   // Must not be called from a callback.
   bool close();
   // Calls `close`, and deletes `thread` once no result of `get_shared_owner` remains.
-  static void close_and_release(std::unique_ptr<ClientThread> thread);
+  // `thread` becomes null only after the wait, in which callbacks may still read it.
+  static void close_and_release(std::unique_ptr<ClientThread>& thread);
   SharedOwner get_shared_owner() const { return shared_owner_; }
   // `close` waits for the result's release. Calls may be nested.
   std::optional<CallGate::Call> begin_blocking_call();

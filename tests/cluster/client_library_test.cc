@@ -251,6 +251,21 @@ TEST_F(ClientLibraryTest, IdleClientDoesNotAccessFreedConnection) {
   EXPECT_EQ(response.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
 }
 
+TEST_F(ClientLibraryTest, CallbackUsesConnectionWhileDestructorWaits) {
+  ClusterConnection& closing = *connection;
+  int error = -1;
+  const auto use_connection = [&](const Response&) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Until the destructor waits.
+    closing.get_last_network_error();
+    closing.make_client()
+        .bind_callback([&](const Response& response) { error = response.error; })
+        .get_attributes("/left");
+  };
+  closing.make_client().bind_callback(use_connection).get_attributes("/left");
+  connection.reset();
+  EXPECT_EQ(error, 0);
+}
+
 // As when a callback calls `exit`, or is the last owner of the connection.
 TEST_F(ClientLibraryTest, CallbackDestroysItsConnection) {
   Client client = connection->make_client();

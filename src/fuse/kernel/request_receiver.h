@@ -23,8 +23,8 @@ class RequestReceiver {
   // Follows the handler of the request in `buffer`.
   void end_request(const fuse_buf& buffer);
   // Waits until the requests that the kernel has queued so far are accounted for. On a busy
-  // mount that takes long, unless `file_node` is a regular file that the kernel knows. Returns false
-  // after a timeout.
+  // mount that takes long, unless `file_node` is a regular file that the kernel knows. Returns
+  // false after a timeout.
   bool wait_for_queued_requests(fuse_session* session, uint64_t file_node = 0);
   // The same, including the write-backs beyond max_background.
   void wait_for_queued_writebacks(fuse_session* session, uint64_t file_node);

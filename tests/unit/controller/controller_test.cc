@@ -172,9 +172,12 @@ class ProvisionalSuspensionTest : public ControllerTest {
   // Returns the next entry of shard 8, which is on servers 8, 0 and 1 and provisionally suspended.
   // `servers` run on old disks, and shard 0 is on servers 0 to 2. Its backup on server 1 reports
   // `backup_position`, which is empty for one of release 0.2 that hears its primary.
-  ShardEntry plan_shard(const std::vector<ServerId>& servers, LogPosition backup_position) {
+  // With `are_reports_stale`, they precede the map that records the committed position.
+  ShardEntry plan_shard(const std::vector<ServerId>& servers, LogPosition backup_position,
+                        bool are_reports_stale = false) {
     run_for(5 * kSecond);
     ClusterMap map = get_map();
+    if (are_reports_stale) ++map.version;
     map.shards[0].committed_epoch = 1;
     map.shards[0].committed_index = 10;
     map.shards[8].primary_incarnation = 0;
@@ -204,6 +207,11 @@ TEST_F(ProvisionalSuspensionTest, DetectsRefusalIfBackupReportsNoPosition) {
   ASSERT_THAT(plan_shard({8, 0, 1, 2}, {1, 5}).old_disk_servers, testing::ElementsAre(0, 1));
   const ShardEntry entry = plan_shard({8, 0, 1, 2}, {});
   EXPECT_KNOWN_BUG(EXPECT_THAT(entry.old_disk_servers, testing::ElementsAre(0, 1)));
+}
+
+TEST_F(ProvisionalSuspensionTest, ReportsBeforeTheRecordedCommitShowNoOldDisks) {
+  const ShardEntry entry = plan_shard({8, 0, 1, 2}, {1, 5}, /*are_reports_stale=*/true);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(entry.old_disk_servers, testing::IsEmpty()));
 }
 
 TEST_F(ControllerTest, ReplacesLostServerAfterDelayWithinItsFailureDomain) {

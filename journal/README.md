@@ -136,6 +136,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [access(2) ignored root's permitted capabilities](bug-access-ignores-permitted-capabilities.md)
 - [An ACL's denial was ignored at the mount's descriptor limit](bug-acl-denial-ignored-at-descriptor-limit.md)
 - [An ACL's denial was ignored for a caller with over 1,024 groups](bug-acl-denial-ignored-with-many-groups.md)
+- [With a client key, an ACL entry for group 0 still denies access (open)](bug-acl-entry-of-group-0-denies-access.md)
 - [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
 - [Setting an ACL ignored `CAP_FSETID`](bug-acl-ignored-cap-fsetid.md)
 - [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
@@ -149,6 +150,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An append fails with EINTR without a signal (open)](bug-append-fails-with-eintr-without-signal.md)
 - [An append waited 200 ms after a truncation](bug-append-waits-for-truncation.md)
 - [An io_uring read ended at the cached size, before its own append (open)](bug-async-read-ends-at-cached-size.md)
+- [Before Linux 6.16, the wait for queued write-backs leaves a mapping outdated (open)](bug-backlog-wait-outdates-mapping.md)
 - [Calls waited for seconds after two shards had reconnected](bug-backoff-ignores-connection-reset.md)
 - [A backup that release 0.2 cannot read claimed version 2](bug-backup-claims-version-2.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
@@ -207,6 +209,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A descriptor from a sealed tree reads old bytes after the unseal (open)](bug-descriptor-reads-old-bytes-after-unseal.md)
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
+- [A callback that uses its connection crashes while the destructor waits](bug-destructor-nulls-thread-before-waiting.md)
+- [The close of a connection that a callback destroys races with the program's exit (open)](bug-detached-close-races-with-exit.md)
 - [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
 - [Locks on directories and special files are local (open)](bug-directory-locks-are-local.md)
 - [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)
@@ -336,6 +340,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
 - [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
+- [An `O_PATH` descriptor loses a file that is restored with its directory and removed again (open)](bug-path-descriptor-loses-restored-file.md)
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
 - [A mount that paused in a merge blocked other mounts' writes](bug-paused-merge-blocks-writes.md)
 - [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)
@@ -490,6 +495,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A snapshot that would fit the disk was not spilled](bug-spill-refused-although-it-fits.md)
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)](bug-splice-ends-at-cached-size.md)
+- [A stale entry hint of release 0.2 lets an open file escape its byte limit (open)](bug-stale-hint-hides-linked-name.md)
+- [Stale reports suspend shards on current disks (open)](bug-stale-reports-cause-suspension.md)
 - [A suspension outlasted a restart just after a power loss (open)](bug-stale-reports-prolong-suspension.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled reply is cached after an unseal (open)](bug-stalled-reply-outlasts-unseal.md)
@@ -539,6 +546,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An unlinked file that was never written gave EIO (open)](bug-unlinked-unwritten-file-gives-eio.md)
 - [Before Linux 6.16, an unlock or a recall missed write-backs that the kernel had queued](bug-unlock-misses-queued-writeback.md)
 - [On older kernels, an unlock overtook a running write-back](bug-unlock-overtakes-writeback.md)
+- [Before Linux 6.16, an unlock or another mount's write waits for unrelated write-backs (open)](bug-unlock-waits-for-unrelated-writebacks.md)
 - [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
 - [An unpin fails if its path has become a symlink loop](bug-unpin-fails-for-symlink-loop.md)
 - [An unrelated msync prolongs the stall of an append and a truncation (open)](bug-unrelated-msync-prolongs-stall.md)

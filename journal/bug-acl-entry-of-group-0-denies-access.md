@@ -8,4 +8,4 @@ Found by a model that tested [the squash of group 0 in ACL entries](bug-acl-unsq
 
 **Fix.** None was tried.
 
-**Test.** None: not written yet.
+**Test.** `DefaultMountAuthorizationTest.ClientKeyIgnoresAclDenialOfGroupZero` is expected to fail.

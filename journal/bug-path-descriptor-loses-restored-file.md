@@ -8,4 +8,4 @@ Found by a model that tested the mount. It is a regression of [the reclamation o
 
 **Fix.** None was tried. A name that this mount has unlinked need not count as an alias.
 
-**Test.** None: not written yet.
+**Test.** `MountRemovedInodeTest.PathDescriptorKeepsContentsAfterRestoreOfItsDirectory` is expected to fail.

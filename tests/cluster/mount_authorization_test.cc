@@ -307,6 +307,16 @@ TEST_P(DefaultMountAuthorizationTest, ClientKeyIgnoresAclEntryOfGroupZero) {
   EXPECT_EQ(open_as_user(kOtherUser, first / "file", O_RDWR, {0}), 0);
 }
 
+TEST_P(DefaultMountAuthorizationTest, ClientKeyIgnoresAclDenialOfGroupZero) {
+  fs::permissions(get_scratch().get_path(), fs::perms::group_exec, fs::perm_options::add);
+  const fs::path squashed = add_client_key_mount();
+  run_script(second, "touch file; chmod 644 file; chown 4001:4001 file; setfacl -m g:0:--- file");
+  ASSERT_EQ(open_as_user(kOtherUser, squashed / "file", O_RDONLY, {5000}), 0);
+  const int error = open_as_user(kOtherUser, squashed / "file", O_RDONLY, {0});
+  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
 TEST_P(DefaultMountAuthorizationTest, StatWithClientKeyKeepsSetIdBitsAfterWriteOfRoot) {
   const fs::path squashed = add_client_key_mount();
   run_script(second, "touch file; chown 4001:4001 file; chmod 6755 file");

@@ -88,6 +88,22 @@ TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRestoreAndSecondRe
   EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
 }
 
+TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRestoreOfItsDirectory) {
+  check_canopy({"trash", "enable", "/"});
+  run_script(first, "mkdir directory; printf data > directory/file");
+  const FileDescriptor file = open_file(first / "directory/file", O_PATH);
+  ASSERT_TRUE(fs::remove(first / "directory/file"));
+  ASSERT_TRUE(fs::remove(first / "directory"));
+  check_canopy({"trash", "restore", "/directory/file"});
+  check_canopy({"trash", "disable", "/"});
+  // Each reclamation requires a newer sequence number on every mount.
+  write_text(second / "control", "data");
+  ASSERT_TRUE(fs::remove(second / "control"));
+  ASSERT_TRUE(wait_until([&] { return count_objects() == 1; }));
+  ASSERT_TRUE(fs::remove(first / "directory/file"));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until([&] { return count_objects() == 0; })));
+}
+
 TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {
   run_script(first, "mkdir -m 755 directory");
   const FileDescriptor directory = open_file(first / "directory", O_RDONLY);

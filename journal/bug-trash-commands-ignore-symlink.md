@@ -1,4 +1,4 @@
-#The trash commands found nothing below a symlink with a final slash
+# The trash commands found nothing below a symlink with a final slash
 
 Found by a model that tested the servers. Release 0.2 has it too.
 

@@ -1,6 +1,7 @@
 // A removal stays reachable through its removed ancestors until it expires.
 #include "model/acl.h"
 #include "simulation/trash_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -166,6 +167,16 @@ TEST_F(TrashTest, RestoreToDestinationIgnoresLoopingSymlink) {
   const TrashContext context{
       root.client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
   EXPECT_EQ(restore_from_trash(context, "/a/top/old/", {}, "/a/top/new").restored_count, 1);
+}
+
+TEST_F(TrashTest, PurgeBelowRemovedDirectoryKeepsRemovalsOfSymlinkTarget) {
+  execute_as_owner({make_create("/a/top/sub/file"), make_unlink("/a/top/sub/file"),
+                    make_mkdir("/a/top/old"), make_create("/a/top/old/file"),
+                    make_unlink("/a/top/old/file"), make_rmdir("/a/top/old"),
+                    make_symlink("sub", "/a/top/old")});
+  ASSERT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file"));
+  ASSERT_GE(purge_trash(root, "/a/top/old/file"), 1);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file")));
 }
 
 TEST_F(TrashTest, PurgeOfRemovedDirectoryKeepsRemovalsOfSymlinkTarget) {

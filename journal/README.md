@@ -357,6 +357,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
 - [`fs.protected_hardlinks=0` is ignored for a changed inode (open)](bug-protected-hardlinks-setting-is-ignored.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
+- [A purge below a removed directory also purges another tree (open)](bug-purge-follows-inner-symlink.md)
 - [A purge of a listed directory also purged another tree](bug-purge-follows-symlink-of-listed-path.md)
 - [A purge keeps the contents of a file whose other removal has expired (open)](bug-purge-keeps-contents-after-expiry.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
@@ -526,7 +527,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`syncfs` does not reach the mount (open)](bug-syncfs-does-not-sync.md)
 - [A renewal could release the token that it had just acquired](bug-token-wrap-disables-recalls.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
-- [he trash commands found nothing below a symlink with a final slash](bug-trash-commands-ignore-symlink.md)
+- [The trash commands found nothing below a symlink with a final slash](bug-trash-commands-ignore-symlink.md)
 - [Renames fail with EXDEV during `trash enable` (open)](bug-trash-enable-fails-concurrent-renames.md)
 - [`trash enable` waits for a shard that owns no directory of the tree (open)](bug-trash-enable-waits-for-other-shard.md)
 - [`trash list` misses the removals in a directory that is being removed (open)](bug-trash-list-misses-removed-directory.md)

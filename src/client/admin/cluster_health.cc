@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/admin/replica_checker.h"
+#include "client/admin/shard_outage.h"
 #include "model/controller_problem.h"
 #include "model/snapshot_messages.h"
 #include "replication/membership.h"
@@ -18,24 +19,6 @@ namespace {
 constexpr Nanoseconds kMaxClockOffsetNs = kSecond;
 
 using Statuses = std::vector<std::optional<ServerStatus>>;
-
-std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
-  std::vector<ServerId> silent_members;
-  bool is_any_catching_up = false;
-  for (const ServerId server : entry.members.empty() ? entry.preferred_members : entry.members) {
-    if (server >= statuses.size() || !statuses[server]) silent_members.push_back(server);
-    const ReplicaStatus* replica = find_replica_status(statuses, server, shard);
-    is_any_catching_up |= replica != nullptr && replica->state == ReplicaState::kCatchingUp;
-  }
-  // A failover needs two members that have caught up.
-  if (silent_members.size() >= (is_any_catching_up ? 1 : 2)) {
-    return fmt::format("restart servers {}", fmt::join(silent_members, ", "));
-  }
-  const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
-  return primary != nullptr && !primary->problem.empty()
-             ? "follow that instruction, and delete no data directory (see docs/guarantees.md)"
-             : "a failover takes under a second; if this persists, check the controllers and etcd";
-}
 
 // A server's own limit has its finding in `assess_capacity`.
 void assess_enforced_capacity(const ReplicaStatus& primary, const ShardEntry& entry,
@@ -56,41 +39,13 @@ void assess_enforced_capacity(const ReplicaStatus& primary, const ShardEntry& en
        "wait for that member's next heartbeat"});
 }
 
-void assess_shard(ShardId shard, const ShardEntry& entry, const Statuses& statuses,
+void assess_shard(const ClusterMap& map, ShardId shard, const Statuses& statuses,
                   std::vector<HealthFinding>& findings) {
+  const ShardEntry& entry = map.shards[shard];
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
   if (primary != nullptr && primary->state == ReplicaState::kServing)
     return assess_enforced_capacity(*primary, entry, statuses, findings);
-  // A process of release 0.2 drops `old_disk_servers`, so the advice covers both suspensions.
-  if (is_provisionally_suspended(entry)) {
-    findings.push_back(
-        {Health::kUnavailable,
-         fmt::format("shard {} does not serve: it waits for another shard on its servers, whose "
-                     "data directories may be old copies",
-                     shard),
-         "start all servers, or wait for 10 s; if a shard then refuses its data directories, "
-         "follow its instruction"});
-    return;
-  }
-  if (is_suspended(entry)) {
-    findings.push_back(
-        {Health::kUnavailable,
-         fmt::format("shard {} does not serve: it shares servers with a shard that has refused "
-                     "their data directories as old copies",
-                     shard),
-         fmt::format("stop all servers of that shard and then start them with their current data "
-                     "directories, or see `canopy shard salvage`; if no shard refuses any more, "
-                     "restart servers {}",
-                     fmt::join(entry.members, ", "))});
-    return;
-  }
-  const std::string cause = primary != nullptr && !primary->problem.empty()
-                                ? primary->problem
-                                : fmt::format("its primary, server {}, is {}", entry.primary,
-                                              primary == nullptr ? "not reachable" : "recovering");
-  findings.push_back({Health::kUnavailable,
-                      fmt::format("shard {} does not serve: {}", shard, cause),
-                      choose_next_step(shard, entry, statuses)});
+  findings.push_back(describe_shard_outage(map, shard, statuses));
 }
 
 void assess_capacity(ServerId server, const Capacity& capacity,
@@ -295,7 +250,7 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
   }
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ShardEntry& entry = map.shards[shard];
-    assess_shard(shard, entry, statuses, findings);
+    assess_shard(map, shard, statuses, findings);
     const std::string cause = describe_missing_members(entry, map.servers.size());
     if (cause.empty()) continue;
     findings.push_back({Health::kDegraded, fmt::format("shard {} {}", shard, cause),

@@ -1,0 +1,317 @@
+// The part of ShardPlanner that places replicas: member changes and planned handovers.
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "controller/placement.h"
+#include "controller/server_selection.h"
+#include "controller/shard_planner.h"
+#include "replication/membership.h"
+
+namespace canopy {
+namespace {
+
+std::vector<ServerId> list_ready_members(const ShardEntry& entry, const ReplicaReport& primary) {
+  return filter_servers(primary.ready_backups,
+                        [&](ServerId backup) { return contains_server(entry.members, backup); });
+}
+
+// Whether `server` missed the creation of the shard. It joins at any capacity level, like the
+// other initial voters. Its vote raises the epoch to 2.
+bool is_late_initial_voter(const ShardEntry& entry, ServerId server) {
+  const Epoch expected_epoch = entry.change && entry.change->is_voting ? 2 : 1;
+  return entry.epoch == expected_epoch && entry.members.size() < kMaxMemberCount &&
+         contains_server(entry.preferred_members, server);
+}
+
+// Whether those of `servers` in the failure domain of `server` can hold a replica of every shard
+// with at most kMaxMemberCount replicas each.
+bool can_domain_host_all_shards(const ClusterMap& map, ServerId server,
+                                const std::vector<ServerId>& servers) {
+  return count_domain_conflicts(map.servers, server, servers) * kMaxMemberCount >=
+         map.shards.size();
+}
+
+}  // namespace
+
+ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
+    : map_(map),
+      monitor_(monitor),
+      primary_counts_(map.servers.size()),
+      replica_counts_(map.servers.size()),
+      is_excluded_from_rebalancing_(map.servers.size()) {
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_replicas(shard);
+  if (map.shards.size() < map.servers.size()) return;  // add_shard will change the counts.
+  const uint32_t max_replica_count = *absl::c_max_element(replica_counts_);
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (!is_active(server) || !accepts_replicas(server)) continue;
+    accepting_servers_.push_back(server);
+    if (replica_counts_[server] + 2 <= max_replica_count) underloaded_servers_.push_back(server);
+  }
+  accepting_domain_count_ = count_domains(map.servers, accepting_servers_);
+}
+
+void ShardPlanner::count_replicas(ShardId shard) {
+  const ShardEntry& entry = map_.shards[shard];
+  ++primary_counts_[entry.primary];
+  for (const ServerId host : list_hosts(entry)) ++replica_counts_[host];
+  if (!is_stable(shard)) exclude_from_rebalancing(entry);
+}
+
+void ShardPlanner::exclude_from_rebalancing(const ShardEntry& entry) {
+  for (const ServerId server : list_hosts(entry)) is_excluded_from_rebalancing_[server] = true;
+  for (const ServerId server : entry.preferred_members)
+    is_excluded_from_rebalancing_[server] = true;
+}
+
+void ShardPlanner::set_change(ShardEntry& entry, std::optional<ServerId> leaving,
+                              ServerId joining) {
+  entry.change = MemberChange{.leaving = leaving, .joining = joining};
+  ++replica_counts_[joining];
+  exclude_from_rebalancing(entry);
+}
+
+std::vector<ServerId> ShardPlanner::list_avoided_servers(const ReplicaReport& primary) const {
+  std::vector<ServerId> servers = monitor_.list_overflowed_servers(primary.shard);
+  absl::c_copy(primary.stalled_servers, std::back_inserter(servers));
+  return servers;
+}
+
+std::vector<ServerId> ShardPlanner::list_returned_servers(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  return filter_servers(entry.preferred_members, [&](ServerId server) {
+    return !contains_server(entry.members, server) && accepts_replicas(server) &&
+           !contains_server(monitor_.list_overflowed_servers(shard), server);
+  });
+}
+
+bool ShardPlanner::is_stable(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  const auto is_available = [&](ServerId member) {
+    return map_.servers[member].is_up && is_active(member);
+  };
+  const bool can_grow =
+      entry.members.empty() || (entry.members.size() < kMaxMemberCount &&
+                                choose_new_member(entry, std::nullopt, {}).has_value());
+  return !entry.change && !can_grow && absl::c_all_of(entry.members, is_available) &&
+         list_returned_servers(shard).empty();
+}
+
+bool ShardPlanner::accepts_replicas(ServerId server) const {
+  return monitor_.has_capacity(server) && !is_drained(server);
+}
+
+std::optional<ServerId> ShardPlanner::choose_new_member(
+    const ShardEntry& entry, std::optional<ServerId> leaving,
+    const std::vector<ServerId>& avoided_servers) const {
+  std::vector<ServerId> hosts = list_hosts(entry);
+  std::vector<ServerId> candidates;
+  for (ServerId server = 0; server < map_.servers.size(); ++server) {
+    // A new shard is empty, and needs members even if all other servers are full.
+    const bool is_suitable = entry.members.empty() || is_late_initial_voter(entry, server)
+                                 ? monitor_.is_up(server) && !is_drained(server)
+                                 : accepts_replicas(server);
+    if (is_suitable && !contains_server(hosts, server)) candidates.push_back(server);
+  }
+  if (candidates.empty()) return std::nullopt;
+  std::erase(hosts, leaving);
+  return choose_cheapest(candidates, [&](ServerId server) {
+    return std::tuple(contains_server(avoided_servers, server),
+                      !contains_server(entry.preferred_members, server), !accepts_replicas(server),
+                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
+  });
+}
+
+void ShardPlanner::add_shard() {
+  const auto primary = static_cast<ServerId>(map_.shards.size());
+  ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, {primary}));
+  while (entry.preferred_members.size() < kMaxMemberCount) {
+    const std::optional<ServerId> member = choose_new_member(entry, std::nullopt, {});
+    if (!member) break;
+    entry.preferred_members.push_back(*member);
+  }
+  count_replicas(primary);
+}
+
+bool ShardPlanner::needs_replacement(ServerId member, const ReplicaReport& primary) const {
+  return is_drained(member) ||
+         (contains_server(primary.silent_backups, member) && monitor_.is_lost(member));
+}
+
+// A lost or drained member, or else a substitute whose preferred member has returned. A shard that
+// lacks members grows first, so that a leaving primary has a member to hand over to.
+std::optional<ServerId> ShardPlanner::choose_leaving_member(const ShardEntry& entry,
+                                                            const ReplicaReport& primary) const {
+  if (entry.members.size() < kMaxMemberCount) return std::nullopt;
+  std::vector<ServerId> replaceable = filter_servers(
+      entry.members, [&](ServerId member) { return needs_replacement(member, primary); });
+  const std::vector<ServerId> returned =
+      exclude_servers(list_returned_servers(primary.shard), primary.stalled_servers);
+  if (replaceable.empty() && !returned.empty()) {
+    replaceable = filter_servers(entry.members, [&](ServerId member) {
+      return !contains_server(entry.preferred_members, member);
+    });
+  }
+  if (replaceable.empty()) return std::nullopt;
+  return choose_cheapest(replaceable, [&](ServerId member) {
+    return std::tuple(!contains_server(primary.silent_backups, member),
+                      count_domain_conflicts(map_.servers, member, returned) == 0);
+  });
+}
+
+ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const std::optional<ServerId> leaving = choose_leaving_member(entry, primary);
+  if (!leaving && entry.members.size() == kMaxMemberCount) return std::nullopt;
+  const std::optional<ServerId> joining =
+      choose_new_member(entry, leaving, list_avoided_servers(primary));
+  if (!joining || monitor_.is_join_paused(shard, *joining)) return std::nullopt;
+  set_change(entry, leaving, *joining);
+  return fmt::format("server {} catches up to become a member", *joining);
+}
+
+ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
+                                                       const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const bool lacks_domain = count_domains(map_.servers, entry.members) <
+                            std::min(entry.members.size(), accepting_domain_count_);
+  const std::vector<ServerId>& destinations =
+      lacks_domain ? accepting_servers_ : underloaded_servers_;
+  if (destinations.empty() || is_excluded_from_rebalancing_[entry.primary]) return std::nullopt;
+  const std::vector<ServerId> backups = list_ready_members(entry, primary);
+  if (backups.size() + 1 < entry.members.size()) return std::nullopt;
+
+  const std::vector<ServerId> avoided_servers = list_avoided_servers(primary);
+  // Domain conflicts removed, difference of the replica counts, leaving server, joining server.
+  std::vector<std::tuple<int, int, ServerId, ServerId>> candidates;
+  for (const ServerId leaving : backups) {
+    if (leaving == entry.preferred_members.front() || is_excluded_from_rebalancing_[leaving])
+      continue;
+    std::vector<ServerId> remaining = entry.members;
+    std::erase(remaining, leaving);
+    const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
+    for (const ServerId joining : destinations) {
+      const int difference = static_cast<int>(replica_counts_[leaving] - replica_counts_[joining]);
+      if (is_excluded_from_rebalancing_[joining] || contains_server(avoided_servers, joining) ||
+          contains_server(entry.members, joining)) {
+        continue;
+      }
+      const int conflict_count = count_domain_conflicts(map_.servers, joining, remaining);
+      if (conflict_count > old_conflict_count ||
+          (conflict_count == old_conflict_count && difference < 2))
+        continue;
+      // An overloaded server of a small domain would limit the capacity of all its shards.
+      if (difference < 2 && replica_counts_[joining] >= kMaxMemberCount &&
+          !can_domain_host_all_shards(map_, joining, accepting_servers_))
+        continue;
+      candidates.emplace_back(old_conflict_count - conflict_count, difference, leaving, joining);
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  const auto [removed_conflict_count, difference, leaving, joining] =
+      *absl::c_max_element(candidates);
+  absl::c_replace(entry.preferred_members, leaving, joining);
+  set_change(entry, leaving, joining);
+  return fmt::format("server {} catches up to take over the replica of server {}", joining,
+                     leaving);
+}
+
+bool ShardPlanner::can_cancel_stalled_change(const ShardEntry& entry,
+                                             const ReplicaReport& primary) const {
+  const std::optional<ServerId> leaving = entry.change->leaving;
+  if (leaving && !needs_replacement(*leaving, primary)) return true;
+  const auto alternative = choose_new_member(entry, leaving, list_avoided_servers(primary));
+  return alternative && !contains_server(list_avoided_servers(primary), *alternative);
+}
+
+ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const std::optional<ServerId> leaving = entry.change->leaving;
+  const ServerId joining = entry.change->joining;
+  // Both conditions need the primary's report, so that controllers with different views agree.
+  const bool is_joining_down =
+      contains_server(primary.silent_backups, joining) && monitor_.is_down(joining);
+  const bool is_leaving_back = leaving && !contains_server(primary.silent_backups, *leaving) &&
+                               monitor_.is_up(*leaving) && !is_drained(*leaving) &&
+                               contains_server(entry.preferred_members, *leaving);
+  const bool is_joining_full = monitor_.is_up(joining) &&
+                               !monitor_.has_capacity(joining, CapacityLevel::kShedding) &&
+                               !is_late_initial_voter(entry, joining);
+  const bool is_leaving_needed = leaving && entry.members.size() < kMaxMemberCount;
+  if (is_joining_down || is_leaving_back || is_leaving_needed || is_joining_full ||
+      is_drained(joining)) {
+    entry.change.reset();
+    return fmt::format("server {} no longer joins", joining);
+  }
+  // A controller that hears the joining server gives it its vote long before the primary reports
+  // it.
+  const bool awaits_vote =
+      contains_server(primary.ready_backups, joining) && !monitor_.is_down(joining);
+  if (contains_server(primary.stalled_servers, joining) && !awaits_vote) {
+    if (!can_cancel_stalled_change(entry, primary)) return plan_handover_for_change(shard, primary);
+    entry.change.reset();
+    return fmt::format("server {} no longer joins, because it makes no progress", joining);
+  }
+
+  // The new epoch must seal a majority of the old members.
+  const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
+  if (ready_members.size() + 1 < get_majority(entry.members.size()) ||
+      !contains_server(primary.ready_backups, joining) ||
+      find_current_replica(joining, shard) == nullptr) {
+    return std::nullopt;
+  }
+  raise_epoch(entry,
+              entry.primary == leaving ? choose_primary(shard, ready_members) : entry.primary);
+  entry.change->is_voting = true;
+  return fmt::format("the voters are servers {}", fmt::join(list_voters(entry), ", "));
+}
+
+std::vector<ServerId> ShardPlanner::list_handover_candidates(ShardId shard,
+                                                             const ReplicaReport& primary) const {
+  const ShardEntry& entry = map_.shards[shard];
+  // A new epoch would restart that member's snapshot.
+  const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
+    const ReplicaReport* replica = monitor_.find_replica(member, shard);
+    return replica != nullptr && !replica->is_eligible;
+  });
+  if (is_any_catching_up) return {};
+  return filter_servers(list_ready_members(entry, primary), [&](ServerId member) {
+    return find_current_replica(member, shard) != nullptr &&
+           (is_active(entry.primary) ? accepts_primaries(member) : is_active(member)) &&
+           !monitor_.get_primary_policy().is_unresponsive(member);
+  });
+}
+
+ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId old_primary = entry.primary;
+  const ServerId preferred = entry.preferred_members.front();
+  if (old_primary == preferred && accepts_primaries(old_primary)) return std::nullopt;
+  const std::vector<ServerId> candidates =
+      filter_servers(list_handover_candidates(shard, primary), [&](ServerId member) {
+        return member == preferred || !accepts_primaries(old_primary) ||
+               primary_counts_[member] + 1 < primary_counts_[old_primary];
+      });
+  if (candidates.empty()) return std::nullopt;
+  raise_epoch(entry, choose_primary(shard, candidates));
+  return fmt::format("planned handover from server {}", old_primary);
+}
+
+// Log entries are not relayed. Each new primary has the stall timeout to reach the joining server.
+ShardPlanner::Decision ShardPlanner::plan_handover_for_change(ShardId shard,
+                                                              const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId joining = entry.change->joining;
+  const std::vector<ServerId> candidates = list_handover_candidates(shard, primary);
+  if (candidates.empty() || !contains_server(primary.silent_backups, joining))
+    return plan_handover(shard, primary);
+  const ServerId old_primary = entry.primary;
+  // The candidates take turns, in the cyclic order of their ids.
+  raise_epoch(entry, choose_cheapest(candidates, [&](ServerId member) {
+                return std::pair(member < old_primary, member);
+              }));
+  return fmt::format("handover from server {}, which does not reach server {}", old_primary,
+                     joining);
+}
+
+}  // namespace canopy

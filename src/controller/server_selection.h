@@ -1,0 +1,31 @@
+// Filters over lists of servers.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/check.h"
+#include "replication/membership.h"
+
+namespace canopy {
+
+template <typename Predicate>
+std::vector<ServerId> filter_servers(std::vector<ServerId> servers, Predicate is_kept) {
+  std::erase_if(servers, std::not_fn(is_kept));
+  return servers;
+}
+
+inline std::vector<ServerId> exclude_servers(std::vector<ServerId> servers,
+                                             const std::vector<ServerId>& excluded) {
+  return filter_servers(std::move(servers),
+                        [&](ServerId server) { return !contains_server(excluded, server); });
+}
+
+template <typename CostFunction>
+ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
+  CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");
+  return *absl::c_min_element(
+      servers, [&](ServerId left, ServerId right) { return get_cost(left) < get_cost(right); });
+}
+
+}  // namespace canopy

@@ -140,7 +140,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An ACL did not grant a change to a group beyond the 1,024th](bug-acl-grant-ignored-with-many-groups.md)
 - [Setting an ACL ignored `CAP_FSETID`](bug-acl-ignored-cap-fsetid.md)
 - [A default mount ignored the ACLs of FIFOs and sockets](bug-acl-ignored-for-fifo-and-socket.md)
-- [With `--acl restrict`, the kernel ignores an ACL's denial (open)](bug-acl-restrict-ignores-denial.md)
+- [With `--acl restrict`, the kernel ignored an ACL's denial](bug-acl-restrict-ignores-denial.md)
 - [An ACL entry for group 0 applied on a mount with a client key](bug-acl-unsquashes-group-0.md)
 - [One server in a new failure domain limited the capacity of the cluster](bug-added-domain-server-fills-up.md)
 - [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)

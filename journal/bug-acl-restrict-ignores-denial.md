@@ -1,4 +1,4 @@
-# With `--acl restrict`, the kernel ignores an ACL's denial (open)
+# With `--acl restrict`, the kernel ignored an ACL's denial
 
 Found by a model that compared the manual with its promises.
 
@@ -6,6 +6,6 @@ Found by a model that compared the manual with its promises.
 
 **Cause.** Without `FUSE_POSIX_ACL`, the kernel decides from the mode, and sends only a getattr that [equals that of a `stat`](bug-watch-and-connect-are-not-checked.md). In a sealed tree it need not send any.
 
-**Why it has no fix.** That flag applies to the whole connection, and setting it is `--acl full`, [the default](bug-acl-ignored-for-fifo-and-socket.md). Reporting a narrower mode would make `stat` wrong, and refuse other users.
+**Fix.** 0.4 deletes the option. That flag applies to the whole connection, and setting it is `--acl full`, [the default](bug-acl-ignored-for-fifo-and-socket.md). Reporting a narrower mode would make `stat` wrong, and refuse other users.
 
-**Test.** `DefaultMountAuthorizationTest.AclDeniesUntraceableOpenOfFifoWithAclRestrict` is expected to fail.
+**Test.** `DefaultMountAuthorizationTest.AclDeniesUntraceableOpenOfFifo`.

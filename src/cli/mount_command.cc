@@ -1,4 +1,5 @@
 // canopy mount.
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
@@ -6,8 +7,10 @@
 
 #include "cli/command.h"
 #include "cli/decimal_options.h"
+#include "cli/mount_flags.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
+#include "fuse/mount_point.h"
 #include "io/cpu_affinity.h"
 #include "io/files.h"
 #include "io/tls_context.h"
@@ -24,7 +27,6 @@ struct MountArguments {
   uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
   std::string passthrough = "on";
   std::string polling = "on";
-  std::string acl = "full";
   std::string unknown_storage = "refuse";
   bool is_foreground = false;
   std::vector<std::string> mount_options;
@@ -51,12 +53,6 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       .add_option("--polling", arguments.polling,
                   "While calls are frequent, spend CPU time on busy polling to shorten them")
       ->check(CLI::IsMember({"on", "off"}))
-      ->capture_default_str();
-  command
-      .add_option(
-          "--acl", arguments.acl,
-          "Whether POSIX ACLs apply in full; restrict is faster, but only for trees without ACLs")
-      ->check(CLI::IsMember({"restrict", "full"}))
       ->capture_default_str();
   command
       .add_option(
@@ -90,6 +86,43 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
   return fuse_options;
 }
 
+// The values of the options that are Canopy's. A remount cannot change them.
+std::map<std::string, std::string> list_settings(const MountArguments& arguments) {
+  return {{"config", arguments.global_options.config_option},
+          {"data-directory", arguments.data_directory},
+          {"passthrough", arguments.passthrough},
+          {"polling", arguments.polling},
+          {"session-timeout", std::to_string(arguments.session_timeout_s)},
+          {"subtree", arguments.subtree},
+          {"unknown-storage", arguments.unknown_storage}};
+}
+
+std::string format_settings(const MountArguments& arguments) {
+  std::string text;
+  for (const auto& [name, value] : list_settings(arguments))
+    text += fmt::format("{}={}\n", name, value);
+  return text;
+}
+
+// mount(8) repeats the options of the fstab entry, so only a changed one is an error.
+void remount(const std::filesystem::path& mount_point, const MountArguments& arguments,
+             const MountFlags& flags) {
+  const std::string current_settings = "\n" + fuse::read_mount_settings(mount_point);
+  const auto defaults = list_settings({});
+  for (const auto& [name, value] : list_settings(arguments)) {
+    const std::string setting = fmt::format("{}={}", name, value);
+    const bool is_given =
+        value != defaults.at(name) || std::ranges::count(arguments.mount_options, setting) > 0;
+    if (is_given && !absl::StrContains(current_settings, "\n" + setting + "\n")) {
+      throw ConfigurationError(
+          fmt::format("a remount cannot change {} to {}; unmount and mount again", name, value));
+    }
+  }
+  check_system_call(
+      mount(nullptr, mount_point.c_str(), nullptr, MS_REMOUNT | flags.kernel_flags, nullptr),
+      "cannot remount " + mount_point.native());
+}
+
 // Returns only in a child process. The parent exits with 0 once the child writes to the returned
 // pipe, or else with the child's exit code.
 FileDescriptor fork_daemon() {
@@ -117,7 +150,9 @@ void detach_daemon(const FileDescriptor& parent_pipe) {
 }
 
 void run_mount_command(MountArguments arguments) {
-  std::vector<std::string> fuse_options = apply_mount_options(arguments);
+  MountFlags flags = parse_mount_flags(apply_mount_options(arguments));
+  const std::filesystem::path mount_point = fuse::resolve_mount_point(arguments.mount_point);
+  if (flags.is_remount) return remount(mount_point, arguments, flags);
   if (arguments.data_directory.empty()) throw CLI::RequiredError("--data-directory");
   const auto configuration =
       load_client_configuration(arguments.global_options.get_configuration_file());
@@ -125,13 +160,14 @@ void run_mount_command(MountArguments arguments) {
     throw ConfigurationError(
         "a key that is confined to a subtree cannot mount; use an unconfined key with --subtree");
   }
-  const fuse::MountOptions options{std::filesystem::canonical(arguments.mount_point),
+  fuse::check_mount_point_is_free(mount_point);
+  const fuse::MountOptions options{mount_point,
                                    arguments.data_directory,
                                    arguments.session_timeout_s * kSecond,
-                                   std::move(fuse_options),
+                                   std::move(flags.fuse_options),
+                                   format_settings(arguments),
                                    arguments.subtree,
                                    arguments.passthrough == "on",
-                                   arguments.acl == "full",
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
@@ -148,9 +184,7 @@ void run_mount_command(MountArguments arguments) {
 void add_mount_command(CLI::App& program, const GlobalOptions& global_options) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App* command = program.add_subcommand("mount", "Mount the cluster as a file system");
-  command->add_option("MOUNT_POINT", arguments->mount_point)
-      ->required()
-      ->check(CLI::ExistingDirectory);
+  command->add_option("MOUNT_POINT", arguments->mount_point)->required();
   add_value_options(*command, *arguments);
   command->add_flag("--foreground", arguments->is_foreground,
                     "Keep running until the unmount, and log to stderr instead of syslog");

@@ -12,11 +12,9 @@ struct MountOptions {
   std::filesystem::path data_directory;
   Nanoseconds session_timeout_ns = 0;
   std::vector<std::string> fuse_options;  // Such as "ro".
+  std::string settings;                   // The value of kSettingsXattr.
   std::string subtree = "/";              // The cluster's directory that appears at `mount_point`.
   bool allows_passthrough = true;
-  // Makes the kernel check ACLs, at the cost of one more request per path component. Without it,
-  // the calls that the kernel decides alone ignore them. See journal/posix-acls.md.
-  bool has_full_acls = true;
   bool allows_polling = true;  // Busy polling; see journal/mount-latency.md.
   // Accepts a data directory on any type of file system. It is off because locks or caches that are
   // local to a host lose appends. Turn it on for coherent storage, or if all mounts run on one

@@ -108,7 +108,7 @@ RandomCall draw_call(std::mt19937_64& random, const std::string& path,
   return calls[random() % calls.size()];
 }
 
-// `second` has the default, --acl full. The parameter selects how `first` is mounted.
+// The parameter selects how `first` is mounted.
 class MountAclTest : public MountTest, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
@@ -119,7 +119,7 @@ class MountAclTest : public MountTest, public testing::WithParamInterface<std::s
     MountTest::SetUp();
     if (IsSkipped()) return;
     fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
-    Arguments options{"--acl", is_restricting() ? "restrict" : "full"};
+    Arguments options;
     remove_mount(first);
     if (GetParam() == "ClientKey")
       options.insert(options.end(),
@@ -128,8 +128,6 @@ class MountAclTest : public MountTest, public testing::WithParamInterface<std::s
               GetParam() == "NoTracing" ? Arguments{"setpriv", "--bounding-set", "-sys_ptrace"}
                                         : Arguments{});
   }
-
-  static bool is_restricting() { return GetParam() == "Restrict"; }
 
   void compare_random_calls(uint64_t seed) {
     std::mt19937_64 random(seed);
@@ -149,17 +147,13 @@ class MountAclTest : public MountTest, public testing::WithParamInterface<std::s
       if (std::error_code error;
           drawn.needs_owner && random() % 8 != 0 && fs::exists(local / path, error))
         user.uid = read_attributes(local / path).st_uid;
-      const bool uses_first =
-          user.uid != 0 && random() % 4 != 0 && !(is_restricting() && drawn.name == "access");
+      const bool uses_first = user.uid != 0 && random() % 4 != 0;
       SCOPED_TRACE(fmt::format("seed {} call {}: {} {} as {}:{}+{}, uses_first={}, {}", seed, index,
                                drawn.name, path, user.uid, user.gid, user.groups[0], uses_first,
                                describe_permissions(local / path)));
       const mode_t previous_umask = umask(random() % 0100);
       const int error = call_as_user(user, drawn.call, uses_first ? first : second);
-      // With --acl restrict, a mount may refuse what the local file system permits.
-      const int expected_error = uses_first && is_restricting() && error != 0
-                                     ? error
-                                     : call_as_user(user, drawn.call, local);
+      const int expected_error = call_as_user(user, drawn.call, local);
       umask(previous_umask);
       ASSERT_EQ(error == 0, expected_error == 0) << error << ", expected " << expected_error;
       // A rename can be invalid in two ways (docs/mount.md).
@@ -178,11 +172,9 @@ std::string get_instance_name(const testing::TestParamInfo<std::string>& instanc
   return instance.param;
 }
 
-INSTANTIATE_TEST_SUITE_P(Mount, MountAclTest,
-                         testing::Values("Full", "ClientKey", "NoTracing", "Restrict"),
+INSTANTIATE_TEST_SUITE_P(Mount, MountAclTest, testing::Values("Full", "ClientKey", "NoTracing"),
                          get_instance_name);
-INSTANTIATE_TEST_SUITE_P(Mount, MountAclToolTest, testing::Values("Full", "Restrict"),
-                         get_instance_name);
+INSTANTIATE_TEST_SUITE_P(Mount, MountAclToolTest, testing::Values("Full"), get_instance_name);
 
 TEST_P(MountAclTest, RandomCallsAgreeWithLocalFileSystem) {
   const char* seed_count = std::getenv("CANOPY_ACL_SEED_COUNT");
@@ -228,8 +220,7 @@ TEST_P(MountAclToolTest, CopiesKeepAcls) {
       source = destination;
     }
   }
-  EXPECT_EQ(call_as_user({4002, 5002}, open_for_reading, first / "1/tree/file"),
-            is_restricting() ? EACCES : 0);
+  EXPECT_EQ(call_as_user({4002, 5002}, open_for_reading, first / "1/tree/file"), 0);
   EXPECT_EQ(run_script(second,
                        "setpriv --reuid 4002 --regid 5001 --clear-groups --inh-caps +dac_override "
                        "--ambient-caps +dac_override cat 1/tree/file"),

@@ -78,7 +78,6 @@ class MountAuthorizationTest : public MountTest, public testing::WithParamInterf
 
   Arguments get_options() const {
     if (GetParam() == "Proxied") return {"--passthrough", "off"};
-    if (GetParam() == "Restrict") return {"--acl", "restrict"};
     if (GetParam() == "ClientKey")
       return {"--config", get_cluster_directory() / "unprivileged-client.toml"};
     return {};
@@ -86,7 +85,7 @@ class MountAuthorizationTest : public MountTest, public testing::WithParamInterf
 };
 
 INSTANTIATE_TEST_SUITE_P(Mount, MountAuthorizationTest,
-                         testing::Values("Default", "Proxied", "Restrict", "ClientKey"),
+                         testing::Values("Default", "Proxied", "ClientKey"),
                          [](const auto& instance) { return instance.param; });
 
 TEST_P(MountAuthorizationTest, RemoteChmodAppliesWhileTheFileIsWritten) {
@@ -165,9 +164,7 @@ TEST_P(MountAuthorizationTest, CapabilitiesApplyAfterPermissionsHaveChanged) {
   const fs::path local = get_scratch().get_path() / "local";
   fs::create_directory(local);
   for (const fs::path& root : {local, second}) run_script(root, "mkdir top; chown 4001:4001 top");
-  std::string expected = run_script(local, script);
-  if (GetParam() == "Restrict")  // Only the owner and root can set an ACL.
-    expected.replace(expected.find("yes: +fowner setfacl"), 3, "no");
+  const std::string expected = run_script(local, script);
   EXPECT_EQ(run_script(first, script), expected);
 }
 
@@ -267,17 +264,11 @@ TEST_P(DefaultMountAuthorizationTest, AclAppliesToCallsThatTheKernelDecidesAlone
   }
 }
 
-TEST_P(DefaultMountAuthorizationTest, AclDeniesUntraceableOpenOfFifoWithAclRestrict) {
+TEST_P(DefaultMountAuthorizationTest, AclDeniesUntraceableOpenOfFifo) {
   run_script(second, "mkfifo -m 666 fifo; setfacl -m u:4002:- fifo");
-  const fs::path traced = add_mount("traced", {"--acl", "restrict"});
-  const fs::path untraced =
-      add_mount("untraced", {"--acl", "restrict"}, {"setpriv", "--bounding-set", "-sys_ptrace"});
-  // The mount cannot read the system call of a caller that is preempted.
-  EXPECT_TRUE(
-      wait_until([&] { return open_as_user(kOtherUser, traced / "fifo", O_RDWR) == EACCES; }));
-  const int error = open_as_user(kOtherUser, untraced / "fifo", O_RDWR);
-  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+  const fs::path untraced = add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  for (const fs::path& root : {first, untraced})
+    EXPECT_EQ(open_as_user(kOtherUser, root / "fifo", O_RDWR), EACCES) << root;
 }
 
 TEST_P(DefaultMountAuthorizationTest, RootWithoutCapabilitiesCannotChangeItsFormerFile) {

@@ -148,16 +148,7 @@ TEST_F(MountTest, StatfsWithoutQuotaReadsNoAncestor) {
   EXPECT_EQ(get_errno(fstatvfs(directory.get(), &usage)), 0);
 }
 
-// The parameter is the value of --acl.
-class MountLookupCostTest : public MountTest, public testing::WithParamInterface<std::string> {
- protected:
-  MountLookupCostTest() { common_options = {"--acl", GetParam()}; }
-};
-
-INSTANTIATE_TEST_SUITE_P(Mount, MountLookupCostTest, testing::Values("full", "restrict"),
-                         [](const auto& instance) { return instance.param; });
-
-TEST_P(MountLookupCostTest, PathCostsOneRequestAtAnyDepth) {
+TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's path";
   const auto configuration = load_client_configuration(get_client_configuration());
   ClientRuntime runtime(configuration, TlsContext(configuration.tls));
@@ -218,8 +209,7 @@ TEST_P(MountLookupCostTest, PathCostsOneRequestAtAnyDepth) {
   });
   const FileDescriptor readable = open_file(file, O_RDONLY);
   expect_cost("ACL", 0, [&] {
-    EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)),
-              GetParam() == "full" ? ENODATA : EOPNOTSUPP);
+    EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)), ENODATA);
   });
   const FileDescriptor parent = open_file(directory, O_PATH);
   expect_cost("mkdirat and unlinkat", 6, [&] {

@@ -1,20 +1,9 @@
 #include "fuse/kernel/acl_handlers.h"
 
-#include <spdlog/spdlog.h>
-
 #include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
 namespace {
-
-void warn_of_unchecked_acl(const KernelRequest& request) {
-  if (does_kernel_check_acls(request) ||
-      get_connection(request.native).has_warned_of_acl.exchange(true))
-    return;
-  spdlog::warn(
-      "this mount has files with ACLs, but with --acl restrict an ACL cannot grant more than the "
-      "mode does; mount with --acl full");
-}
 
 std::string make_minimal_acl(uint32_t mode) {
   const auto make_entry = [](AclTag tag, uint32_t bits) {
@@ -35,7 +24,6 @@ Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,
       ASSIGN_OR_RETURN(value, apply_mode_to_acl(*cached, attributes.mode));
       return AccessAcl{attributes, std::move(value)};
     }
-    warn_of_unchecked_acl(request);
     const uint64_t inode_number = request.nodes.get_inode_number(node);
     Result<Response> result = request.execute_at(
         inode_number, {.operation = Operation::kGetXattr, .name = std::string(kAccessAclXattr)});
@@ -57,8 +45,6 @@ Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number
   if (name == kDefaultAclXattr) RETURN_IF_ERROR(refresh_cached_ancestor(request, inode_number));
   // A permission check follows a getattr, and a getxattr(2) of a path follows a lookup.
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
-  // `ls -l` queries each entry unless it gets EOPNOTSUPP.
-  if (!does_kernel_check_acls(request) && attributes.acl_summary == 0) return Status{EOPNOTSUPP};
   if (name == kDefaultAclXattr) {
     // Otherwise the kernel keeps the reply for as long as the dentry. Offset -1 spares the pages.
     if (may_be_cached_ancestor(request, attributes))
@@ -69,10 +55,6 @@ Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number
     return std::move(response.value);
   }
   ASSIGN_OR_RETURN(acl, fetch_access_acl(request, request.node, attributes));
-  if (!does_kernel_check_acls(request)) {
-    if (acl.value.empty()) return Status{ENODATA};
-    return std::move(acl.value);
-  }
   request.nodes.report_acl(request.node, get_inode_permissions(acl.attributes));
   if (!acl.value.empty()) return std::move(acl.value);
   // The kernel would fall back on an earlier mode, whose group bits may be the mask of a removed
@@ -88,8 +70,6 @@ Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request c
   const uint32_t uid = request.make_approved_user().uid;
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   const bool is_owner = uid == 0 || uid == attributes.uid;
-  // Without kPosixAcl, Linux 6.1 checks neither the owner nor the capabilities.
-  if (!is_owner && !does_kernel_check_acls(request)) return {EOPNOTSUPP};
   // `cp -a` removes the default ACL of each directory.
   if (change.operation == Operation::kRemoveXattr && change.name == kDefaultAclXattr && is_owner &&
       !has_default_acl(attributes) && attributes.sealed_tree == 0 &&
@@ -99,7 +79,6 @@ Status change_acl_xattr(KernelRequest& request, uint64_t inode_number, Request c
       })) {
     return {};
   }
-  if (change.value.size() > make_minimal_acl(0).size()) warn_of_unchecked_acl(request);
   return request.refresh_inode(inode_number, std::move(change)).get_status();
 }
 

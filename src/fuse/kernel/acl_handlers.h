@@ -1,7 +1,6 @@
 // POSIX ACLs in a mount. See docs/acls.md.
 //
-// With the feature kPosixAcl, the kernel asks for the access ACL during its permission checks.
-// Without it, the kernel checks only the mode, and the mount and the servers then apply the ACL.
+// The kernel asks for the access ACL during its permission checks.
 #pragma once
 
 #include "fuse/kernel/kernel_request.h"
@@ -14,10 +13,6 @@ struct AccessAcl {
   Attributes attributes;
   std::string value;
 };
-
-inline bool does_kernel_check_acls(const KernelRequest& request) {
-  return (get_connection(request.native).features & kPosixAcl) != 0;
-}
 
 // The ACL of `node` that belongs to `attributes`, or to a later version of its inode.
 Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,

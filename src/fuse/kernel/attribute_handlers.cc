@@ -9,6 +9,7 @@
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/mount_point.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -191,6 +192,8 @@ Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char
     ASSIGN_OR_RETURN(value, read_acl_xattr(request, inode_number, name));
     return send_xattr_value(request, value, buffer_size);
   }
+  if (std::string_view(name) == kSettingsXattr)
+    return send_xattr_value(request, get_connection(request.native).settings, buffer_size);
   if (is_unsupported_xattr(name)) return {EOPNOTSUPP};
   if (std::string_view(name).starts_with("user.")) {
     RETURN_IF_ERROR(

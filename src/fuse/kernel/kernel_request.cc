@@ -6,7 +6,6 @@
 #include <csignal>
 #include <random>
 
-#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "model/acl.h"
@@ -271,8 +270,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
   // The kernel drops its cached ACLs when it revalidates a dentry, but not for a new one.
   // Offset -1 keeps the pages.
-  if (has_acl_changed && added != named_node && does_kernel_check_acls(*this) &&
-      !needs_new_owner(*this, previous, inode.attributes))
+  if (has_acl_changed && added != named_node && !needs_new_owner(*this, previous, inode.attributes))
     fuse_lowlevel_notify_inval_inode(session_, added, -1, 0);
   // Node ids restart in each process, and a handle of name_to_handle_at(2) can outlive this one.
   static const uint32_t generation = std::random_device{}();

@@ -23,6 +23,7 @@ struct KernelConnection {
   fuse_session* session = nullptr;
   uint64_t features = 0;  // The enabled KernelFeature bits.
   std::string mount_point;
+  std::string settings;  // The value of kSettingsXattr.
   dev_t device = 0;
   NodeTable nodes{has_left_system_call};
   PathPrefetchTable prefetches;
@@ -30,7 +31,6 @@ struct KernelConnection {
   RequestReceiver receiver;
   BackingTable backings;
   AclCache acls;
-  std::atomic<bool> has_warned_of_acl = false;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };

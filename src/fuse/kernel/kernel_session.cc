@@ -5,6 +5,7 @@
 #include "fuse/kernel/connection_watchdog.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/worker_pool.h"
+#include "fuse/mount_point.h"
 
 namespace canopy::fuse {
 namespace {
@@ -15,9 +16,9 @@ static_assert(PageTokens::kCongestedWritebackCount < kMaxBackgroundCount);
 
 // Without these, the kernel applies the umask despite a default ACL, sends one lookup per directory
 // at a time, clears set-ID bits with a getattr and a chmod as the caller (the servers clear them),
-// and refuses shared mappings of a description with direct_io.
-constexpr uint64_t kRequestedFeatures =
-    kDontMask | kParallelDirectoryOperations | kHandleKillPrivileges | kDirectIoAllowMmap;
+// ignores ACLs, and refuses shared mappings of a description with direct_io.
+constexpr uint64_t kRequestedFeatures = kDontMask | kParallelDirectoryOperations |
+                                        kHandleKillPrivileges | kPosixAcl | kDirectIoAllowMmap;
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
@@ -40,7 +41,9 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
 
   std::string option_list = geteuid() == 0 ? "-oallow_other," : "-o";
   for (const std::string& option : options.fuse_options) option_list += option + ",";
-  option_list += "fsname=canopy,subtype=canopy,nosuid,nodev,noatime,default_permissions";
+  // mount.fuse3 passes the source as the subcommand. `mount -a` compares it with that of the fstab
+  // entry, and a remount without an entry reuses it.
+  option_list += "fsname=mount,subtype=canopy,nosuid,nodev,noatime,default_permissions";
   std::string program = "canopy";
   std::array argument_pointers{program.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_pointers.size(), argument_pointers.data());
@@ -74,6 +77,8 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
     fuse_remove_signal_handlers(session);
     fuse_session_destroy(session);
   };
+  // Any earlier, a failure to start would expose the directory below to the mount's users.
+  detach_crashed_mounts(options.mount_point);
   // libfuse prints the cause of a failure.
   if (fuse_set_signal_handlers(session) != 0 ||
       fuse_session_mount(session, options.mount_point.c_str()) != 0) {
@@ -84,9 +89,10 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   const bool is_local = file_system.data.get_storage_kind() == StorageKind::kLocal;
   connection.features = negotiate_features(
       session,
-      kRequestedFeatures | (options.has_full_acls ? uint64_t{kPosixAcl} : 0) |
+      kRequestedFeatures |
           (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
   connection.mount_point = options.mount_point;
+  connection.settings = options.settings;
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();

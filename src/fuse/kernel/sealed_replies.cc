@@ -1,6 +1,5 @@
 #include "fuse/kernel/sealed_replies.h"
 
-#include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/rename_ancestry.h"
 
@@ -42,12 +41,10 @@ Status send_entry(KernelRequest& request, const EntryName& name, const SealedCac
     if (hit.inode) request.remove_references(entry.ino, 1);
     return status;
   }
-  // The kernel checks the search permission itself, but does not know of root squash, and may
-  // ignore ACLs.
+  // The kernel checks the search permission itself, but does not know of root squash.
   const bool is_public =
-      request.file_system.squashes_root
-          ? !hit.has_directory_acl && (hit.directory_mode & kSearchBits) == kSearchBits
-          : !hit.has_directory_acl || does_kernel_check_acls(request);
+      !request.file_system.squashes_root ||
+      (!hit.has_directory_acl && (hit.directory_mode & kSearchBits) == kSearchBits);
   // The times of an ancestor can change.
   const bool has_fixed_attributes = hit.inode && hit.inode->attributes.sealed_tree != 0;
   request.file_system.sealed.send_with_timeout(hit, request.get_thread(), [&](double timeout_s) {

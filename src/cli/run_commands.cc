@@ -65,7 +65,6 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
         std::min(settings.replication.heartbeat_interval_ns, *configuration.failure_timeout_ns / 4);
   }
   settings.replication.relays_reads = configuration.relays_reads;
-  settings.replication.read_lease_ns = configuration.read_lease_ns.value_or(0);
   settings.log_event = log_event;
   settings.add_process_usage = add_process_usage;
   return settings;

@@ -40,7 +40,7 @@ struct ScannedItem {
   int depth = 0;                   // Relative to the requested path.
   bool has_omitted_child = false;  // It is not selected, or the listing has failed.
   bool has_visible_child = false;
-  // Of a directory, unless a server of release 0.2 has listed it.
+  // Of a directory that was listed.
   std::optional<InodePermissions> permissions;
 
   // A directory that was removed outside a trash is kept only as the path to its entries.

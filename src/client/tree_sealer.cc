@@ -194,8 +194,8 @@ class TreeSealer {
       set_state(TreeSealState::kUnsealed);
     } catch (const TreeSealError& refusal) {
       if (refusal.error == ECANCELED) return false;
-      // The caller may not cancel a seal; no seal can start here; the server is of release 0.2.
-      if (refusal.error != EPERM && refusal.error != EBUSY && refusal.error != EINVAL) throw;
+      // The caller may not cancel a seal, or no seal can start here.
+      if (refusal.error != EPERM && refusal.error != EBUSY) throw;
     }
     return true;
   }

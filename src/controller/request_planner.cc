@@ -41,30 +41,18 @@ ServerEntry rebuild_server(ServerId server, const RebuildMap& request,
   return {report->address, report->failure_domain, true, report->incarnation};
 }
 
-bool is_release_02(const ServerReport& report) {
-  return !report.has_used_directory && !report.has_empty_directory;
-}
-
 // The running servers whose disks may have lost a replica of `shard`. A joining server's replica is
 // not intact either, and no disk distinguishes it from that of a member.
 std::vector<ServerId> list_servers_with_lost_disks(ShardId shard, const ServerMonitor& monitor) {
   std::vector<ServerId> servers;
   for (const auto& [server, report] : monitor.get_reports()) {
     const ReplicaReport* replica = monitor.find_replica(server, shard);
-    if (report.has_empty_directory || report.has_damaged_directory ||
+    if (!report.has_used_directory || report.has_damaged_directory ||
         (replica != nullptr && !replica->is_intact)) {
       servers.push_back(server);
     }
   }
   return servers;
-}
-
-// The servers that may be drained or may have lost their disks. Release 0.2 reports both alike.
-size_t count_servers_with_unknown_disks(const RebuildMap& request, const ServerMonitor& monitor) {
-  return request.absent_servers.size() +
-         absl::c_count_if(monitor.get_reports(), [](const auto& report) {
-           return is_release_02(report.second) && report.second.replicas.empty();
-         });
 }
 
 // The running servers with a replica of `shard`: that with the most recent log, then intact ones.
@@ -114,7 +102,7 @@ std::string describe_possible_loss(ShardId shard, const RebuildMap& request,
         fmt::join(lost_disk_servers, ", "), shard);
   }
   // The operator asserts that all but one of these were drained; this detects most mistakes.
-  if (lost_disk_servers.size() + count_servers_with_unknown_disks(request, monitor) >= kQuorum &&
+  if (lost_disk_servers.size() + request.absent_servers.size() >= kQuorum &&
       count_intact_replicas(shard, monitor, true) < kQuorum) {
     return fmt::format(
         "several servers are absent or without their data, and shard {} has fewer than {} intact "
@@ -155,13 +143,6 @@ void salvage_rebuilt_shards(Plan& plan, const RebuildMap& request, const ServerM
           "{}, so acknowledged writes may be missing; start the other servers with their original "
           "data directories, or add --accept-data-loss",
           cause);
-    }
-    // Nothing could end the freeze; see check_servers_upgraded.
-    for (const auto& [server, report] : monitor.get_reports()) {
-      if (!is_release_02(report)) continue;
-      refuse_request(
-          "{}, and a repair needs servers later than release 0.2; upgrade server {} first", cause,
-          server);
     }
     ShardEntry& entry = plan.map.shards[shard];
     // In `salvaged_epoch`, each member marks its replica as intact, which only a sole one may do.

@@ -58,22 +58,9 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
       shard));
 }
 
-// A primary of release 0.2 would ignore `repair_id`, and end locks before their leases. Every later
-// release sets `has_used_directory` when it registers.
-void check_servers_upgraded(const ClusterMap& map, const ServerMonitor& monitor) {
-  for (ServerId server = 0; server < map.servers.size(); ++server) {
-    const ServerReport* report = monitor.find_report(server);
-    if (report == nullptr || !report->is_registered || report->has_used_directory) continue;
-    if (map.servers[server].is_drained() && report->replicas.empty()) continue;
-    throw RequestRefusal(fmt::format(
-        "a repair needs servers later than release 0.2; upgrade server {} first", server));
-  }
-}
-
 // A freeze changes every entry, so no two freezes have the same `map_version`.
 void freeze_by_request(Plan& plan, std::optional<uint64_t> map_version) {
-  if (!map_version)
-    throw RequestRefusal("this repair needs a later `canopy`; upgrade it on this host");
+  if (!map_version) throw RequestRefusal("a freeze needs `map_version`");
   for (const ShardEntry& entry : plan.map.shards) {
     if (entry.changed_version > *map_version) throw OutdatedRequest();
   }
@@ -140,7 +127,6 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
   if (plan.events.empty() && has_unrepaired_salvage(map)) return plan_repeated_salvage();
   if (plan.events.empty())
     throw RequestRefusal("every shard serves, or recovers by itself without loss");
-  check_servers_upgraded(map, monitor);
   if (request.accepts_loss) freeze_by_request(plan, request.map_version);
   plan.is_preview = !request.accepts_loss;
   return plan;
@@ -149,7 +135,6 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
 Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMonitor& monitor) {
   if (map.version == 0) throw RequestRefusal("etcd has no cluster map; see `canopy status`");
   if (!request.is_frozen) return plan_thaw(request.repair_id, map);
-  check_servers_upgraded(map, monitor);
   // The repair could not finish, and would stop the other shards too.
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ReplicaReport* primary = monitor.find_replica(map.shards[shard].primary, shard);

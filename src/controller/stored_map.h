@@ -12,7 +12,7 @@ namespace canopy {
 // number as a varint. Read as format 1, the marker is version 0, which is never stored, with more
 // servers than the value has bytes, so no valid map starts with it.
 inline constexpr std::string_view kMapFormatMarker{"\0\xff\xff\xff\xff\x0f", 6};
-inline constexpr uint64_t kMapFormatVersion = 2;
+inline constexpr uint64_t kMapFormatVersion = 3;
 
 std::string encode_stored_map(const ClusterMap& map);
 // Throws DecodeError if `value` is malformed or has a format that this release cannot read.

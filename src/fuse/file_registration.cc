@@ -299,7 +299,6 @@ Result<LockResult> FileRegistration::execute_in_current_session(const FileCalls:
 Result<bool> FileRegistration::evict_ended_lock_holder(const FileCalls::Lock& call_lock,
                                                        Caller& caller) {
   Result<Response> listing = calls_.execute_call(call_lock, caller, ListLockingSessions{});
-  if (listing.get_status().error == EOPNOTSUPP) return false;  // A server of release 0.2.
   RETURN_IF_ERROR(listing.get_status());
   for (const SessionId session : decode<std::vector<SessionId>>(listing.get_value().value)) {
     if (session == registration_.session) continue;

@@ -43,8 +43,6 @@ void EntryWriter::create_entries(std::span<ImportItem* const> items) {
 
 void EntryWriter::handle_batch_response(std::span<ImportItem* const> items,
                                         const Response& response) {
-  if (response.error == kUnsupportedRequest)
-    throw std::runtime_error("a server does not support imports; upgrade all servers");
   if (response.error != 0) {
     context_.report_write_problem(
         {items.front()->get_source_path(), "cannot create the entry", response.error});

@@ -43,6 +43,7 @@ ClientConfiguration load_client_configuration(const std::filesystem::path& file)
 }
 
 ServerConfiguration load_server_configuration(const std::filesystem::path& file) {
+  // `read_lease_ms` has no effect. Files of earlier releases may have it.
   const TomlReader table(
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
@@ -70,7 +71,6 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
   if (table.has_key("relay_reads")) result.relays_reads = table.read_boolean("relay_reads");
-  result.read_lease_ns = read_duration(table, "read_lease_ms", 0, 1000, kMillisecond);
   if (table.has_key("sender_threads")) {
     result.sender_thread_count = table.read_integer("sender_threads", 0, 64);
   }

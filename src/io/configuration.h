@@ -47,7 +47,6 @@ struct ServerConfiguration {
   std::optional<Nanoseconds> failure_timeout_ns;
   std::optional<Nanoseconds> sync_interval_ns;
   bool relays_reads = true;
-  std::optional<Nanoseconds> read_lease_ns;
   uint32_t sender_thread_count = 3;
   uint64_t memory_limit_bytes = UINT64_MAX;
   std::optional<uint64_t> trash_limit_bytes;

@@ -2,17 +2,28 @@
 
 #include <fmt/core.h>
 
+#include <array>
+
 #include "io/certificates.h"
 
 namespace canopy {
 namespace {
 
+// Returns, for example, "7 (release 0.3)".
+std::string format_version(uint64_t version) {
+  constexpr uint64_t kVersionOfFirstRelease = 5;
+  constexpr std::array kReleases = {"0.1", "0.2", "0.3", "0.4"};
+  const uint64_t index = std::max(version, kVersionOfFirstRelease) - kVersionOfFirstRelease;
+  if (index >= kReleases.size()) return fmt::format("{} (a later release)", version);
+  return fmt::format("{} (release {})", version, kReleases.at(index));
+}
+
 void check_sender_version(uint64_t version, uint32_t min_version) {
   if (version >= min_version) return;
   throw DecodeError(
-      fmt::format("protocol version mismatch: the sender uses {}, but the receiver needs at least "
-                  "{}; upgrade the sender",
-                  version, min_version));
+      fmt::format("protocol version mismatch: the sender uses {}, but the receiver uses {} and "
+                  "needs at least {}; upgrade the sender",
+                  format_version(version), format_version(kProtocolVersion), min_version));
 }
 
 }  // namespace
@@ -56,7 +67,7 @@ void validate_hello(const Hello& hello, Role peer_role, NodeId self) {
     throw DecodeError(
         fmt::format("protocol version mismatch: the receiver uses {}, but the sender needs at "
                     "least {}; upgrade the receiver",
-                    kProtocolVersion, min_version));
+                    format_version(kProtocolVersion), format_version(min_version)));
   }
   if (!is_client && peer_role != Role::kServer) {
     throw DecodeError(fmt::format("a key with the role '{}' cannot identify {}",

@@ -17,9 +17,9 @@ namespace canopy {
 
 // See docs/protocol.md for when to raise these. The minimums are the earliest versions of a client,
 // and of a server or controller, that this release works with.
-inline constexpr uint32_t kProtocolVersion = 7;
-inline constexpr uint32_t kMinClientProtocolVersion = 6;
-inline constexpr uint32_t kMinServerProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 8;
+inline constexpr uint32_t kMinClientProtocolVersion = 8;
+inline constexpr uint32_t kMinServerProtocolVersion = 8;
 
 using FrameHeader = uint32_t;
 static_assert(std::endian::native == std::endian::little);

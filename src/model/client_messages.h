@@ -121,7 +121,7 @@ struct ClientRequest {
   // If `follows_idle_period`, the reply has the rows of the hot moves since this logical time.
   uint64_t hint_time_ms = 0;
   // The entry server overwrites it with get_key_tag(Peer::key_id) if the request can name a
-  // session. 0 after a server of release 0.2 has passed the request on.
+  // session. 0 in a transaction that release 0.2 has stored.
   uint32_t key_tag = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,

@@ -31,7 +31,7 @@ struct RelayedMessage {
   std::string_view message;  // Complete, MessageType included.
   Role role = Role::kServer;
   std::string_view root;
-  uint64_t key_id = 0;  // 0 from release 0.2.
+  uint64_t key_id = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(RelayedMessage, origin, destination, traffic_class, message, role, root,
                          key_id)

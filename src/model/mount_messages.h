@@ -39,7 +39,7 @@ constexpr SessionId get_partition_base(uint32_t partition) {
   return SessionId{partition} << kSessionPartitionShift;
 }
 
-// The high bits of Registration::open_id are the tag of its mount's key, or 0 in release 0.2.
+// The high bits of Registration::open_id are the tag of its mount's key. Release 0.2 stored 0.
 inline constexpr int kKeyTagShift = 64 - kKeyTagBitCount;
 constexpr uint64_t make_open_id(uint32_t key_tag, uint64_t open_count) {
   return uint64_t{key_tag} << kKeyTagShift | open_count % (uint64_t{1} << kKeyTagShift);

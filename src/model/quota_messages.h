@@ -70,7 +70,7 @@ CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, measurement)
 
 // Fails with EDQUOT if a quota root at or above the directory is at its byte limit. On another
 // inode, uses the directory of Inode::entry_hint, and fails with ENOTDIR unless that is its only
-// name. Release 0.2 always fails so.
+// name.
 struct CheckByteQuota {};
 
 // Returns the QuotaRegistry. For root only.

@@ -5,8 +5,8 @@
 
 namespace canopy {
 
-// Only for `canopy import`, and ignored unless the caller is root. Shares its bit, so that a server
-// of release 0.2 ignores it instead of refusing the request.
+// Only for `canopy import`, and ignored unless the caller is root. Stored transactions have this
+// bit, which means kWithUsage in other operations.
 inline constexpr RequestFlag kBypassTrash = kWithUsage;
 
 }  // namespace canopy

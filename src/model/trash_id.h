@@ -8,7 +8,7 @@
 namespace canopy {
 
 // The TrashPolicy::tree of a removed directory whose policy holds the period of its own removal.
-// Release 0.2 leaves the policy unchanged, so it may be that of an unfinished `enable`.
+// Release 0.2 left the policy unchanged, so it may be that of an unfinished `enable`.
 inline constexpr uint64_t kRemovedDirectoryTree = UINT64_MAX;
 
 // In the Retention of a file whose names several users have removed, TrashPolicy::tree is a Bloom

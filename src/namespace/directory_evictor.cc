@@ -37,9 +37,8 @@ std::vector<KeyValue> DirectoryEvictor::take_evictable_records() {
     const auto current = next++;
     const auto& [directory, gather] = *current;
     if (!gather->is_complete) continue;
-    // An entry proves the absence, because a server of release 0.2 answers with none.
-    if (std::ranges::none_of(gather->segments,
-                             [](const Segment& segment) { return segment.entries.empty(); })) {
+    if (std::ranges::all_of(gather->segments,
+                            [](const Segment& segment) { return segment.entries.empty(); })) {
       for (auto& [key, value] : directories_.at(directory).records) {
         if (records_.find_value(key) == value) records.push_back({key, std::move(value)});
       }

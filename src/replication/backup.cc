@@ -72,8 +72,7 @@ void Backup::handle_seal_request(const SealRequest& request) {
   SealReply reply{.is_eligible = context_.store.is_eligible(),
                   .is_intact = context_.store.is_intact(),
                   .last = log.get_last_position(),
-                  .incarnation = context_.process.incarnation,
-                  .read_lease_ns = context_.process.settings.read_lease_ns};
+                  .incarnation = context_.process.incarnation};
   context_.relay_seal_message(primary_, reply);
   if (context_.is_congested(primary_)) return;
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);

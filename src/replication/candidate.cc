@@ -65,7 +65,6 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
     }
     mark_trace_point("replication.adopt_log");
   }
-  context_.granted_lease_ns = std::max(context_.granted_lease_ns, reply.read_lease_ns);
   promises_[sender] = {reply.is_eligible, reply.is_intact, reply.last};
   context_.process.is_report_stale = true;
 }

@@ -100,14 +100,12 @@ struct ServerReport {
   std::optional<ServerLoad> load;         // A change causes no report.
   bool has_used_directory = false;        // LogStore::is_directory_used.
   bool has_damaged_directory = false;     // LogStore::is_directory_damaged.
-  bool has_empty_directory = false;       // `!has_used_directory`. Release 0.2 sets neither.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load, has_used_directory, has_damaged_directory,
-                         has_empty_directory)
+                         revoked_key_ids, load, has_used_directory, has_damaged_directory)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {

@@ -44,11 +44,9 @@ struct SealReply {
   LogPosition last;
   // What the candidate lacks, if this log is more recent, retains that, and it fits the window.
   std::optional<LogExcerpt> excerpt;
-  uint64_t incarnation = 0;       // Of the sender.
-  Nanoseconds read_lease_ns = 0;  // As in ReplicationSettings.
+  uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation,
-                         read_lease_ns)
+CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
@@ -85,10 +83,8 @@ struct AppendReply {
   uint64_t round = 0;          // The highest one received.
   bool is_eligible = false;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  Nanoseconds read_lease_ns = 0;  // The lease that a backup of release 0.2 grants. Unused.
 };
-CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level,
-                         read_lease_ns)
+CANOPY_EXTENSIBLE_FIELDS(AppendReply, session, durable_index, round, is_eligible, capacity_level)
 
 enum class ChunkKind : uint8_t {
   kRedo = 0,  // A MutationBatch.
@@ -102,7 +98,7 @@ struct SnapshotChunk {
   uint64_t sequence = 0;  // Dense from 0.
   ChunkKind kind = ChunkKind::kRedo;
   std::string_view payload;
-  uint64_t namespace_bytes = 0;  // Of the sender's whole state. 0 from release 0.2.
+  uint64_t namespace_bytes = 0;  // Of the sender's whole state.
 };
 CANOPY_EXTENSIBLE_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload, namespace_bytes)
 

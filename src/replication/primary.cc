@@ -22,10 +22,6 @@ constexpr Nanoseconds kStalledServerBackoffNs = 30 * kSecond;
 Primary::Primary(ReplicaContext& context, const ShardEntry& entry)
     : context_(context),
       marker_ns_(context.process.detector_clock.read_ns()),
-      // The margin is for the rate of the earlier primary's clock.
-      earlier_lease_expiry_ns_(
-          context.process.clock.get_monotonic_ns() +
-          std::max(context.granted_lease_ns, context.process.settings.read_lease_ns) / 8 * 9),
       disk_progress_ns_(marker_ns_) {
   mark_trace_point("replication.append_marker");
   context_.store.append_marker(context_.epoch);
@@ -276,10 +272,7 @@ uint64_t Primary::trim_log() {
 Nanoseconds Primary::finish_turn() {
   ReplicaStore& store = context_.store;
   advance_commit();
-  const Nanoseconds lease_wait_ns =
-      is_serving_ ? 0 : earlier_lease_expiry_ns_ - context_.process.clock.get_monotonic_ns();
-  if (!is_serving_ && store.get_applied_index() >= marker_index_ && lease_wait_ns <= 0)
-    begin_serving();
+  if (!is_serving_ && store.get_applied_index() >= marker_index_) begin_serving();
   if (is_serving_) context_.process.is_report_stale |= store.try_become_eligible(marker_index_);
   if (context_.process.is_heartbeat_due || !has_majority_) check_health();
   if (context_.process.is_heartbeat_due)
@@ -303,8 +296,6 @@ Nanoseconds Primary::finish_turn() {
                                                     get_confirmation_timeout_ns());
     deadline_ns = std::min(deadline_ns, link.finish_turn(header));
   }
-  if (lease_wait_ns > 0)
-    return std::min(deadline_ns, context_.process.clock.get_monotonic_ns() + lease_wait_ns);
   // The caller applies the marker after this turn.
   return !is_serving_ && header.committed_index >= marker_index_ ? kImmediateDeadline : deadline_ns;
 }

@@ -106,8 +106,6 @@ class Primary : public ReplicaRole {
   Nanoseconds round_trip_ns_ = 0;  // Smoothed.
   HeldReads held_reads_{context_.process};
 
-  Nanoseconds earlier_lease_expiry_ns_;  // Of the read leases of 0.2 primaries. Monotonic.
-
   bool is_busy_ = false;
   uint64_t heartbeat_round_ = 0;  // `round_` at the last heartbeat.
 

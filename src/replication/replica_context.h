@@ -57,8 +57,6 @@ struct ReplicaContext {
   // The promise: the replica ignores earlier epochs. It needs no disk write, because a restarted
   // process takes a newer one from etcd. 0 until then.
   Epoch epoch = 0;
-  // The longest read lease that a member which this replica has sealed may have granted.
-  Nanoseconds granted_lease_ns = 0;
 
   // The view is valid until the next call on any replica of the process.
   std::string_view encode_message(const ReplicationMessage& message);

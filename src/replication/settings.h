@@ -29,9 +29,6 @@ struct ReplicationSettings {
   Nanoseconds confirmation_timeout_ns = 2 * kMillisecond;
   // A backup that confirms the epoch sends the replies to reads itself, which saves one hop.
   bool relays_reads = true;
-  // The read lease that this server may have granted while it ran release 0.2. A new primary waits
-  // for its end. No lease is used or granted now; see journal/bug-stopped-clock-breaks-lease.md.
-  Nanoseconds read_lease_ns = 0;
   // Time for which a backup must keep up before a planned change makes it primary or a member.
   Nanoseconds handover_delay_ns = 500 * kMillisecond;
   // Bytes of entries, or of a snapshot, that one backup has not acknowledged.

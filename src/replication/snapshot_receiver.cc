@@ -24,8 +24,7 @@ void SnapshotReceiver::add_batch(std::string_view batch) {
   }
   context_.process.log_store.append_to_spill(context_.shard, batch);
   // The puts include overwrites, so they can exceed the size of the state that they build.
-  const uint64_t state_bytes =
-      sender_bytes_ == 0 ? spilled_bytes_ : std::min(spilled_bytes_, sender_bytes_);
+  const uint64_t state_bytes = std::min(spilled_bytes_, sender_bytes_);
   const uint64_t growth_bytes =
       state_bytes - std::min(state_bytes, context_.store.estimate_namespace_bytes());
   const bool has_memory =

@@ -148,8 +148,7 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                                                                : std::vector<uint64_t>(),
                           .load = std::move(load),
                           .has_used_directory = log_store_.is_directory_used(),
-                          .has_damaged_directory = log_store_.is_directory_damaged(),
-                          .has_empty_directory = !log_store_.is_directory_used()});
+                          .has_damaged_directory = log_store_.is_directory_damaged()});
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }

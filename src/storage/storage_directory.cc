@@ -9,7 +9,7 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kTemporaryIdentityName = "identity.tmp";
 constexpr const char* kQuarantinePrefix = "damaged-";

@@ -322,7 +322,7 @@ Result<std::string_view> Execution::read_remote_record(std::string_view key) {
     const bool is_unlocked_read =
         !transaction_.is_mutation() && transaction_.locks.empty() && may_read_optimistically();
     // A record whose grant has not lasted, such as a symlink's target, is read on its own shard.
-    // Each move counts as a failure, because a server of release 0.2 sends the read back.
+    // Each move counts as a failure, which bounds the moves of one read.
     if (is_unlocked_read && !accesses_.empty() && (!value || transaction_.failed_read_count > 0) &&
         std::ranges::count(task_.fetched_key_hashes, hash_name(key)) > 0) {
       mark_trace_point("transaction.moved_to_contended_record");

@@ -74,7 +74,7 @@ Segment read_segment(const StateStore& state, const Query& query, uint64_t first
                      std::vector<EntryLock>& locks) {
   const std::string& placement = query.key;
   Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
-  if (query.kind == QueryKind::kTrashEntry && !may_hold_trash_entry(state, query, segment))
+  if (query.kind == QueryKind::kTrashEntry && may_hold_trash_entry(state, query, segment))
     segment.entries.push_back({first_hash});
   if (query.limit > 0) read_entries(state, query, segment);
 

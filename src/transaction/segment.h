@@ -15,7 +15,7 @@ enum class QueryKind : uint8_t {
   kEmptiness = 2,    // Any one entry.
   kPage = 3,         // Up to `limit` entries from `first_hash`.
   kPartialPage = 4,  // The same from one segment, so it never pauses writes.
-  kTrashEntry = 5,   // One blank entry if the segment certainly has no TrashEntry.
+  kTrashEntry = 5,   // One blank entry if the segment may have a TrashEntry.
 };
 
 struct Query {

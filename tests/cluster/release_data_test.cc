@@ -85,7 +85,7 @@ TEST_F(ReleaseDataTest, ClusterFinishesMoveAndRenameInFlight) {
 
   EXPECT_EQ(run_script(get_cluster_directory(),
                        "head -qn 1 server-?/data/identity | uniq; find . -name 'damaged-*'"),
-            "canopy_format_version=3\n");
+            "canopy_format_version=4\n");
 }
 
 TEST_F(ReleaseDataTest, BackupRestoresWithItsDataDirectory) {

@@ -1,6 +1,5 @@
 // The handles of a confined key's files with several links.
 #include "client/trash.h"
-#include "simulation/recovery_fixture.h"
 #include "simulation/scripted_fixture.h"
 #include "support/known_bug.h"
 
@@ -99,26 +98,6 @@ TEST_F(ConfinedHandleTest, FindsLinkOfUnconfinedKey) {
 TEST_F(ConfinedHandleTest, AcceptsHandleOfUnconfinedKey) {
   const Handle handle = require_success(make_create("/a/f")).handle;
   EXPECT_KNOWN_BUG(EXPECT_EQ(stat_handle(handle), 0));
-}
-
-using EntryHintOrderTest = RecoveryFixture;
-
-// Release 0.2 resolves a confined key's handle by the first hint only.
-TEST_F(EntryHintOrderTest, UnconfinedLinkKeepsTheFirstHint) {
-  const uint64_t number = create_file("/first");
-  write_file("/first", "contents");
-  cluster->require_success(make_rename("/first", "/b/second"));
-  cluster->require_success(make_link("/b/second", "/third"));
-  create_backup(*client, backup_file);
-  std::vector<std::string> names;
-  read_backup_file(backup_file, [&](Table table, std::string_view, std::string_view value) {
-    if (table != Table::kInode) return;
-    Record record = decode_record(value);
-    const Inode* inode = find_any_inode(record);
-    if (inode == nullptr || inode->attributes.inode_number != number) return;
-    for (const EntryAddress& hint : inode->entry_hint) names.push_back(hint.name);
-  });
-  EXPECT_THAT(names, testing::ElementsAre("second", "third"));
 }
 
 }  // namespace

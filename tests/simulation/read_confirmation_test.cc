@@ -97,10 +97,8 @@ TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
   EXPECT_GT(get_trace_point_count("replication.repeat_relayed_reads"), 0);
 }
 
-TEST(ReadLeaseTest, PrimaryNeverAnswersAlone) {
-  ClusterOptions options = make_scripted_options();
-  options.server.replication.read_lease_ns = 150 * kMillisecond;
-  ScriptedCluster cluster(options);
+TEST(ReadIsolationTest, PrimaryNeverAnswersAlone) {
+  ScriptedCluster cluster(make_scripted_options());
   cluster.require_success(make_create("/a/file"));
   cluster.run_for(kSecond);
   cluster.wait_for_response(cluster.start_request(make_stat("/a/file")));
@@ -110,42 +108,6 @@ TEST(ReadLeaseTest, PrimaryNeverAnswersAlone) {
   });
   EXPECT_TRUE(cluster.is_blocked(cluster.start_request(make_stat("/a/file"))));
   cluster.repair_and_verify();
-}
-
-constexpr Nanoseconds kMinLeaseWaitNs = 2240 * kMillisecond;  // Just below 9/8 of a lease of 2 s.
-
-TEST(ReadLeaseTest, NewPrimaryWaitsForALeaseOfRelease02) {
-  ClusterOptions options = make_scripted_options();
-  options.server.replication.read_lease_ns = 2 * kSecond;
-  ScriptedCluster cluster(options);
-  cluster.crash_server(kShardA);
-  const Future<Response> create = cluster.start_request(make_create("/a/file"));
-  cluster.run_for(kMinLeaseWaitNs);
-  EXPECT_FALSE(create->has_value());
-  EXPECT_EQ(cluster.wait_for_error(create), 0);
-}
-
-// With a `read_lease_ns` of 0, the new primary knows of the lease only from a SealReply.
-TEST(ReadLeaseTest, HandoverWaitsForALeaseOfRelease02) {
-  for (const Nanoseconds read_lease_ns : {2 * kSecond, Nanoseconds{0}}) {
-    ClusterOptions options = make_scripted_options();
-    options.server.replication.read_lease_ns = 2 * kSecond;
-    ScriptedCluster cluster(options);
-    cluster.crash_server(kShardA);
-    cluster.require_success(make_create("/a/first"));
-    const_cast<ClusterOptions&>(cluster.get_options()).server.replication.read_lease_ns =
-        read_lease_ns;
-    cluster.restart_server(kShardA);
-    ASSERT_TRUE(cluster.run_until(
-        [&] { return cluster.get_cluster_map().shards[kShardA].primary == kShardA; }));
-    constexpr Nanoseconds kMapDelayNs = 100 * kMillisecond;  // Until the old primary has stopped.
-    cluster.run_for(kMapDelayNs);
-    const Future<Response> create = cluster.start_request(make_create("/a/second"));
-    cluster.run_for(kMinLeaseWaitNs - kMapDelayNs);
-    EXPECT_FALSE(create->has_value()) << "read_lease_ns=" << read_lease_ns;
-    EXPECT_NE(cluster.find_replica_status(kShardA, kShardA).value().state, ReplicaState::kServing);
-    EXPECT_EQ(cluster.wait_for_error(create), 0);
-  }
 }
 
 }  // namespace

@@ -53,26 +53,6 @@ TEST_F(RecoveryTrashTest, RepairKeepsTheDelayAfterAStepOfTheClock) {
   EXPECT_EQ(list_trash(context, "/", {}).size(), 0);
 }
 
-// Release 0.2 cannot restore a backup with a delay.
-TEST_F(RecoveryTrashTest, BackupHasTheDelayOnlyIfItHasARemoval) {
-  const auto fetch_backup_delay_ns = [&] {
-    std::filesystem::remove(backup_file);
-    create_backup(*client, backup_file);
-    return read_backup_file(backup_file, [](Table, auto, auto) {}).trash_delay_ns;
-  };
-  const TrashContext context{
-      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
-  create_file("/b/file");
-  shift_wall_clocks(3600 * kSecond);
-  EXPECT_EQ(fetch_backup_delay_ns(), 0);
-  for (const uint32_t seconds : {kSecondsPerDay, 0U}) set_trash_policy(context, "/", seconds);
-  EXPECT_EQ(fetch_backup_delay_ns(), 0);
-  set_trash_policy(context, "/b", kSecondsPerDay);
-  EXPECT_EQ(fetch_backup_delay_ns(), 0);
-  cluster->require_success(make_unlink("/b/file"));
-  EXPECT_GT(fetch_backup_delay_ns(), 0);
-}
-
 TEST_F(RecoveryTrashTest, ListsRemovalWhoseInodeIsOnUnavailableShard) {
   const TrashContext context{
       *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};

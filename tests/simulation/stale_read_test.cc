@@ -235,11 +235,6 @@ TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithoutRelay) {
   run_seeds(kSeedsPerTest / 2, {.relays_reads = false});
 }
 
-// Release 0.2 fails for these seeds, because it answers reads under that lease.
-TEST_P(RandomStaleReadTest, CountersNeverDecreaseWithLeaseSetting) {
-  run_seeds(kSeedsPerTest, {.read_lease_ns = 200 * kMillisecond});
-}
-
 // Shows that the seeds above read from a deposed primary, and that their check detects the result.
 TEST(StaleReadDetectionTest, DetectsARelayThatIgnoresTheEpoch) {
   testing::TestPartResultArray failures;

@@ -28,29 +28,6 @@ class SubtreeCommandTest : public ScriptedTest {
     ASSERT_TRUE(is_pinned(path));
   }
 
-  // Until release_messages, all servers refuse a Pin::placement, as those of release 0.2 do. An
-  // unknown request type in the message causes the same AdminError as an unknown field.
-  void refuse_pin_placements() {
-    filter_messages(FilterAction::kHold, [](const MessageView& message) {
-      constexpr char kUnknownRequestType = 63;
-      if (message.traffic_class != TrafficClass::kClient ||
-          get_message_type(message) != MessageType::kAdminRequest) {
-        return false;
-      }
-      Decoder decoder(message.bytes);
-      decoder.read<MessageType>();
-      decoder.read<ShardId>();
-      decoder.read<uint64_t>();
-      const std::string_view request_bytes = decoder.get_remainder();
-      if (request_bytes.front() == kUnknownRequestType) return false;
-      const auto request = decode<AdminRequest>(request_bytes);
-      const auto* update = std::get_if<SetPin>(&request);
-      if (update != nullptr && !update->pin.placement.empty())
-        const_cast<char&>(request_bytes.front()) = kUnknownRequestType;
-      return false;
-    });
-  }
-
   BlockingClient client = add_client().make_blocking_client();
 };
 
@@ -210,18 +187,13 @@ TEST_F(SubtreeCommandTest, UnpinRemovesThePinOfAPathThatNoLongerResolves) {
 }
 
 TEST_F(SubtreeCommandTest, RepeatedPinKeepsAnotherPinWithItsPathFromAnUpgrade) {
-  refuse_pin_placements();
-  make_pinned_directory("/a/current");
-  // The commands of release 0.2 find only a pin without an embedded placement.
-  const auto is_plain_pin = testing::AllOf(testing::Field(&Pin::path, "/a/current"),
-                                           testing::Field(&Pin::placement, IsEmpty()));
-  EXPECT_THAT(fetch_shard_status(kShardA).pins, ElementsAre(is_plain_pin));
+  // Release 0.3 stored these two pins on servers of 0.2.
+  require_success(make_mkdir("/a/current"));
+  client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), "/a/current"}, true});
   require_success(make_rename("/a/current", "/a/previous"));
-  make_pinned_directory("/a/current");
-  ASSERT_TRUE(is_pinned("/a/previous"));
-  EXPECT_THAT(fetch_shard_status(kShardA).pins,
-              testing::Each(testing::Field(&Pin::placement, IsEmpty())));
-  release_messages();
+  require_success(make_mkdir("/a/current"));
+  const std::string embedded_path = "/a/current//" + format_key(fetch_placement("/a/current"));
+  client.call_all_shards(SetPin{{fetch_subtree_range("/a/current"), embedded_path}, true});
 
   EXPECT_THAT(list_subtrees(client).pins,
               testing::Each(testing::Field(&SubtreeListing::PinnedSubtree::path, "/a/current")));

@@ -1,18 +1,12 @@
-// The trash works with the records, transactions and probe replies of release 0.2.
-#include "client/trash_requests.h"
+// The trash works with the records that release 0.2 has stored.
 #include "simulation/trash_fixture.h"
 #include "support/known_bug.h"
-#include "transaction/segment.h"
 
 namespace canopy::simulation {
 namespace {
 
 class TrashUpgradeTest : public TrashTest {
  protected:
-  const StateStore& get_primary_state(ShardId shard) {
-    return *find_server(shard)->find_replica_state(shard);
-  }
-
   // Release 0.2 leaves a removed directory its own `policy`, even if that is not its parent's.
   void overwrite_policy(const InodeAddress& address, const TrashPolicy& policy) {
     const std::string key = make_inode_key(address.key, address.inode_number);
@@ -83,53 +77,6 @@ TEST_F(TrashUpgradeTest, RmdirKeepsRemovalsOfATrashThatTheOldReleaseDisabled) {
   ASSERT_THAT(list_paths("/a/project"), ElementsAre("/a/project/file"));
   execute_as_owner({make_rmdir("/a/project")});
   EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/a/project"), testing::Contains("/a/project/file")));
-}
-
-TEST_F(TrashUpgradeTest, RmdirMovesToParentWithLockOnKeyOfOldRelease) {
-  execute_as_owner({make_mkdir("/a/project")});
-  set_trash_policy(owner, "/a/project", kRetentionSeconds);
-  const std::string entry_key = make_entry_key(fetch_placement("/a"), "project");
-  const StateStore& state = get_primary_state(kShardA);
-  const std::string old_key =
-      make_inode_key(entry_key, hash_name(state.find_value(Table::kEntry, entry_key).value()));
-  refresh_hints("/a/project");
-  hold_shard_messages(kShardA, kRootShard);
-  const Future<Response> removal = start_request(make_rmdir("/a/project"));
-  ASSERT_TRUE(is_blocked(removal));
-  ASSERT_TRUE(state.find_value(Table::kLock, entry_key));
-  EXPECT_TRUE(state.find_value(Table::kLock, old_key));
-  release_messages();
-  EXPECT_EQ(wait_for_error(removal), 0);
-}
-
-// The `trash enable` of release 0.2 lists a directory once, calls each subdirectory by its listed
-// name, and ignores ENOENT.
-TEST_F(TrashUpgradeTest, EnableOfOldReleaseReachesDirectoryDespiteRename) {
-  require_success(make_mkdir("/b/old"));
-  const Handle top = require_success(make_stat("/b")).handle;
-  require_success(make_mount_request(top, SetTrashPolicy{kRetentionSeconds}));
-  const std::vector<std::string> names = list_directory("/b");
-  const int error = get_error(make_rename("/b/old", "/b/new"));
-  for (const std::string& name : names) {
-    EXPECT_THAT(get_error(trash_requests::make_call({top, name}, InheritTrashPolicy{})),
-                testing::AnyOf(0, ENOENT));
-  }
-  const std::string path = error == 0 ? "/b/new/file" : "/b/old/file";
-  require_success(make_create(path));
-  require_success(make_unlink(path));
-  EXPECT_THAT(list_paths("/b"), ElementsAre(path));
-}
-
-TEST_F(TrashUpgradeTest, ProbeReplyOfOldReleaseKeepsDirectory) {
-  const std::string placement = fetch_placement("/a/top");
-  const auto read_reply = [&](QueryKind kind) {
-    std::vector<EntryLock> locks;
-    return read_segment(get_primary_state(kShardA), {kind, placement}, 0, UINT64_MAX, {}, locks);
-  };
-  // Release 0.2 answers an unknown kind like kTime.
-  EXPECT_NE(read_reply(QueryKind::kTrashEntry), read_reply(QueryKind::kTime));
-  execute_as_owner({make_create("/a/top/file"), make_unlink("/a/top/file")});
-  EXPECT_EQ(read_reply(QueryKind::kTrashEntry), read_reply(QueryKind::kTime));
 }
 
 }  // namespace

@@ -69,21 +69,6 @@ TEST_F(WriterReleaseTest, CloseRemovesIdleWriterDuringAppendOfRoot) {
   EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0);
 }
 
-// The `open_id` of a mount of 0.2 has no key tag.
-TEST_F(WriterReleaseTest, UntaggedWriterSettlesAfterChownToRoot) {
-  const Registration registration{squashed.session.get_status().session, /*open_id=*/1000};
-  const Handle handle = require_success(make_stat("/a/file")).handle;
-  require_success(
-      make_mount_request(handle, RegisterWriter{registration, Credentials{.uid = kUserId}}));
-  set_owner(0);
-  SettleContents call{fetch_attributes("/a/file").content_version, ObjectState{.size = 1000}};
-  call.ended_writers = {registration};
-  BlockingClient client = add_client(Role::kClient).make_blocking_client();
-  ASSERT_EQ(client.execute_request(make_mount_request(handle, call)).error, 0);
-  EXPECT_EQ(fetch_attributes("/a/file").size, 1000);
-  EXPECT_EQ(fetch_attributes("/a/file").writer_count, 0);
-}
-
 TEST_F(WriterReleaseTest, KeyWithoutAWriterCannotResizeAFileThatRootHasTakenOver) {
   ASSERT_EQ(squashed.write_text(*file, "text", 0, {.uid = kUserId}).error, 0);
   set_owner(0);

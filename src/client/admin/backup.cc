@@ -10,34 +10,19 @@ namespace canopy {
 
 namespace {
 
-// Whether the trash's clock decides when `record`, or its Retention, expires.
-bool has_removal(Record& record) {
-  const Inode* inode = find_any_inode(record);
-  if (inode == nullptr) return std::holds_alternative<TrashEntry>(record);
-  // The Retention of an existing directory only covers trash entries, which are records too.
-  return inode->retention && (!inode->is_directory() || inode->attributes.link_count == 0);
-}
-
-// Leaves the records in `writer`, which it does not commit. `trash_delay_ns` is 0 if no record has
-// a removal, so that release 0.2 can restore the backup.
+// Leaves the records in `writer`, which it does not commit.
 SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::path& file,
                               const std::set<ShardId>& skipped_shards,
                               std::optional<BackupWriter>& writer) {
-  bool is_delay_needed = false;
-  SnapshotResult snapshot = read_snapshot(
+  return read_snapshot(
       client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
-        if (table == Table::kInode) {
-          Record record = decode_record(value);
-          // A forwarding record expires by the uptime of its own cluster.
-          if (std::holds_alternative<Forwarding>(record)) return;
-          is_delay_needed |= has_removal(record);
-        }
+        // A forwarding record expires by the uptime of its own cluster.
+        if (table == Table::kInode && std::holds_alternative<Forwarding>(decode_record(value)))
+          return;
         writer->add_record(table, key, value);
       },
       skipped_shards);
-  if (!is_delay_needed) snapshot.trash_delay_ns = 0;
-  return snapshot;
 }
 
 }  // namespace

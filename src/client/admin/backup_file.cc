@@ -10,8 +10,7 @@ namespace {
 
 constexpr std::string_view kMagic = "CANOPYBK";
 // Covers the encodings of keys, records and MutationBatch too.
-constexpr uint32_t kFormatVersion = 3;
-constexpr uint32_t kVersionWithoutDelay = 2;
+constexpr uint32_t kFormatVersion = 4;
 constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kFrameSizeThreshold = 1 << 20;
 constexpr size_t kMaxFrameSize = 64 << 20;
@@ -88,7 +87,7 @@ BackupWriter::BackupWriter(const std::filesystem::path& file)
   }
   output_ =
       FileDescriptor(check_system_call(mkostemp(temporary_file_.data(), O_CLOEXEC), operation));
-  append_big_endian32(unwritten_bytes_, kVersionWithoutDelay);
+  append_big_endian32(unwritten_bytes_, kFormatVersion);
 }
 
 BackupWriter::~BackupWriter() { unlink(temporary_file_.c_str()); }
@@ -106,12 +105,6 @@ BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns, uint64_t all
   const BackupSummary summary{entry_count_, hybrid_time_ns, allocated_inode_count,
                               compute_checksum(encode(hybrid_time_ns), checksum_)};
   write_frame(encode(Frame(summary)));
-  if (trash_delay_ns != 0) {  // The delay is unknown when the header is written.
-    std::string header(kMagic);
-    append_big_endian32(header, kFormatVersion);
-    check_system_call(lseek(output_.get(), 0, SEEK_SET), "cannot write " + file_.string());
-    write_all_bytes(output_, header, file_);
-  }
   // Reserves the name. NFS lacks RENAME_NOREPLACE, and other file systems lack hard links.
   check_system_call(fsync(output_.get()), "cannot write " + file_.string());
   open_file(file_, O_WRONLY | O_CREAT | O_EXCL);

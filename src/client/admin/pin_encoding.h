@@ -1,4 +1,4 @@
-// A server of release 0.2 refuses a Pin::placement, so the path can carry it instead.
+// Decodes the pins that release 0.3 stored on servers of 0.2, whose path carries Pin::placement.
 #pragma once
 
 #include <absl/strings/escaping.h>
@@ -9,12 +9,7 @@ namespace canopy {
 
 inline constexpr std::string_view kPinPlacementSeparator = "//";  // In no normalized path.
 
-inline Pin embed_pin_placement(Pin pin) {
-  pin.path.append(kPinPlacementSeparator).append(format_key(std::exchange(pin.placement, {})));
-  return pin;
-}
-
-// The inverse of embed_pin_placement. Returns any other pin unchanged.
+// Returns a pin without an embedded placement unchanged.
 inline Pin extract_pin_placement(Pin pin) {
   const size_t offset = pin.path.find(kPinPlacementSeparator);
   if (offset == std::string::npos) return pin;

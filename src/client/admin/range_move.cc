@@ -1,6 +1,5 @@
 #include "client/admin/range_move.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -83,12 +82,8 @@ void queue_move(BlockingClient& client, const QueueMove& move) {
     const QueueMove request{{batch.begin(), batch.end()}, move.importer, move.move_id, move.scope};
     for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, request});
   }
-  try {
-    for (const AdminReply& reply : client.call_shards(calls))
-      std::ranges::for_each(std::get<ShardStatus>(reply).exports, check_not_stopped);
-  } catch (const UnavailableError& error) {
-    if (!absl::StrContains(error.what(), "upgrade the servers")) throw;
-  }
+  for (const AdminReply& reply : client.call_shards(calls))
+    std::ranges::for_each(std::get<ShardStatus>(reply).exports, check_not_stopped);
 }
 
 void move_ranges(BlockingClient& client, const std::vector<KeyRange>& ranges, ShardId importer,

@@ -8,7 +8,7 @@
 namespace canopy {
 
 // Returns once every shard has durably queued the exports of its part of `move.ranges`, whose count
-// is not limited. A shard of release 0.2 queues nothing. Throws like move_ranges.
+// is not limited. Throws like move_ranges.
 void queue_move(BlockingClient& client, const QueueMove& move);
 // Returns when `importer` has owned each of `ranges`, with no export of it remaining.
 // Throws std::runtime_error once the move is cancelled; see MoveRange::move_id.

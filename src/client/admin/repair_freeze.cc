@@ -4,18 +4,13 @@
 
 namespace canopy {
 
-// A drained server may still run release 0.2, and then publishes the map without `repair_id`.
-bool has_freeze_ended(const ShardEntry& entry, uint64_t repair_id) {
-  return entry.changed_version > repair_id &&
-         (!entry.is_frozen || (entry.repair_id != 0 && entry.repair_id != repair_id));
-}
-
 RepairFreeze::RepairFreeze(BlockingClient& client)
     : client_(client),
       repair_id_(execute_controller_request(client, SetFrozen{true}).map_version) {}
 
 bool RepairFreeze::has_ended() const {
-  return has_freeze_ended(client_.get_core().get_cluster_map().shards.front(), repair_id_);
+  const ShardEntry& entry = client_.get_core().get_cluster_map().shards.front();
+  return entry.changed_version > repair_id_ && entry.repair_id != repair_id_;
 }
 
 // A shard with another id asks for a retry, because its map may be the older one.

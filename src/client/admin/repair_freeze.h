@@ -5,9 +5,6 @@
 
 namespace canopy {
 
-// Whether `entry` shows the thaw of the freeze `repair_id`, or its takeover by another repair.
-bool has_freeze_ended(const ShardEntry& entry, uint64_t repair_id);
-
 // A later freeze supersedes this one, whose calls then have no effect and throw std::runtime_error.
 class RepairFreeze {
  public:

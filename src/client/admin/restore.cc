@@ -51,7 +51,7 @@ class KeySampler {
 }
 
 // Exact once all shards are fenced. A grant would keep a record's value from before the restore.
-// A fenced shard releases its grants, unless it runs release 0.2.
+// A fenced shard releases its grants.
 bool is_cluster_unused(BlockingClient& client, bool is_fenced) {
   for (const ShardStatus& status : client.call_all_shards(GetShardStatus{})) {
     if (status.record_counts.at(static_cast<size_t>(Table::kEntry)) > 0 ||

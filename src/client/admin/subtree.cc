@@ -1,7 +1,6 @@
 #include "client/admin/subtree.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -32,36 +31,14 @@ PinMap fetch_pins(BlockingClient& client) {
   return collect_pins(client.call_all_shards(GetShardStatus{}));
 }
 
-// Requires that each of `calls` is a SetPin. `pins` includes those of all other directories.
-void send_pins(BlockingClient& client, std::vector<ShardCall> calls, const PinMap& pins) {
-  try {
-    client.call_shards(calls);
-  } catch (const UnavailableError& error) {
-    // A server of release 0.2 refuses a Pin::placement. Its commands cannot find a pin with an
-    // embedded one, so that is used only if the path alone is ambiguous.
-    if (!absl::StrContains(error.what(), "upgrade the servers")) throw;
-    std::map<std::string, std::set<std::string>> placements_by_path;
-    for (const auto& [begin, pin] : pins) placements_by_path[pin.path].insert(pin.placement);
-    for (ShardCall& call : calls) {
-      Pin& pin = std::get<SetPin>(call.request).pin;
-      const std::set<std::string>& placements = placements_by_path[pin.path];
-      if (!pin.placement.empty() && placements.size() > placements.count(pin.placement))
-        pin = embed_pin_placement(std::move(pin));
-      pin.placement.clear();
-    }
-    client.call_shards(calls);
-  }
-}
-
 // Every shard holds every pin, so that a pin applies wherever an operator moves its range.
-void update_pins(BlockingClient& client, const std::vector<SetPin>& updates,
-                 const PinMap& other_pins) {
+void update_pins(BlockingClient& client, const std::vector<SetPin>& updates) {
   std::vector<ShardCall> calls;
   const size_t shard_count = client.wait_for_cluster_map().shards.size();
   for (const SetPin& update : updates) {
     for (ShardId shard = 0; shard < shard_count; ++shard) calls.push_back({shard, update});
   }
-  send_pins(client, std::move(calls), other_pins);
+  client.call_shards(calls);
 }
 
 // A shard lacks the pins that were set before it was added to the cluster.
@@ -71,7 +48,7 @@ void copy_missing_pins(BlockingClient& client, const PinMap& pins, ShardId impor
   for (const Pin& pin : importer_status.pins) missing_pins.erase(pin.range.begin);
   std::vector<ShardCall> calls;
   for (const auto& [begin, pin] : missing_pins) calls.push_back({importer, SetPin{pin, true}});
-  send_pins(client, std::move(calls), pins);
+  client.call_shards(calls);
 }
 
 // Exceeds the id of every earlier move. The low bits distinguish concurrent ones.
@@ -254,7 +231,7 @@ SubtreeMove pin_subtree(BlockingClient& client, const std::string& path,
   }
   const size_t range_count = updates.size();
   for (const auto& [begin, pin] : obsolete_pins) updates.push_back({pin, false});
-  update_pins(client, updates, other_pins);
+  update_pins(client, updates);
   if (!importer) return {range_count};
   return move_subtree(client, path, *importer);
 }
@@ -272,7 +249,7 @@ bool unpin_subtree(BlockingClient& client, const std::string& path) {
   if (removed_pins.empty()) removed_pins = extract_pins(pins, has_path);
   std::vector<SetPin> updates;
   for (const auto& [begin, pin] : removed_pins) updates.push_back({pin, false});
-  update_pins(client, updates, pins);
+  update_pins(client, updates);
   return !updates.empty();
 }
 

@@ -58,7 +58,7 @@ struct DirectoryDescription {
   std::vector<DirectoryEntry> entries;
   std::optional<uint64_t> first_hash;
   uint64_t next_hash = 0;  // 0 for the last page of the directory.
-  // Absent in a page from a server of release 0.2 or from the SealedCache.
+  // Absent in a page from the SealedCache.
   std::optional<uint64_t> parent_inode_number;
   std::map<Position, off_t> collision_offsets;
   std::vector<const std::pair<const Position, off_t>*> collisions;

@@ -107,15 +107,14 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
 }
 
 // A key that has opened a file for writing keeps that right until the close, also after a chown to
-// root. If release 0.2 has left out either tag, a writer of a user other than root counts as its
-// own.
+// root. For a stored transaction without a tag, any writer of a user other than root counts.
 bool may_settle(const OperationContext& context, const Inode& inode) {
   if (may_change_contents(context, inode)) return true;
   const uint32_t key_tag = context.execution.get_client_request().key_tag;
   return inode.file_state &&
          std::ranges::any_of(inode.file_state->writers, [&](const Writer& writer) {
-           const uint32_t writer_tag = get_key_tag(writer.registration);
-           return key_tag == 0 || writer_tag == 0 ? !writer.is_privileged : writer_tag == key_tag;
+           return key_tag == 0 ? !writer.is_privileged
+                               : get_key_tag(writer.registration) == key_tag;
          });
 }
 

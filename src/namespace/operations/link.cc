@@ -51,12 +51,8 @@ Status execute_link(OperationContext& context) {
     add_entry_hint(node.inode, confinement->get_target_entry());
   } else if (node.inode.file_state && node.inode.attributes.link_count == 2) {
     // An unlink of the source may follow. A mount that has the file open then finds its quota here.
-    // It is appended, because release 0.2 resolves a confined key's handle by the first hint only.
-    if (std::vector<EntryAddress>& hints = node.inode.entry_hint;
-        hints.size() < kMaxEntryHintCount) {
-      hints.push_back({name.get_value().directory->get_address(),
-                       std::string(split_record_key(name.get_value().key).suffix)});
-    }
+    add_entry_hint(node.inode, {name.get_value().directory->get_address(),
+                                std::string(split_record_key(name.get_value().key).suffix)});
   }
   update_node(context.execution, node);
   write_entry(context.execution, *name.get_value().directory, name.get_value().key,

@@ -166,12 +166,8 @@ Status execute_rename(OperationContext& context) {
     execution.declare_read_only();
   }
   // As in a link, the transaction then decides at an inode that many links may share, without
-  // locking it. An error of the source still takes precedence. It leaves for the destination only
-  // with a new lock, because a server of release 0.2 reads the inode first, and sends it back
-  // without one.
+  // locking it. An error of the source still takes precedence.
   if (is_reference(source_entry.value) && !is_traversable(source_entry.value) &&
-      (!execution.holds_lock(source_entry.key) ||
-       execution.is_local_key(make_entry_key(to.directory->inode.placement, to.name))) &&
       read_entry(execution, *to.directory, to.name, ReadMode::kExclusive).get_status().error ==
           kBlocked) {
     return {kBlocked};

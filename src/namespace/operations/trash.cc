@@ -17,17 +17,8 @@ constexpr size_t kMaxVisitedCount = 512;
 // Every run of one transaction must choose the same key, so the id derives from the entry's value.
 Result<std::string> find_vacant_key(Execution& execution, const Entry& entry,
                                     uint64_t inode_number) {
-  // A server of release 0.2 needs `old_key` and locks no other. A transaction that needed another
-  // key than it carries would move between two releases forever.
-  std::string old_key;
-  for (uint64_t id = hash_name(entry.value);; ++id) {
-    old_key = make_inode_key(entry.key, id);
-    ASSIGN_OR_RETURN(value, execution.read_record(old_key));
-    if (value.empty()) break;
-  }
   for (uint32_t low_half = get_hash32(hash_name(entry.value));; ++low_half) {
     std::string key = make_inode_key(entry.key, make_trash_id(inode_number, low_half));
-    if (!execution.is_local_key(key) && !execution.holds_lock(key)) return old_key;
     ASSIGN_OR_RETURN(value, execution.read_record(key));
     if (value.empty()) return key;
   }

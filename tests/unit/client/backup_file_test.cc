@@ -59,11 +59,8 @@ TEST_F(BackupFileTest, RefusesEveryTruncationAndEveryModifiedByte) {
   EXPECT_THAT(read_error(std::string(contents).replace(11, 1, "c")), HasSubstr("version 99"));
 }
 
-// Release 0.2 reads version 2, which has no frame for the delay.
-TEST_F(BackupFileTest, HasVersion3OnlyWithATrashDelay) {
-  EXPECT_EQ(load_big_endian32(&write_backup({}).at(8)), 2);
-  BackupWriter(file += "-delayed").commit_file(7, 9, /*trash_delay_ns=*/5);
-  EXPECT_EQ(load_big_endian32(&read_small_file(file, SIZE_MAX).at(8)), 3);
+TEST_F(BackupFileTest, StoresTheTrashDelay) {
+  BackupWriter(file).commit_file(7, 9, /*trash_delay_ns=*/5);
   EXPECT_EQ(read_backup_file(file, [](Table, auto, auto) {}).trash_delay_ns, 5);
 }
 

@@ -373,7 +373,8 @@ TEST_F(ControllerTest, KeepsMapOfLaterFormatAndNamesThatFormat) {
   environment.stored = {value, 3};
   run_for(5 * kSecond);
   EXPECT_EQ(environment.stored.revision, 3);
-  EXPECT_THAT(controller.get_status().problem, HasSubstr("it has format 3"));
+  EXPECT_THAT(controller.get_status().problem,
+              HasSubstr(fmt::format("it has format {}", kMapFormatVersion + 1)));
   Decoder decoder(value);
   EXPECT_THROW(format1::read_cluster_map(decoder), DecodeError);  // As in release 0.1.0.
 }

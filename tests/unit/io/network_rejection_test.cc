@@ -115,7 +115,19 @@ TEST_F(NetworkRejectionTest, RejectsOversizedMessage) {
 TEST_F(NetworkRejectionTest, RejectsVersionBelowItsMinimum) {
   const std::string hello = encode(0, 5, std::string("another layout"));
   EXPECT_THAT(get_close_cause(hello, kControlFlag),
-              AllOf(HasSubstr("the sender uses 5"), HasSubstr("upgrade the sender")));
+              AllOf(HasSubstr("the sender uses 5 (release 0.1)"), HasSubstr("upgrade the sender")));
+}
+
+TEST_F(NetworkRejectionTest, NamesBothReleasesToAnEarlierClientOrPeer) {
+  for (const NodeId source : {make_client_node(), make_server_node(1)}) {
+    for (const auto& [version, release] : {std::pair{6U, "0.2"}, {7U, "0.3"}}) {
+      const Hello hello{version, 6, 6, source, kServer};
+      EXPECT_THAT(get_close_cause(encode(ControlFrame(hello)), kControlFlag),
+                  HasSubstr(fmt::format("the sender uses {} (release {}), but the receiver uses 8 "
+                                        "(release 0.4) and needs at least 8; upgrade the sender",
+                                        version, release)));
+    }
+  }
 }
 
 TEST_F(NetworkRejectionTest, RejectsPeerWhoseMinimumIsAboveItsVersion) {

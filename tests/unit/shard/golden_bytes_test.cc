@@ -544,12 +544,11 @@ TEST(GoldenBytesTest, ReplicationLayer) {
   expect_bytes("010162", EntryView{.epoch = 1, .redo = "b"});
   expect_bytes("0000010000", LogExcerpt{.previous = {}, .entries = {EntryView{}}});
   expect_bytes("0401000001", SealRequest{.log = {LogPosition{}}, .is_stalled = true});
-  expect_bytes("0a01010000010000000506", SealReply{.is_eligible = true,
-                                                   .is_intact = true,
-                                                   .last = {},
-                                                   .excerpt = LogExcerpt{},
-                                                   .incarnation = 5,
-                                                   .read_lease_ns = 6});
+  expect_bytes("09010100000100000005", SealReply{.is_eligible = true,
+                                                 .is_intact = true,
+                                                 .last = {},
+                                                 .excerpt = LogExcerpt{},
+                                                 .incarnation = 5});
   expect_bytes("050101000003",
                SessionStart{.session = 1, .log = {LogPosition{}}, .incarnation = 3});
   expect_bytes("0c010000000304050601010169", Append{.session = 1,
@@ -561,12 +560,11 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                                                     .needs_reply = true,
                                                     .is_stalled = true,
                                                     .read_replies = "i"});
-  expect_bytes("06010203010106", AppendReply{.session = 1,
-                                             .durable_index = 2,
-                                             .round = 3,
-                                             .is_eligible = true,
-                                             .capacity_level = CapacityLevel::kDeclining,
-                                             .read_lease_ns = 6});
+  expect_bytes("050102030101", AppendReply{.session = 1,
+                                           .durable_index = 2,
+                                           .round = 3,
+                                           .is_eligible = true,
+                                           .capacity_level = CapacityLevel::kDeclining});
   expect_bytes(
       "06010203010165",
       SnapshotChunk{
@@ -597,7 +595,6 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0f000000000000000000000000000001", ReplicaReport{.needs_freeze = true});
   expect_bytes("0c000000000000000000000001", ServerReport{.has_used_directory = true});
   expect_bytes("0d00000000000000000000000001", ServerReport{.has_damaged_directory = true});
-  expect_bytes("0e0000000000000000000000000001", ServerReport{.has_empty_directory = true});
   expect_bytes("03000001", RebuildMap{.accepts_loss = true});
   expect_bytes("0101", ServerStatusRequest{.requests_sync = true});
   expect_bytes(
@@ -861,21 +858,6 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
             .quota = {1, 2}});
   expect_bytes("01808020", std::vector{kWithUsage});
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
-}
-
-// An earlier release refuses an inode with an unknown field that is set, so an appended field
-// takes two releases (docs/protocol.md). The other tests accept one.
-TEST(GoldenBytesTest, PartsOfInodesHaveTheFieldsOfRelease02) {
-  const auto count_fields = [](auto part) { return std::tuple_size_v<decltype(tie_fields(part))>; };
-  EXPECT_EQ(count_fields(Retention{}), 3);
-  EXPECT_EQ(count_fields(Removal{}), 3);
-  EXPECT_EQ(count_fields(TrashPolicy{}), 2);
-  EXPECT_EQ(count_fields(TreeSeal{}), 3);
-  EXPECT_EQ(count_fields(Quota{}), 4);
-  EXPECT_EQ(count_fields(FileState{}), 8);
-  EXPECT_EQ(count_fields(Registration{}), 2);
-  EXPECT_EQ(count_fields(FileLock{}), 6);
-  EXPECT_EQ(count_fields(Writer{}), 3);
 }
 
 TEST(GoldenBytesTest, Trash) {

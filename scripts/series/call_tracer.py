@@ -19,7 +19,9 @@ Interval = tuple[int, int]
 Record = dict[str, Any]
 
 WRITE_BOUND_US = 300_000
+ONSET_US = 1_000_000
 TYPICAL_SAMPLE_PERIOD = 250
+ONSET_SAMPLE_PERIOD = 20
 # A reply is read at once far more reliably than a request is sent at once, because of pacing.
 REPLY_DELAY_WEIGHT = 10
 MIN_EXPLAINED_SHARE = 0.4  # Of a hop's duration, that an incident must overlap to be its cause.
@@ -36,6 +38,7 @@ class Call(NamedTuple):
     time_us: int
     start_us: int
     end_us: int
+    tag_index: int = 0  # 0 for the background, or the number of the burst.
 
 
 def read_calls(path: Path) -> list[Call]:
@@ -139,6 +142,9 @@ def select_operations(calls: list[Call], report: Record) -> Iterator[tuple[str, 
         threshold_us = quiet_threshold_us if is_quiet else run_threshold_us
         if call.is_write and call.end_us - call.time_us >= threshold_us:
             yield ("slow between bursts" if is_quiet else "slow at other times"), chain
+        is_onset = call.tag_index and call.time_us < bursts[call.tag_index - 1][0] + ONSET_US
+        if is_onset and call.is_write and index % ONSET_SAMPLE_PERIOD == 0:
+            yield "onset", chain
         if is_quiet and index % TYPICAL_SAMPLE_PERIOD == 0:
             yield ("typical write" if call.is_write else "typical read"), [call]
 
@@ -281,10 +287,18 @@ def summarize_typical_operations(operations: list[Record]) -> Record:
     }
 
 
+def get_latency_us(operation: Record) -> int:
+    return int(operation["chain"][-1]["end_us"] - operation["chain"][-1]["time_us"])
+
+
 def summarize_operations(operations: list[Record], machines: list[Record]) -> Record:
     by_class = defaultdict(list)
     for operation in operations:
         by_class[operation["class"]].append(operation)
+    onset = sorted(by_class.pop("onset", []), key=get_latency_us)
+    if len(onset) >= 10:
+        by_class["onset, fastest 90%"] = onset[:len(onset) * 9 // 10]
+        by_class["onset, slowest 10%"] = onset[len(onset) * 9 // 10:]
     return {
         name: summarize_typical_operations(members)
         if name.startswith("typical")

@@ -3,8 +3,10 @@ import statistics
 from typing import Any
 
 import call_tracer
+from burst_phases import make_latency_rows, make_phase_rows
 from call_tracer import Record
 from fault_phases import merge_fault_phases
+from slow_echo import IMPAIRED_DELAY_US
 
 OUTLIER_FACTOR = 3
 BUSY_CPU_STATES = ("user", "nice", "system", "irq", "softirq")
@@ -22,6 +24,35 @@ def format_table(rows: list[Record]) -> str:
     lines = [columns] + [[format_cell(row.get(key)) for key in columns] for row in rows]
     widths = [max(map(len, cells)) for cells in zip(*lines)]
     return "".join("  ".join(map(str.ljust, line, widths)).rstrip() + "\n" for line in lines)
+
+
+def list_clients(result: Record) -> list[Record]:
+    return [machine for machine in result["machines"] if "slow_echo_us" in machine]
+
+
+def summarize_impairment(clients: list[Record]) -> Record:
+    unimpaired = [client for client in clients if client["slow_echo_us"] <= IMPAIRED_DELAY_US]
+    onsets = (row["p99.9"] for row in make_latency_rows(unimpaired) if row["of"] == "onset")
+    writes_ms = (client["report"]["run"]["longest_write_ms"] for client in unimpaired)
+    return {
+        "impaired": len(clients) - len(unimpaired),
+        "unimpaired_onset": max(filter(None, onsets), default=None),
+        "unimpaired_longest": max(filter(None, writes_ms), default=None),
+        "longest_call": max(client["longest_call_us"] for client in clients) / 1000,
+    }
+
+
+def make_resource_rows(machines: list[Record], role: str) -> list[Record]:
+    """Each resource's percentage of a burst's onset, over all bursts and `machines`."""
+    samples = [(sample, machine["host"]) for machine in machines
+               for sample in machine["onset_resources"]]
+    rows = []
+    for name in dict.fromkeys(name for sample, _ in samples for name in sample):
+        values = sorted((sample[name], host) for sample, host in samples if name in sample)
+        rows.append({"role": role, "resource": name, "least": values[0][0],
+                     "median": values[len(values) // 2][0], "90%": values[len(values) * 9 // 10][0],
+                     "most": values[-1][0], "most_on": values[-1][1]})
+    return rows
 
 
 def make_run_row(result: Record, server_machine_count: int) -> Record:
@@ -43,6 +74,7 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
         "longest": run["longest_write_ms"],
         "over_300": sum(machine.get("slow_writes", 0) for machine in machines),
         "excused": sum(machine.get("excused_writes", 0) for machine in machines),
+        **summarize_impairment(list_clients(result)),
         "read": quiet["median_read_ms"],
         "write": quiet["median_write_ms"],
         "write_p999": quiet["write_p999_ms"],
@@ -86,7 +118,8 @@ def make_machine_row(result: Record, index: int) -> Record:
     if "report" in machine:
         run = machine["report"]["run"]
         return row | {"median": run["median_ms"], "write_p999": run["write_p999_ms"],
-                      "longest": run["longest_write_ms"], "over_300": machine.get("slow_writes", 0)}
+                      "longest": run["longest_write_ms"], "over_300": machine.get("slow_writes", 0),
+                      "slow_echo": machine["slow_echo_us"] / 1000}
     durations_ms = [
         (call["end_us"] - call["start_us"]) / 1000
         for operation in result["operations"]
@@ -107,6 +140,11 @@ def list_outliers(machine_rows: list[Record]) -> list[str]:
 def format_run_details(result: Record) -> str:
     rows = [make_machine_row(result, index) for index in range(len(result["machines"]))]
     text = format_table(result["report"]["bursts"]) + f"outliers: {list_outliers(rows)}\n"
+    clients = list_clients(result)
+    servers = [machine for machine in result["machines"][:-1] if machine not in clients]
+    text += format_table(make_phase_rows(clients)) + format_table(make_latency_rows(clients))
+    text += format_table(make_resource_rows(servers, "server")
+                         + make_resource_rows(clients, "client"))
     text += "".join(f"{line}\n" for line in result["machines"][-1]["failovers"])
     classes = call_tracer.summarize_operations(result["operations"], result["machines"])
     for name, figures in classes.items():

@@ -7,23 +7,28 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import call_tracer
+import slow_echo
 import transit_times
+from burst_phases import summarize_bursts
 from call_tracer import Record
 from fault_phases import summarize_fault_phases
 from machine_counters import Flow, list_child_connections, read_counters, resolve_host
 from machine_group import MachineGroup, get_wall_us
 from packet_capture import PacketCapture, make_capture_command
-from series_plan import ECHO, SERVER_PORT, Candidate, Fault, Plan, Run
+from resource_sampler import ResourceSampler
+from series_plan import ECHO, SERVER_PORT, SLOW_ECHO_PORT, Candidate, Fault, Plan, Run
 
 COMMAND_TIMEOUT_SECONDS = 600
 HEALTH_TIMEOUT_SECONDS = 60
 SAMPLE_LEAD_SECONDS = 0.25  # Before the end of a run, while the client processes still exist.
+SLOW_ECHO_PEER_COUNT = 3
 # `bench replay` has written its history before it exits with one of these.
 REPLAY_EXIT_CODES = (0, 4, 5)
 FAILOVER_EVENTS = ("failover", "planned handover", ": slow, ", "no longer slow")
@@ -190,6 +195,17 @@ class SeriesRun:
             options += ["--start-at", f"{self.start_us / 1e6:.6f}"]
         self.start_process("replay", command + options)
 
+    def start_slow_echo(self, duration_seconds: float) -> None:
+        address = self.plan.format_address(self.host, SLOW_ECHO_PORT)
+        self.start_process("slow-echo-server", [self.probe, "echo-server", address])
+        peers = [*self.plan.clients[self.part_index + 1:], *self.plan.clients[:self.part_index]]
+        command = [sys.executable, slow_echo.__file__]
+        command += peers[:SLOW_ECHO_PEER_COUNT] or [self.host]
+        command += ["--port", str(SLOW_ECHO_PORT + self.plan.port_offset)]
+        command += ["--start-us", str(self.start_us)]
+        command += ["--end-us", str(self.start_us + round(duration_seconds * 1e6))]
+        self.start_process("slow-echo", command)
+
     def sleep_until(self, seconds: float) -> None:
         time.sleep(max(0, (self.start_us - get_wall_us()) / 1e6 + seconds))
 
@@ -248,14 +264,17 @@ class SeriesRun:
         lines = (line for log in logs for line in log.read_text(errors="replace").splitlines())
         return {line for line in lines if any(event in line for event in FAILOVER_EVENTS)}
 
-    def measure_replay(self, duration_seconds: float) -> None:
+    def measure_replay(self, duration_seconds: float) -> ResourceSampler:
         offset_us = self.group.measure_clock_offset_us()
         probe_us = get_wall_us()
         delay_us = round(self.plan.start_delay_seconds * 1e6)
         self.start_us = int(self.group.broadcast_value(get_wall_us)) + delay_us + offset_us
         if self.is_client:
             self.start_replay()
+            self.start_slow_echo(duration_seconds)
         self.sleep_until(-1)
+        server = self.processes.get(f"server-{self.group.index}")
+        sampler = ResourceSampler(server.pid if server else None)
         self.start_process("pauses", [self.probe, "pauses"])
         if self.run.is_traced and not self.group.is_coordinator:
             self.start_process("capture", make_capture_command(self.server_port, Path("capture")))
@@ -266,6 +285,7 @@ class SeriesRun:
         if self.run.fault:
             self.inject_fault(self.run.fault)
         self.sleep_until(duration_seconds - SAMPLE_LEAD_SECONDS)
+        sampler.stop_sampling()
         self.figures["counters"] = dict(read_counters() - initial_counters)
         self.figures["failovers"] = sorted(self.read_failovers() - initial_failovers)
         if self.run.fault or "--cold-connections" in self.candidate.replay_options:
@@ -273,6 +293,7 @@ class SeriesRun:
         if self.is_client:
             output = self.wait_for_process("replay", REPLAY_EXIT_CODES)
             self.figures["replay"] = json.loads(output or "{}")
+            self.figures["slow_echo_us"] = int(self.wait_for_process("slow-echo"))
         drift_us = self.group.measure_clock_offset_us() - offset_us
         self.drift = drift_us / (get_wall_us() - probe_us)
         self.figures |= {"clock_offset_us": offset_us, "clock_drift_us": drift_us}
@@ -281,6 +302,7 @@ class SeriesRun:
             self.require_running(name)
         self.stop_process("pauses")
         self.stop_process("capture", signal.SIGINT)
+        return sampler
 
     def align_time(self, time_us: int) -> int:
         """From the time since this machine's time 0 to that since the coordinator's."""
@@ -291,7 +313,9 @@ class SeriesRun:
 
     def read_calls(self) -> list[call_tracer.Call]:
         return [
-            call_tracer.Call(*call[:3], *map(self.align_time, call[3:]))
+            call._replace(time_us=self.align_time(call.time_us),
+                          start_us=self.align_time(call.start_us),
+                          end_us=self.align_time(call.end_us))
             for call in call_tracer.read_calls(self.directories.scratch / "calls.tsv")
         ]
 
@@ -324,6 +348,18 @@ class SeriesRun:
         self.figures |= call_tracer.count_slow_writes(calls, pauses)
         self.figures["pauses_by_cpu"] = pauses
         self.figures["incidents"] = {"pause": [pause for row in pauses for pause in row]}
+
+    def record_bursts(
+        self, calls: list[call_tracer.Call], report: Record, sampler: ResourceSampler
+    ) -> None:
+        if self.is_client:
+            self.figures["bursts"] = summarize_bursts(calls, report)
+            self.figures["longest_call_us"] = max(call.end_us - call.start_us for call in calls)
+        begins_us = [self.start_us + round(row["start_s"] * 1e6) for row in report["bursts"]]
+        self.figures["onset_resources"] = [
+            sampler.measure_percentages(begin_us, begin_us + call_tracer.ONSET_US)
+            for begin_us in begins_us
+        ]
 
     def trace_operations(self, calls: list[call_tracer.Call], report: Record) -> list[Record]:
         """Returns the traced operations of all machines on the coordinator."""
@@ -379,11 +415,12 @@ class SeriesRun:
                 self.start_process(f"server-{server}", command)
         else:
             self.start_cluster()
-        self.measure_replay(duration_seconds)
+        sampler = self.measure_replay(duration_seconds)
         is_verifying = self.group.is_coordinator and self.start_verification()
         report = self.reduce_histories()
         calls = self.read_calls() if self.is_client else []
         self.record_pauses(calls)
+        self.record_bursts(calls, report, sampler)
         if self.run.fault:
             self.figures["fault_phases"] = summarize_fault_phases(calls, self.run.fault)
         operations = self.trace_operations(calls, report) if self.run.is_traced else []

@@ -15,7 +15,7 @@ void write_file(const std::string& path, std::string content) {
 }
 
 // Reads history.tsv, whichever release wrote it. Writes its summary, and calls.tsv with the columns
-// client, op, is_write, time_us, start_us and end_us. Prints the report.
+// client, op, is_write, time_us, start_us, end_us and tag_index. Prints the report.
 void summarize_history(const OperationTrace& trace) {
   HistoryListing history = read_history_file("history.tsv", trace.operations.size());
   std::ranges::sort(history.rows, {}, &HistoryRow::index);
@@ -24,9 +24,9 @@ void summarize_history(const OperationTrace& trace) {
   for (const HistoryRow& row : history.rows) {
     recorder.record_row(row);
     const TraceOperation& operation = trace.operations[row.index];
-    calls +=
-        fmt::format("{}\t{}\t{:d}\t{}\t{}\t{}\n", operation.client, get_call_name(operation.call),
-                    is_write(operation.call), operation.time_us, row.start_us, row.end_us);
+    calls += fmt::format("{}\t{}\t{:d}\t{}\t{}\t{}\t{}\n", operation.client,
+                         get_call_name(operation.call), is_write(operation.call), operation.time_us,
+                         row.start_us, row.end_us, operation.tag_index);
   }
   write_file("calls.tsv", std::move(calls));
   write_file("summary", encode_summary_file(recorder.get_summary()));

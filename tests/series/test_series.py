@@ -6,10 +6,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import burst_phases
 import call_tracer
 import fault_phases
 import pytest
 import run_series
+import series_report
 import transit_times
 from call_tracer import Call, Record
 from series_plan import Fault, Plan
@@ -110,6 +112,36 @@ def test_fault_phases_merge_the_writes_of_all_machines() -> None:
     }
 
 
+def make_client_figures(host: str, slow_window_count: int, slow_echo_us: int) -> Record:
+    """One write in each of 30 windows from 1 s on, of which the first ones take 400 ms."""
+    calls = [Call(0, "create", True, 0, 0, 900_000)]  # Of the background.
+    for index in range(30):
+        time_us = 1_000_000 + index * 50_000
+        latency_us = 400_000 if index < slow_window_count else 2000
+        calls.append(Call(0, "create", True, time_us, time_us, time_us + latency_us, 1))
+    report = {"before_bursts": {}, "bursts": [{"start_s": 1, "end_s": 2.45}]}
+    return {"host": host, "bursts": burst_phases.summarize_bursts(calls, report),
+            "slow_echo_us": slow_echo_us, "longest_call_us": 900_000,
+            "report": {"run": {"longest_write_ms": 400 if slow_window_count else 2}}}
+
+
+def test_burst_phases_name_the_last_machines() -> None:
+    clients = [make_client_figures(*row, 0) for row in (("a", 3), ("b", 25), ("c", 0))]
+    rows = {row["phase"]: row for row in burst_phases.make_phase_rows(clients)}
+    assert [rows[phase]["half"] for phase in burst_phases.PHASES] == [152, 150, 2]
+    assert [rows[phase]["last"] for phase in burst_phases.PHASES] == [400, float("inf"), 150]
+    assert rows["relief"]["last_machines"] == "b a c"
+
+
+def test_only_a_slow_echo_excludes_a_machine() -> None:
+    clients = [make_client_figures("a", 0, 100_000), make_client_figures("b", 3, 100_001)]
+    assert series_report.summarize_impairment(clients) == {
+        "impaired": 1, "unimpaired_onset": 2, "unimpaired_longest": 2, "longest_call": 900,
+    }
+    clients.append(make_client_figures("c", 3, 5000))
+    assert series_report.summarize_impairment(clients)["unimpaired_onset"] == 400
+
+
 def test_series_runs_and_undoes_the_command_of_a_fault(tmp_path: Path) -> None:
     runs = """[[runs]]
         workload = "creates --burst-rate 500 --burst-seconds 0.2"
@@ -165,6 +197,8 @@ def test_series_continues_after_a_failed_run_and_pauses_a_server(tmp_path: Path)
     assert result["report"]["run"]["wrong_results"] == 0
     assert result["report"]["final_tree"]["differences"] == 0
     assert sum("fault" in machine for machine in result["machines"]) == 1
+    assert sum(machine.get("slow_echo_us", 0) > 0 for machine in result["machines"]) == 2
+    assert "loop_running%" in (tmp_path / "output/02-creates-good/details.txt").read_text()
     calls = [call for operation in result["operations"] for call in operation["chain"]]
     assert any(call_tracer.list_hop_boundaries(call) for call in calls)
 

@@ -17,6 +17,16 @@ class QuotaGuard {
   // directory in which this mount last saw the file is known to have a quota.
   Status check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
                      bool is_file_new);
+  // Precedes a change of a file of `size` bytes that reaches `end_offset`. Fails with EDQUOT.
+  Status reserve_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
+                       uint64_t size, uint64_t end_offset, bool is_file_new) {
+    return end_offset <= size ? Status{} : check_write(caller, services, inode_number, is_file_new);
+  }
+  // Follows a truncation to `size`.
+  void release_bytes(Caller& /*caller*/, const MountServices& /*services*/,
+                     uint64_t /*inode_number*/, uint64_t /*size*/) {
+    next_check_ns_ = 0;
+  }
 
  private:
   static Status wait_for_verdict(Caller& caller, const MountServices& services,

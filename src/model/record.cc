@@ -50,6 +50,8 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
+  inode.unused_policy_kinds = attributes.quota_flags & kAllPolicyKinds;
+  attributes.quota_flags &= ~kAllPolicyKinds;
   if (inode.is_quota_root()) read_all(inode.quota);
   if ((fields & kHasTrashPolicy) != 0) read_all(inode.trash_policy);
   if ((fields & kHasRetention) != 0) read_all(inode.retention.emplace());
@@ -117,9 +119,10 @@ std::string encode_record(const Inode& inode) {
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const bool has_seal = inode.has_seal_fields() || inode.seal.version != 0;
+  const uint8_t quota_flags = attributes.quota_flags | inode.unused_policy_kinds;
   const uint32_t fields =
       (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
-      (attributes.quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
+      (quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
       (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
       (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint) |
       (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
@@ -134,7 +137,7 @@ std::string encode_record(const Inode& inode) {
   if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
-  if (attributes.quota_flags != 0) append_encoded(value, attributes.quota_flags);
+  if (quota_flags != 0) append_encoded(value, quota_flags);
   if (inode.is_quota_root()) append_encoded(value, inode.quota);
   if (inode.trash_policy.is_enabled()) append_encoded(value, inode.trash_policy);
   if (inode.retention) {

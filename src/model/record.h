@@ -48,6 +48,11 @@ struct Xattr {
 };
 CANOPY_FIELDS(Xattr, name, value)
 
+// What applies to a whole tree, and is stored in its top directory. The bits share a stored byte with
+// those of QuotaFlag.
+enum PolicyKind : uint8_t { kQuotaPolicy = 8, kTrashPolicy = 16 };
+inline constexpr uint8_t kAllPolicyKinds = kQuotaPolicy | kTrashPolicy;
+
 struct Inode {
   Attributes attributes;  // Every change of the attributes raises ctime_ns.
   std::string symlink_target;
@@ -62,6 +67,8 @@ struct Inode {
   InodeAddress parent;           // The root is its own parent.
   Nanoseconds mtime_set_ns = 0;  // When mtime_ns was assigned; supersedes older directory times.
   Quota quota;                   // If is_quota_root().
+  // The root only: each PolicyKind that no directory has ever had. 0 in a root of release 0.3.
+  uint8_t unused_policy_kinds = 0;
   TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;

@@ -75,7 +75,8 @@ void Namespace::create_missing_root() {
   const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings_.root_uid,
                                   settings_.root_gid, 0, 0, now_ns, now_ns, now_ns},
                    .parent = {kRootInodeNumber, key},
-                   .mtime_set_ns = now_ns};
+                   .mtime_set_ns = now_ns,
+ .unused_policy_kinds = kAllPolicyKinds};
   records_.write_record(key, {encode_record(root)});
 }
 
@@ -98,7 +99,7 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
       request,        request.credentials,
       execution,      PathResolver(request, execution, path_cache_, confinement.get()),
       response,       lock_waiters_,
-      rename_counter_};
+      rename_counter_, policy_lookup_};
   RETURN_IF_ERROR(execute_operation(context));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
   if (confinement) confinement->extend_target_handle(response);

@@ -6,6 +6,7 @@
 #include "namespace/lock_waiters.h"
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
+#include "namespace/policy_lookup.h"
 #include "namespace/rename_counter.h"
 #include "namespace/trash_collector.h"
 #include "transaction/execution.h"
@@ -46,6 +47,7 @@ class Namespace {
   OwnedRecords& records_;
   const GrantIssuer& grant_issuer_;
   PathCache path_cache_;
+  PolicyLookup policy_lookup_;
   TableSweeper inode_sweeper_;
   LockWaiters lock_waiters_{transport_.context};
   TrashCollector trash_collector_;

@@ -22,6 +22,14 @@ struct ReadStamp {
   uint64_t byte_count = 0;     // Of the values.
   EntryNumber last_write = 0;  // Of any record that was read.
   absl::InlinedVector<uint16_t, 20> buckets;
+
+  // Requires that `other` is current.
+  void add_reads(const ReadStamp& other) {
+    digest += other.digest;
+    byte_count += other.byte_count;
+    last_write = std::max(last_write, other.last_write);
+    buckets.insert(buckets.end(), other.buckets.begin(), other.buckets.end());
+  }
 };
 
 // Hashes keys to buckets, so it can report a change that did not happen but never misses one.

@@ -3,6 +3,7 @@
 
 #include "namespace/path_resolver.h"
 #include "namespace/permissions.h"
+#include "namespace/policy_lookup.h"
 #include "namespace/record_writer.h"
 
 namespace canopy {
@@ -18,9 +19,13 @@ struct OperationContext {
   Response& response;
   LockWaiters& lock_waiters;
   RenameCounter& rename_counter;
+  PolicyLookup& policy_lookup;
   uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
+  Result<SharedPolicyScope> find_scope(const Node& directory, PolicyKind kind) {
+    return policy_lookup.find_scope(execution, directory, kind);
+  }
 };
 
 Status execute_stat(OperationContext& context);

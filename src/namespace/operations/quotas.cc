@@ -9,19 +9,15 @@ namespace {
 // Also ends the walk of a deposed primary, whose outdated records can form a cycle.
 constexpr size_t kMaxAncestorCount = kMaxPathSize / 2;
 
-// The nearest quota root at or above `directory` that `is_selected`. Unless `is_exhaustive`, the
-// walk ends at a directory without kIsBelowQuotaRoot, which a sealed or just renamed one can lack.
+// The nearest quota root at or above `directory` that `is_selected`. The walk ends at a directory
+// without kIsBelowQuotaRoot, which a sealed or just renamed one can lack.
 Result<std::optional<Node>> find_quota_root(Execution& execution, const Node& directory,
-                                            absl::FunctionRef<bool(const Quota&)> is_selected,
-                                            bool is_exhaustive = false) {
+                                            absl::FunctionRef<bool(const Quota&)> is_selected) {
   std::optional<Node> ancestor;
   for (size_t depth = 0; depth < kMaxAncestorCount; ++depth) {
     const Node& node = ancestor ? *ancestor : directory;
     if (node.inode.is_quota_root() && is_selected(node.inode.quota)) return std::optional(node);
-    const bool is_last = is_exhaustive
-                             ? node.get_inode_number() == kRootInodeNumber
-                             : (node.inode.attributes.quota_flags & kIsBelowQuotaRoot) == 0;
-    if (is_last) return std::optional<Node>();
+    if ((node.inode.attributes.quota_flags & kIsBelowQuotaRoot) == 0) return std::optional<Node>();
     ASSIGN_OR_RETURN(parent, read_addressed_node(execution, node.inode.parent, ReadMode::kShared));
     ancestor = std::move(parent);
   }
@@ -79,20 +75,20 @@ Status require_root(const OperationContext& context) {
 
 Status execute_query(OperationContext& context, const Node& directory, const GetQuota& /*query*/) {
   Execution& execution = context.execution;
-  const auto select_any = [](const Quota&) { return true; };
-  ASSIGN_OR_RETURN(root, find_quota_root(execution, directory, select_any, /*is_exhaustive=*/true));
-  if (!root) return {ENODATA};
+  ASSIGN_OR_RETURN(scope, context.find_scope(directory, kQuotaPolicy));
+  if (scope->quota_roots.empty()) return {ENODATA};
+  ASSIGN_OR_RETURN(root, read_addressed_node(execution, scope->quota_roots.front().address, ReadMode::kShared));
   if (context.resolver.is_confined()) {
     // The usage of an enclosing quota includes files outside the subtree.
     ASSIGN_OR_RETURN(is_inside,
-                     is_within(execution, *root, context.resolver.get_root_inode_number()));
+                     is_within(execution, root, context.resolver.get_root_inode_number()));
     if (!is_inside) return {ENODATA};
   }
   ASSIGN_OR_RETURN(
-      path, context.resolver.is_confined() ? std::string() : read_directory_path(execution, *root));
+      path, context.resolver.is_confined() ? std::string() : read_directory_path(execution, root));
   ASSIGN_OR_RETURN(measurement, read_mount_record<UsageMeasurement>(
-                                    execution, make_measurement_key(root->get_inode_number())));
-  context.response.value = encode(QuotaStatus{std::move(path), root->inode.quota, measurement});
+                                    execution, make_measurement_key(root.get_inode_number())));
+  context.response.value = encode(QuotaStatus{std::move(path), root.inode.quota, measurement});
   return {};
 }
 
@@ -137,6 +133,7 @@ Status check_enclosing_quotas(Execution& execution, const Node& directory, const
 }
 
 Status register_quota_root(Execution& execution, Node& root) {
+  RETURN_IF_ERROR(enable_policy_lookup(execution, root, kQuotaPolicy));
   const std::string measurement_key = make_measurement_key(root.get_inode_number());
   ASSIGN_OR_RETURN(registry,
                    read_mount_record<QuotaRegistry>(execution, make_quota_registry_key()));

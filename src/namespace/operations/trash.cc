@@ -170,6 +170,7 @@ Status execute_call(OperationContext& context, const SetTrashPolicy& call) {
   ASSIGN_OR_RETURN(directory, resolve_directory(context));
   if (!has_owner_rights(context.user, directory.inode)) return {EPERM};
   if (call.retention_seconds > 0) {
+    RETURN_IF_ERROR(enable_policy_lookup(context.execution, directory, kTrashPolicy));
     return assign_policy(context, directory,
                          {directory.get_inode_number(), call.retention_seconds});
   }

@@ -22,6 +22,7 @@ enum class PeerMessageType : uint8_t {
   kImportRefusal = 10,
   kHandoff = 13,
   kRetryRecordCopy = 14,
+  kShardReply = 20,
   // Optional (is_optional_type).
   kRangeHints = 64,
   kRangeHintsAck = 65,

@@ -48,8 +48,8 @@ struct Xattr {
 };
 CANOPY_FIELDS(Xattr, name, value)
 
-// What applies to a whole tree, and is stored in its top directory. The bits share a stored byte with
-// those of QuotaFlag.
+// What applies to a whole tree, and is stored in its top directory. The bits share a stored byte
+// with those of QuotaFlag.
 enum PolicyKind : uint8_t { kQuotaPolicy = 8, kTrashPolicy = 16 };
 inline constexpr uint8_t kAllPolicyKinds = kQuotaPolicy | kTrashPolicy;
 

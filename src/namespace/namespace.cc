@@ -76,7 +76,7 @@ void Namespace::create_missing_root() {
                                   settings_.root_gid, 0, 0, now_ns, now_ns, now_ns},
                    .parent = {kRootInodeNumber, key},
                    .mtime_set_ns = now_ns,
- .unused_policy_kinds = kAllPolicyKinds};
+                   .unused_policy_kinds = kAllPolicyKinds};
   records_.write_record(key, {encode_record(root)});
 }
 
@@ -96,9 +96,9 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
   OperationContext context{
-      request,        request.credentials,
-      execution,      PathResolver(request, execution, path_cache_, confinement.get()),
-      response,       lock_waiters_,
+      request,         request.credentials,
+      execution,       PathResolver(request, execution, path_cache_, confinement.get()),
+      response,        lock_waiters_,
       rename_counter_, policy_lookup_};
   RETURN_IF_ERROR(execute_operation(context));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);

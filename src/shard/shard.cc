@@ -15,6 +15,7 @@
 #include "shard/restore_service.h"
 #include "shard/snapshot_service.h"
 #include "shard/task_dispatcher.h"
+#include "transaction/shard_client.h"
 
 namespace canopy {
 namespace {
@@ -145,6 +146,7 @@ class Shard::Components : public BalancerHost {
     transport_.gossip.handle_epoch_change(shard);
     grant_cache_.handle_epoch_change();
     gatherer_.handle_epoch_change();
+    shard_client_.handle_epoch_change();
     grant_issuer_.handle_epoch_change(shard);
   }
 
@@ -235,7 +237,7 @@ class Shard::Components : public BalancerHost {
   Nanoseconds send_messages(Nanoseconds now_ns) {
     if (restore_.is_fenced()) grant_cache_.release_all_grants();  // A load revokes none.
     const Nanoseconds deadline_ns = std::min(
-        {grant_issuer_.finish_turn(now_ns),
+        {shard_client_.finish_turn(now_ns), grant_issuer_.finish_turn(now_ns),
          grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),
          gatherer_.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
          transport_.urgent_hints.finish_turn(now_ns), transport_.hint_publisher.finish_turn(now_ns),
@@ -389,6 +391,8 @@ class Shard::Components : public BalancerHost {
         return grant_cache_.handle_revocation(decoder.read<Revocation>());
       case PeerMessageType::kProbeReply:
         return gatherer_.handle_reply(decoder.read<ProbeReply>());
+      case PeerMessageType::kShardReply:
+        return shard_client_.handle_reply(decoder.read<ShardReply>());
       case PeerMessageType::kBalancer:
         return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
@@ -414,6 +418,7 @@ class Shard::Components : public BalancerHost {
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_};
+  ShardClient shard_client_{transport_};
   Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_};
   TransactionDriver driver_{
       transport_,    settings_.transaction,

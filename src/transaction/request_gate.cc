@@ -1,6 +1,7 @@
 #include "transaction/request_gate.h"
 
 #include "runtime/trace_point.h"
+#include "transaction/shard_client.h"
 #include "transaction/stored_response.h"
 
 namespace canopy {
@@ -16,6 +17,11 @@ size_t get_stale_hint_radius(uint32_t shard_count) {
   return std::clamp(shard_count / 5, 12U, 128U);
 }
 
+bool needs_retry_record(const Transaction& transaction) {
+  return transaction.is_mutation() && !transaction.is_registered &&
+         !is_shard_route(transaction.route);
+}
+
 }  // namespace
 
 Admission RequestGate::admit_transaction(const Transaction& transaction) {
@@ -23,7 +29,7 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
-  if (!transaction.is_mutation() || transaction.is_registered) return Admission::kExecute;
+  if (!needs_retry_record(transaction)) return Admission::kExecute;
   const ClientRequest& request = transaction.client_request;
   if (!transport_.ownership.owns_key(request.anchor)) {
     mark_trace_point("retry.anchor_moved");
@@ -107,7 +113,7 @@ void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& req
 }
 
 void RequestGate::register_transaction(Transaction& transaction) {
-  if (!transaction.is_mutation() || transaction.is_registered) return;
+  if (!needs_retry_record(transaction)) return;
   transaction.is_registered = true;
   log_response(transaction, {});
 }
@@ -117,6 +123,8 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
                                      const std::optional<PlacementHint>& placement_hint,
                                      bool relays_reply) {
   const ClientRequest& request = transaction.client_request;
+  if (is_shard_route(transaction.route))
+    return send_reply(transaction, ReplyStatus::kExecuted, response);
   if (relays_reply) {
     mark_trace_point("transaction.relayed_reply");
     transport_.context.output.relay_to_client(
@@ -142,6 +150,8 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
 
 void RequestGate::finish_committed_read(const Transaction& transaction, const Response& response,
                                         const std::optional<PlacementHint>& placement_hint) {
+  if (is_shard_route(transaction.route))
+    return send_reply(transaction, ReplyStatus::kExecuted, response);
   transport_.context.output.send_read_reply(
       transaction.route,
       encode_reply(transaction, ReplyStatus::kExecuted, response, placement_hint));
@@ -177,8 +187,13 @@ void RequestGate::log_response(const Transaction& transaction, std::string_view 
 void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
                              const Response& response,
                              const std::optional<PlacementHint>& placement_hint) {
-  transport_.context.output.send_to_client(
-      transaction.route, encode_reply(transaction, status, response, placement_hint));
+  if (!is_shard_route(transaction.route)) {
+    transport_.context.output.send_to_client(
+        transaction.route, encode_reply(transaction, status, response, placement_hint));
+  } else if (status == ReplyStatus::kExecuted) {  // Otherwise the shard repeats its request.
+    transport_.messenger.send_message(transaction.route.client.index,
+                                      ShardReply{transaction.client_request.id.request, response});
+  }
 }
 
 std::string_view RequestGate::encode_reply(const Transaction& transaction, ReplyStatus status,

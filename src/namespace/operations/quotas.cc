@@ -77,7 +77,8 @@ Status execute_query(OperationContext& context, const Node& directory, const Get
   Execution& execution = context.execution;
   ASSIGN_OR_RETURN(scope, context.find_scope(directory, kQuotaPolicy));
   if (scope->quota_roots.empty()) return {ENODATA};
-  ASSIGN_OR_RETURN(root, read_addressed_node(execution, scope->quota_roots.front().address, ReadMode::kShared));
+  ASSIGN_OR_RETURN(
+      root, read_addressed_node(execution, scope->quota_roots.front().address, ReadMode::kShared));
   if (context.resolver.is_confined()) {
     // The usage of an enclosing quota includes files outside the subtree.
     ASSIGN_OR_RETURN(is_inside,

@@ -58,6 +58,7 @@
 #include "transaction/request_gate.h"
 #include "transaction/retry_table.h"
 #include "transaction/segment.h"
+#include "transaction/shard_client.h"
 #include "transaction/stored_response.h"
 #include "transaction/transaction.h"
 
@@ -160,6 +161,7 @@ TEST(GoldenBytesTest, MigrationLayer) {
                        .allocated_inode_count = 8,
                        .evicted_clients = {9}});
   expect_bytes("03010000", RetryRecordCopy{.records = {KeyValue{}}});
+  expect_bytes("050100020102", ShardReply{.id = {1, 0, 2}, .response = {.error = ENOENT}});
 }
 
 TEST(GoldenBytesTest, ModelLayer) {

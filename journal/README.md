@@ -450,6 +450,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
+- [A rolled-back channel acknowledged batches that it never delivered](bug-rolled-back-channel-drops-batches.md)
 - [Root was not squashed in some paths with "." or ".." (open)](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [A salvage after three malformed replicas emptied the shard](bug-salvage-discards-valid-log-prefix.md)

@@ -20,12 +20,6 @@ bool may_delay_ack(std::string_view messages) {
          messages.starts_with(static_cast<char>(PeerMessageType::kKeyed));
 }
 
-std::string make_channel_key(ShardId peer) {
-  std::string key;
-  append_big_endian32(key, peer);
-  return key;
-}
-
 std::string make_outbox_key(ShardId destination, uint64_t sequence) {
   std::string key = make_channel_key(destination);
   append_big_endian64(key, sequence);
@@ -65,13 +59,19 @@ bool RedoChannels::is_silent(ShardId shard) const {
 bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
   monitor_.record_message(sender);
   ChannelSequences sequences = load_sequences(sender);
-  if (batch.sequence != sequences.received + 1) {
+  if (batch.sequence != sequences.received + 1 ||
+      batch.previous_epoch != sequences.received_epoch) {
     mark_trace_point("channel.rejected_batch");
+    // Unless it is a duplicate, the sender has been rolled back, which the acknowledgement shows.
+    if (batch.sequence <= sequences.received + 1)
+      messenger_.send_message(sender, make_ack(sequences));
     return false;
   }
   sequences.received = batch.sequence;
+  sequences.received_epoch = batch.epoch;
+  sequences.peer_commit = std::max(sequences.peer_commit, batch.commit);
   store_sequences(sender, sequences);
-  const ChannelAck ack{sequences.received, false};
+  const ChannelAck ack = make_ack(sequences);
   if (may_delay_ack(batch.messages)) {
     messenger_.send_delayed(sender, ack);
   } else {
@@ -82,9 +82,27 @@ bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
 
 void RedoChannels::handle_query(ShardId sender, const ChannelQuery& query) {
   monitor_.record_message(sender);
-  const uint64_t received = load_sequences(sender).received;
-  messenger_.send_message(
-      sender, ChannelAck{received, received < query.sent_sequence, query.retransmission_count});
+  ChannelAck ack = make_ack(load_sequences(sender));
+  if (ack.received_sequence < query.acknowledged_sequence) {
+    return context_.output.report_conflict(fmt::format(
+        "shard={} has acknowledged sequence={} of shard={}, but its log ends with sequence={}",
+        context_.shard, query.acknowledged_sequence, sender, ack.received_sequence));
+  }
+  ack.has_gap = ack.received_sequence < query.sent_sequence;
+  ack.retransmission_count = query.retransmission_count;
+  messenger_.send_message(sender, ack);
+}
+
+bool RedoChannels::check_ack(ShardId sender, const ChannelAck& ack,
+                             const ChannelSequences& sequences) {
+  if (ack.received_sequence <= sequences.sent &&
+      ack.received_epoch == sequences.get_sent_epoch(ack.received_sequence)) {
+    return true;
+  }
+  context_.output.report_conflict(fmt::format(
+      "shard={} has received sequence={} of epoch={} from shard={}, whose log lacks that batch",
+      sender, ack.received_sequence, ack.received_epoch, context_.shard));
+  return false;
 }
 
 void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
@@ -92,12 +110,11 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
   const auto found = outboxes_.find(sender);
   if (found == outboxes_.end()) return;
   Outbox& outbox = found->second;
-  if (const uint64_t sent_sequence = outbox.acknowledged_sequence + outbox.batch_sizes.size();
-      ack.received_sequence > sent_sequence) {
-    return context_.output.report_conflict(
-        fmt::format("shard={} acknowledges sequence={}, but shard={} has sent only {}", sender,
-                    ack.received_sequence, context_.shard, sent_sequence));
-  }
+  const ChannelSequences sequences = load_sequences(sender);
+  // An earlier one is delayed, or is from a receiver that the next query shows its rollback.
+  if (ack.received_sequence >= outbox.acknowledged_sequence && !check_ack(sender, ack, sequences))
+    return;
+  outbox.peer_commit = std::max(outbox.peer_commit, ack.commit);
   for (; outbox.acknowledged_sequence < ack.received_sequence; ++outbox.acknowledged_sequence) {
     outbox.byte_count -= outbox.batch_sizes.front();
     outbox.batch_sizes.pop_front();
@@ -112,8 +129,7 @@ void RedoChannels::handle_ack(ShardId sender, const ChannelAck& ack) {
     const auto messages =
         context_.get_state().find_value(Table::kOutbox, make_outbox_key(sender, sequence));
     CHECK_INVARIANT(messages, "the outbox for shard={} lacks sequence={}", sender, sequence);
-    messenger_.send_message(
-        sender, ChannelBatch{sequence, read_outbox_messages(*messages), trash_clock_state_});
+    send_batch(sender, sequence, read_outbox_messages(*messages), sequences);
   }
 }
 
@@ -146,24 +162,45 @@ Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
     const bool is_due = outbox.timer.deadline_ns <= now_ns;
     // Erasing is not urgent, so it shares a log entry that is written anyway.
     if (outbox.has_acknowledged_records && (is_due || context_.store.get_redo_size() > 0)) {
-      context_.store.erase_range(Table::kOutbox, make_channel_key(destination),
-                                 make_outbox_key(destination, outbox.acknowledged_sequence + 1));
-      outbox.has_acknowledged_records = false;
+      erase_acknowledged_batches(destination, outbox);
       if (outbox.batch_sizes.empty()) {
         entry = outboxes_.erase(entry);
         continue;
       }
     }
     if (is_due) {
-      messenger_.send_message(destination,
-                              ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size(),
-                                           outbox.retransmission_count});
+      messenger_.send_message(
+          destination, ChannelQuery{outbox.acknowledged_sequence + outbox.batch_sizes.size(),
+                                    outbox.retransmission_count, outbox.acknowledged_sequence});
       outbox.timer.record_send(context_);
     }
     next_deadline_ns = std::min(next_deadline_ns, outbox.timer.deadline_ns);
     ++entry;
   }
   return next_deadline_ns;
+}
+
+void RedoChannels::erase_acknowledged_batches(ShardId destination, Outbox& outbox) {
+  context_.store.erase_range(Table::kOutbox, make_channel_key(destination),
+                             make_outbox_key(destination, outbox.acknowledged_sequence + 1));
+  outbox.has_acknowledged_records = false;
+  ChannelSequences sequences = load_sequences(destination);
+  std::vector<BatchRun>& runs = sequences.sent_runs;
+  while (runs.size() > 1 && runs[1].first_sequence <= outbox.acknowledged_sequence)
+    runs.erase(runs.begin());
+  sequences.peer_commit = std::max(sequences.peer_commit, outbox.peer_commit);
+  store_sequences(destination, sequences);
+}
+
+ChannelAck RedoChannels::make_ack(const ChannelSequences& sequences) const {
+  return {.received_sequence = sequences.received,
+          .received_epoch = sequences.received_epoch,
+          .commit = get_output_position()};
+}
+
+LogPosition RedoChannels::get_output_position() const {
+  const uint64_t turn_entry_count = context_.store.get_redo_size() > 0 ? 1 : 0;
+  return {context_.epoch, context_.output.get_last_log_index() + turn_entry_count};
 }
 
 ChannelSequences RedoChannels::load_sequences(ShardId peer) const {
@@ -191,11 +228,24 @@ void RedoChannels::track_batch(ShardId destination, uint64_t sequence, size_t si
 void RedoChannels::seal_batch(ShardId destination, std::string& messages) {
   ChannelSequences sequences = load_sequences(destination);
   ++sequences.sent;
+  if (sequences.get_sent_epoch(sequences.sent) != context_.epoch)
+    sequences.sent_runs.push_back({sequences.sent, context_.epoch});
   store_sequences(destination, sequences);
   context_.store.put_record(Table::kOutbox, make_outbox_key(destination, sequences.sent), messages);
   track_batch(destination, sequences.sent, messages.size(), start_retransmit_timer(context_));
-  messenger_.send_message(destination, ChannelBatch{sequences.sent, messages, trash_clock_state_});
+  send_batch(destination, sequences.sent, messages, sequences);
   messages.clear();
+}
+
+void RedoChannels::send_batch(ShardId destination, uint64_t sequence, std::string_view messages,
+                              const ChannelSequences& sequences) {
+  messenger_.send_message(destination,
+                          ChannelBatch{.sequence = sequence,
+                                       .messages = messages,
+                                       .trash_clock_state = trash_clock_state_,
+                                       .epoch = sequences.get_sent_epoch(sequence),
+                                       .previous_epoch = sequences.get_sent_epoch(sequence - 1),
+                                       .commit = get_output_position()});
 }
 
 }  // namespace canopy

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "channel/channel_record.h"
 #include "channel/peer_messenger.h"
 #include "channel/peer_monitor.h"
 #include "channel/retransmit_timer.h"
@@ -19,8 +20,12 @@ struct ChannelBatch {
   std::string_view messages;
   // The sender's, while it delays expiry. It applies to the removals in a handoff.
   std::optional<TrashClockState> trash_clock_state;
+  Epoch epoch = 0;           // In which it was sealed.
+  Epoch previous_epoch = 0;  // Of the batch `sequence - 1`.
+  LogPosition commit;        // For the receiver's ChannelSequences::peer_commit.
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages, trash_clock_state)
+CANOPY_EXTENSIBLE_FIELDS(ChannelBatch, sequence, messages, trash_clock_state, epoch, previous_epoch,
+                         commit)
 
 // Follows the batches up to `sent_sequence` on their connection, so a receiver that lacks one has
 // lost it. A slow receiver therefore causes no retransmission.
@@ -28,23 +33,20 @@ struct ChannelQuery {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelQuery;
   uint64_t sent_sequence = 0;
   uint32_t retransmission_count = 0;  // Of the outbox, before this query.
+  uint64_t acknowledged_sequence = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelQuery, sent_sequence, retransmission_count)
+CANOPY_EXTENSIBLE_FIELDS(ChannelQuery, sent_sequence, retransmission_count, acknowledged_sequence)
 
 struct ChannelAck {
   static constexpr PeerMessageType kType = PeerMessageType::kChannelAck;
   uint64_t received_sequence = 0;
   bool has_gap = false;
   uint32_t retransmission_count = 0;  // Of the query that has found the gap.
+  Epoch received_epoch = 0;
+  LogPosition commit;  // As in ChannelBatch.
 };
-CANOPY_EXTENSIBLE_FIELDS(ChannelAck, received_sequence, has_gap, retransmission_count)
-
-// The value of Table::kChannel.
-struct ChannelSequences {
-  uint64_t sent = 0;
-  uint64_t received = 0;
-};
-CANOPY_RECORD_FIELDS(ChannelSequences, sent, received)
+CANOPY_EXTENSIBLE_FIELDS(ChannelAck, received_sequence, has_gap, retransmission_count,
+                         received_epoch, commit)
 
 // The destination and the sequence number in a key of Table::kOutbox.
 inline std::pair<ShardId, uint64_t> split_outbox_key(std::string_view key) {
@@ -52,7 +54,8 @@ inline std::pair<ShardId, uint64_t> split_outbox_key(std::string_view key) {
 }
 
 // The sender logs a batch in its outbox atomically with the turn's other mutations; the receiver
-// logs the sequence number atomically with the batch's effects.
+// logs the sequence number atomically with the batch's effects. If either end has lost committed
+// entries, no further batch is accepted or acknowledged, and that end reports a conflict.
 class RedoChannels {
  public:
   RedoChannels(ShardContext& context, PeerMessenger& messenger);
@@ -94,12 +97,21 @@ class RedoChannels {
     RetransmitTimer timer;
     // A gap counts only if its query followed the last retransmission, which may still be queued.
     uint32_t retransmission_count = 0;
+    LogPosition peer_commit;  // Of the acknowledgements. Logged when their batches are erased.
   };
 
   ChannelSequences load_sequences(ShardId peer) const;
   void store_sequences(ShardId peer, const ChannelSequences& sequences);
   void track_batch(ShardId destination, uint64_t sequence, size_t size, RetransmitTimer timer);
   void seal_batch(ShardId destination, std::string& messages);
+  void send_batch(ShardId destination, uint64_t sequence, std::string_view messages,
+                  const ChannelSequences& sequences);
+  void erase_acknowledged_batches(ShardId destination, Outbox& outbox);
+  // Returns false, after ShardOutput::report_conflict, if `ack` names a batch that was not sent.
+  bool check_ack(ShardId sender, const ChannelAck& ack, const ChannelSequences& sequences);
+  ChannelAck make_ack(const ChannelSequences& sequences) const;
+  // A position that is committed when the messages of this turn are released.
+  LogPosition get_output_position() const;
 
   ShardContext& context_;
   PeerMessenger& messenger_;

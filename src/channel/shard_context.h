@@ -59,9 +59,12 @@ class ShardOutput {
   virtual void record_acquisition() {}
   virtual bool are_acquisitions_committed() const { return false; }
   // Another shard's message contradicts this primary's state. That is expected of a deposed
-  // primary, whose successor has changed the state, and is a bug otherwise. So the turn is undone,
-  // the shard stops, and the process aborts if a majority still confirms the epoch.
+  // primary, whose successor has changed the state. Otherwise one of the shards has lost committed
+  // entries. So the turn is undone, and the shard stops and logs kConflictKey, which commits only
+  // if the primary is not deposed.
   virtual void report_conflict(std::string details) { CHECK_INVARIANT(false, "{}", details); }
+  // Of the last entry before the current turn, or a lower one.
+  virtual uint64_t get_last_log_index() const { return 0; }
   // The recent mean time for which output commit has held a turn's replies.
   virtual Nanoseconds get_commit_latency_ns() const { return 0; }
   // Whether so many bytes are waiting for `client` that it should get no further large reply.

@@ -58,6 +58,22 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
       shard));
 }
 
+// All replicas have the same log, so the shard keeps its members.
+bool salvage_conflict(Plan& plan, ShardId shard, const ServerMonitor& monitor) {
+  ShardEntry& entry = plan.map.shards[shard];
+  const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
+  if (primary == nullptr || !primary->is_serving || !primary->has_conflict ||
+      entry.salvaged_epoch != 0)
+    return false;
+  plan.events.push_back(fmt::format(
+      "shard {} continues from its present state, which contradicts that of another shard; the "
+      "writes that either lacks are lost",
+      shard));
+  entry.salvaged_epoch = entry.epoch++;
+  if (entry.change) entry.change->is_voting = false;
+  return true;
+}
+
 // A freeze changes every entry, so no two freezes have the same `map_version`.
 void freeze_by_request(Plan& plan, std::optional<uint64_t> map_version) {
   if (!map_version) throw RequestRefusal("a freeze needs `map_version`");
@@ -105,6 +121,7 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
   ++plan.map.version;
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     ShardEntry& entry = plan.map.shards[shard];
+    if (salvage_conflict(plan, shard, monitor)) continue;
     const std::optional<Survivor> survivor = choose_survivor(shard, entry, request, monitor);
     if (!survivor) continue;
     const LogPosition committed = std::max(monitor.get_committed_position(shard),
@@ -138,6 +155,11 @@ Plan plan_freeze(const SetFrozen& request, const ClusterMap& map, const ServerMo
   // The repair could not finish, and would stop the other shards too.
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ReplicaReport* primary = monitor.find_replica(map.shards[shard].primary, shard);
+    if (primary != nullptr && primary->has_conflict && !has_unrepaired_salvage(map)) {
+      throw RequestRefusal(fmt::format(
+          "shard {} lacks acknowledged writes, or another shard does; see `canopy shard salvage`",
+          shard));
+    }
     // restore_freeze must come first, because it sets `salvaged_epoch`.
     if (primary != nullptr && primary->is_serving && !primary->needs_freeze) continue;
     throw TemporaryRefusal(fmt::format("shard {} does not serve; see `canopy status`", shard));

@@ -18,6 +18,9 @@ CANOPY_EXTENSIBLE_FIELDS(RepairCounters, logical_time_ms, allocated_inode_count)
 // In Table::kAdministration, from a shard's freeze until the repair erases it with its last
 // request. A shard that has it does not serve, even if the cluster map has lost the freeze.
 inline constexpr std::string_view kUnfinishedRepairKey = "repair_unfinished";
+// In Table::kAdministration, with the text of ShardOutput::report_conflict. A shard that has it
+// does not serve until a salvage and its repair.
+inline constexpr std::string_view kConflictKey = "conflict";
 
 // Takes effect once, only after the previous `sequence`, and only while ShardEntry::repair_id is
 // `repair_id`. Returns RepairStatus.

@@ -49,13 +49,14 @@ struct ReplicaReport {
   std::vector<ServerId> stalled_servers;
   // From a primary that executes requests, if the cluster map has other values.
   std::optional<SessionSummary> sessions;
+  bool has_conflict = false;  // From a primary: see kConflictKey.
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
                          silent_backups, is_primary_overdue, needs_freeze, stalled_servers,
-                         sessions)
+                         sessions, has_conflict)
 
 struct CommitReport {
   ShardId shard = 0;

@@ -1,4 +1,4 @@
-// What a primary runs while its shard is frozen, or has an unfinished repair.
+// What a primary runs while its shard is frozen, or has a conflict or an unfinished repair.
 #pragma once
 
 #include "server/output_queue.h"

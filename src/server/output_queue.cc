@@ -58,7 +58,7 @@ void OutputQueue::send_read_reply(const ClientRoute& route, std::string_view mes
 
 void OutputQueue::report_conflict(std::string details) {
   mark_trace_point("server.conflict");
-  if (!has_conflict()) conflict_ = std::move(details);
+  if (conflict_.empty()) conflict_ = std::move(details);
 }
 
 bool OutputQueue::has_reply_backlog(NodeId client) const {
@@ -89,6 +89,7 @@ void OutputQueue::cancel_batched_relays() {
 }
 
 void OutputQueue::finish_turn(const OutputBarrier& barrier) {
+  last_log_index_ = barrier.index;
   if (!has_turn_output()) return;
   cancel_batched_relays();
   current_.barrier = barrier;
@@ -121,7 +122,6 @@ void OutputQueue::release_messages(const Primary& primary) {
   }
   while (!held_turns_.empty() && primary.has_passed(held_turns_.front().barrier)) {
     mark_trace_point("server.release_output");
-    CHECK_INVARIANT(!has_conflict() || held_turns_.size() > 1, "{}", conflict_);
     TurnOutput& turn = held_turns_.front();
     size_t offset = 0;
     for (const HeldMessage& message : turn.messages) {

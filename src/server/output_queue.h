@@ -48,6 +48,7 @@ class OutputQueue : public ShardOutput {
   }
   bool are_acquisitions_committed() const override { return held_acquisition_count_ == 0; }
   void report_conflict(std::string details) override;
+  uint64_t get_last_log_index() const override { return last_log_index_; }
   Nanoseconds get_commit_latency_ns() const override { return mean_latency_ns_; }
   bool has_reply_backlog(NodeId client) const override;
   std::string get_client_address(NodeId client) const override {
@@ -58,9 +59,10 @@ class OutputQueue : public ShardOutput {
   }
 
   bool has_turn_output() const {
-    return !current_.messages.empty() || current_.ownership_change_count > 0 || has_conflict();
+    return !current_.messages.empty() || current_.ownership_change_count > 0;
   }
-  bool has_conflict() const { return !conflict_.empty(); }
+  // The first argument of report_conflict, or empty.
+  const std::string& get_conflict() const { return conflict_; }
   // Of the finished turns.
   uint64_t get_held_bytes() const { return held_bytes_; }
   size_t get_held_reply_count() const { return held_reply_count_; }
@@ -106,7 +108,8 @@ class OutputQueue : public ShardOutput {
   std::deque<TurnOutput> held_turns_;
   bool are_replies_paused_ = false;
   std::vector<std::pair<ClientRoute, std::string>> paused_replies_;  // Committed.
-  std::string conflict_;  // Of the last turn, which no other follows.
+  std::string conflict_;
+  uint64_t last_log_index_ = 0;
   Nanoseconds mean_latency_ns_ = 0;
   uint64_t held_bytes_ = 0;
   size_t held_reply_count_ = 0;

@@ -436,6 +436,7 @@ class Server::Components {
     for (const auto& [shard, host] : hosts_) {
       reports.push_back(host->get_replica().make_report());
       reports.back().needs_freeze = host->needs_freeze();
+      reports.back().has_conflict = host->find_conflict().has_value();
       reports.back().sessions = host->find_unrecorded_sessions();
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {

@@ -73,10 +73,27 @@ size_t ShardHost::get_held_reply_count() const {
                         : 0;
 }
 
+bool ShardHost::needs_freeze() const {
+  return frozen_ && !context_.map.shards[shard_].is_frozen &&
+         has_unfinished_repair(replica_.get_state());
+}
+
+std::optional<std::string_view> ShardHost::find_conflict() const {
+  if (!frozen_ || replica_.find_primary()->get_uncommitted_entry_count() > 0) return std::nullopt;
+  return replica_.get_state().find_value(Table::kAdministration, kConflictKey);
+}
+
 ReplicaStatus ShardHost::get_status() const {
   ReplicaStatus status = replica_.get_status();
   status.has_unfinished_restore =
       primary_state_ && load_restore_state(replica_.get_state()).is_unfinished();
+  if (const auto conflict = find_conflict(); conflict && !context_.map.shards[shard_].is_frozen) {
+    status.state = ReplicaState::kRecovering;
+    status.problem = fmt::format(
+        "its state contradicts that of another shard ({}), so acknowledged writes are missing, as "
+        "after a start on old copies of data directories; run `canopy shard salvage`",
+        *conflict);
+  }
   return status;
 }
 
@@ -222,12 +239,12 @@ Nanoseconds ShardHost::run_shard() {
   primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   const Nanoseconds deadline_ns = primary_state_->shard.finish_turn();
   max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, primary_state_->store.get_redo_size());
-  Changes changes = primary_state_->store.take_changes();
-  if (primary_state_->output.has_conflict()) {
-    apply_undo(replica_.get_state(), std::exchange(changes, {}).undo);
+  if (!primary_state_->output.get_conflict().empty()) {
+    stop_after_conflict();
+    return kNoDeadline;
   }
   const OutputBarrier barrier = replica_.find_primary()->append_turn(
-      std::move(changes), primary_state_->output.has_turn_output(),
+      primary_state_->store.take_changes(), primary_state_->output.has_turn_output(),
       primary_state_->output.take_read_replies());
   primary_state_->output.finish_turn(barrier);
   if (const uint64_t work_bytes = primary_state_->shard.get_budget().get_finished_turn_bytes()) {
@@ -260,6 +277,15 @@ void ShardHost::start_frozen_shard() {
   frozen_->service.set_repair_id(context_.map.shards[shard_].repair_id);
 }
 
+void ShardHost::stop_after_conflict() {
+  const std::string details = primary_state_->output.get_conflict();
+  context_.settings.log_event(fmt::format("shard {}: stopped, because {}", shard_, details));
+  stop_execution();
+  start_frozen_shard();
+  frozen_->store.put_record(Table::kAdministration, kConflictKey, details);
+  log_frozen_turn();
+}
+
 Nanoseconds ShardHost::finish_turn() {
   log_frozen_turn();
   Nanoseconds deadline_ns = drain_held_inputs();
@@ -273,7 +299,8 @@ Nanoseconds ShardHost::finish_turn() {
   }
 
   if (!primary_state_) {
-    if (context_.map.shards[shard_].is_frozen || has_unfinished_repair(replica_.get_state())) {
+    if (context_.map.shards[shard_].is_frozen || has_unfinished_repair(replica_.get_state()) ||
+        replica_.get_state().find_value(Table::kAdministration, kConflictKey)) {
       start_frozen_shard();
       return finish_turn();
     }
@@ -295,8 +322,8 @@ Nanoseconds ShardHost::finish_turn() {
   const bool has_runnable_backlog = refill_budget(*primary);
   // Paused clients stop adding at `max_pending_bytes`; other shards and timers do not.
   const bool was_executing = std::exchange(
-      is_executing_, primary->has_majority() && !primary_state_->output.has_conflict() &&
-                         get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
+      is_executing_,
+      primary->has_majority() && get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
   if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
   return is_executing_ && (!was_executing || has_runnable_backlog) ? kImmediateDeadline
                                                                    : deadline_ns;

@@ -48,7 +48,9 @@ class ShardHost {
   // Whether the server must pause its clients.
   bool is_overloaded() const;
   // See ReplicaReport.
-  bool needs_freeze() const { return frozen_ && !context_.map.shards[shard_].is_frozen; }
+  bool needs_freeze() const;
+  // The committed value of kConflictKey, if this replica is the primary.
+  std::optional<std::string_view> find_conflict() const;
   std::optional<SessionSummary> find_unrecorded_sessions() const;
   size_t get_held_reply_count() const;
   // Of the entries that this host has executed.
@@ -78,6 +80,7 @@ class ShardHost {
   Nanoseconds run_shard();
   void log_frozen_turn();
   void start_frozen_shard();
+  void stop_after_conflict();
 
   HostContext context_;
   ShardId shard_;

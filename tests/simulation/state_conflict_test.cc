@@ -1,4 +1,7 @@
-// A message that contradicts a primary's state stops that server, unless it has been deposed.
+// A message that contradicts a primary's state stops its shard, unless it has been deposed.
+#include "client/admin/cluster_health.h"
+#include "client/admin/repair.h"
+#include "client/admin/server_lifecycle.h"
 #include "simulation/scripted_fixture.h"
 #include "transaction/owned_records.h"
 
@@ -23,8 +26,28 @@ struct StateConflictTest : ScriptedTest {
   const std::string placement = fetch_placement("/a");
 };
 
-TEST_F(StateConflictTest, CurrentPrimaryAborts) {
-  EXPECT_DEATH((send_stray_unlock(), run_for(kSecond)), "from a transaction that does not hold it");
+TEST_F(StateConflictTest, CurrentPrimaryStopsItsShardUntilSalvage) {
+  require_success(make_create("/a/f"));
+  send_stray_unlock();
+  BlockingClient client = add_client().make_blocking_client();
+  const Future<Response> stat = start_request(make_stat("/a/f"));
+  for (const bool is_failed_over : {false, true}) {
+    if (is_failed_over) crash_server(kShardA);
+    run_for(3 * kSecond);
+    ASSERT_FALSE(stat->has_value());
+    const HealthFinding finding =
+        assess_health(get_cluster_map(), client.fetch_server_statuses(kSecond)).at(0);
+    EXPECT_EQ(finding.severity, Health::kUnavailable);
+    EXPECT_THAT(finding.cause, testing::HasSubstr("from a transaction that does not hold it"));
+    EXPECT_THAT(finding.cause, testing::HasSubstr("run `canopy shard salvage`"));
+  }
+  restart_server(kShardA);
+  run_for(3 * kSecond);
+  EXPECT_THAT([&] { repair_cluster(client); }, testing::ThrowsMessage<std::runtime_error>(
+                                                   testing::HasSubstr("canopy shard salvage")));
+  call_controller(client, SalvageShards{{}, true});
+  EXPECT_THAT(repair_cluster(client), IsEmpty());
+  EXPECT_EQ(wait_for_error(stat), 0);
 }
 
 TEST_F(StateConflictTest, PrimaryThatLosesItsMajorityKeepsRunning) {

@@ -11,11 +11,11 @@ namespace canopy {
 void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& record) {
   const auto& [key, value] = record;
   if (table == Table::kChannel) {
-    received_sequences_[{load_big_endian32(key.data()), shard}] =
-        decode<ChannelSequences>(value).received;
+    channels_[{shard, load_big_endian32(key.data())}] = decode<ChannelSequences>(value);
   } else if (table == Table::kOutbox) {
     const auto [receiver, sequence] = split_outbox_key(key);
-    if (sequence > received_sequences_[{shard, receiver}])
+    const Epoch epoch = channels_[{shard, receiver}].get_sent_epoch(sequence);
+    if (!channels_[{receiver, shard}].has_received(sequence, epoch))
       add_channel_messages(read_outbox_messages(value));
   } else if (table == Table::kParked) {
     add_parked_record(shard, record);

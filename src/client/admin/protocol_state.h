@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "channel/channel_record.h"
 #include "client/admin/fsck_problem.h"
 #include "client/admin/key_range_set.h"
 #include "migration/handoff.h"
@@ -65,8 +66,8 @@ class ProtocolState {
   void add_parked_record(ShardId shard, const KeyValue& record);
   void check_locks(std::vector<FsckProblem>& problems) const;
 
-  std::vector<RangeMap> range_maps_;                                    // By shard.
-  std::map<std::pair<ShardId, ShardId>, uint64_t> received_sequences_;  // By sender and receiver.
+  std::vector<RangeMap> range_maps_;                                  // By shard.
+  std::map<std::pair<ShardId, ShardId>, ChannelSequences> channels_;  // By shard and peer.
   std::vector<RangeRow> handoff_rows_;
   std::vector<HandoffRecord> handoff_records_;
   std::map<std::string, RecordWrite, std::less<>> redo_;

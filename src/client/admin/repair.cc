@@ -3,7 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
-#include "channel/redo_channels.h"
+#include "channel/channel_record.h"
 #include "client/admin/cluster_health.h"
 #include "client/admin/fsck.h"
 #include "client/admin/repair_freeze.h"
@@ -192,9 +192,8 @@ class ClusterRepair {
     });
     const uint64_t sequence = highest_sequence + kSkippedSequenceCount;
     for (const auto& [shard, peer] : channels) {
-      std::string key;
-      append_big_endian32(key, peer);
-      get_batch(shard).add_put(Table::kChannel, key, encode(ChannelSequences{sequence, sequence}));
+      get_batch(shard).add_put(Table::kChannel, make_channel_key(peer),
+                               encode(ChannelSequences{sequence, sequence}));
     }
     uint64_t inode_count = 0;
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -251,8 +250,10 @@ class ClusterRepair {
   }
 
   void finish_repair() {
-    for (ShardId shard = 0; shard < shards_.size(); ++shard)
-      get_batch(shard).add_erase(Table::kAdministration, kUnfinishedRepairKey);
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      for (const std::string_view key : {kConflictKey, kUnfinishedRepairKey})
+        get_batch(shard).add_erase(Table::kAdministration, key);
+    }
     send_batches();
     freeze_.thaw_shards();
   }

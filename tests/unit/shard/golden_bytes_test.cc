@@ -124,6 +124,13 @@ TEST(GoldenBytesTest, ChannelLayer) {
   expect_bytes("020002", ChannelQuery{.retransmission_count = 2});
   expect_bytes("03000003", ChannelAck{.retransmission_count = 3});
   expect_bytes("0102", ChannelSequences{.sent = 1, .received = 2});
+  expect_bytes("0102", BatchRun{.first_sequence = 1, .epoch = 2});
+  expect_bytes(
+      "0000010102030405",
+      ChannelSequences{.sent_runs = {BatchRun{1, 2}}, .received_epoch = 3, .peer_commit = {4, 5}});
+  expect_bytes("0700000001020304", ChannelBatch{.epoch = 1, .previous_epoch = 2, .commit = {3, 4}});
+  expect_bytes("03000001", ChannelQuery{.acknowledged_sequence = 1});
+  expect_bytes("06000000010203", ChannelAck{.received_epoch = 1, .commit = {2, 3}});
   expect_bytes("01020304", ShardClocks::Values{.hybrid_time_ns = 1,
                                                .logical_time_ms = 2,
                                                .retry_watermark_ms = 3,

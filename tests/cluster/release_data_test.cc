@@ -1,5 +1,5 @@
-// Opens what the program of release 0.1 wrote (tests/data/write_release_data.sh). Never regenerate
-// that archive; see "Compatibility" in docs/disk-format.md.
+// Opens what the programs of earlier releases wrote (tests/data/write_release_data.sh). Never
+// regenerate those archives; see "Compatibility" in docs/disk-format.md.
 #include <sys/file.h>
 
 #include <fstream>
@@ -13,14 +13,17 @@ namespace canopy {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::HasSubstr;
 
 class ReleaseDataTest : public MountTest {
  protected:
-  // Starts an empty cluster, without mounts.
+  // Unpacks the archive of `release`, and starts an empty cluster without mounts.
   void SetUp() override {
     if (access("/dev/fuse", R_OK | W_OK) != 0) GTEST_SKIP() << "cannot open /dev/fuse";
-    run_script(get_scratch().get_path(), "tar --no-same-owner -xf '" CANOPY_TEST_DATA_DIRECTORY
-                                         "/release-0.1.tar.xz' && mv release-0.1/objects data");
+    run_script(get_scratch().get_path(),
+               fmt::format("tar --no-same-owner -xf '{0}/release-{1}.tar.xz'; "
+                           "mv release-{1} stored; mv stored/objects data",
+                           CANOPY_TEST_DATA_DIRECTORY, release));
     std::ifstream(stored_ / "cluster-id") >> stored_id_;
     start_cluster(3, {"--balancer", "off"});
   }
@@ -52,6 +55,28 @@ class ReleaseDataTest : public MountTest {
     }
   }
 
+  // Replaces the empty cluster by the stored one.
+  void start_stored_cluster() {
+    ASSERT_NO_FATAL_FAILURE(store_cluster_map());
+    stop_cluster();
+    generate_keys_with_stored_id();
+    run_script(get_cluster_directory(),
+               "for s in server-?; do rm -r $s/data; mv ../stored/$s $s/data; done");
+    start_cluster(3);
+    ASSERT_TRUE(wait_until([&] { return has_path("/remote/in-flight"); }));
+  }
+
+  void restore_stored_backup() const {
+    check_canopy({"backup", "restore", stored_ / "backup"});
+    const uint64_t cluster_id = read_cluster_id(get_cluster_directory() / "keys/ca.crt");
+    fs::rename(get_data_directory() / ("canopy-" + stored_id_),
+               get_data_directory() / fmt::format("canopy-{:016x}", cluster_id));
+  }
+
+  bool has_path(const std::string& path) const {
+    return run_canopy({"fs", "stat", path}).exit_code == 0;
+  }
+
   // Mounts the cluster, and expects the tree in the stored file `tree_name`.
   void verify_mounted_tree(const std::string& tree_name) {
     first = add_mount("first");
@@ -63,37 +88,84 @@ class ReleaseDataTest : public MountTest {
     check_canopy({"fsck"});
   }
 
-  const fs::path stored_ = get_scratch().get_path() / "release-0.1";
+  void verify_finished_work() const {
+    EXPECT_THAT(check_canopy({"subtree", "owner", "/moving"}), HasSubstr("(shards 1)"));
+    // The stored session holds this lock until it expires.
+    const FileDescriptor locked = open_file(first / "remote/locked", O_RDWR);
+    EXPECT_TRUE(wait_until([&] { return flock(locked.get(), LOCK_EX | LOCK_NB) == 0; }));
+
+    EXPECT_EQ(run_script(get_cluster_directory(),
+                         "head -qn 1 server-?/data/identity | uniq; find . -name 'damaged-*'"),
+              "canopy_format_version=4\n");
+  }
+
+  const char* release = "0.1";  // Set it before SetUp.
+  const fs::path stored_ = get_scratch().get_path() / "stored";
   std::string stored_id_;
 };
 
 TEST_F(ReleaseDataTest, ClusterFinishesMoveAndRenameInFlight) {
-  store_cluster_map();
-  stop_cluster();
-  generate_keys_with_stored_id();
-  run_script(get_cluster_directory(),
-             "for s in server-?; do rm -r $s/data; mv ../release-0.1/$s $s/data; done");
-  start_cluster(3);
-  ASSERT_TRUE(wait_until([&] {
-    return run_canopy({"fs", "stat", "/remote/in-flight"}).exit_code == 0;
-  }));
+  ASSERT_NO_FATAL_FAILURE(start_stored_cluster());
   verify_mounted_tree("cluster-tree.txt");
-  EXPECT_THAT(check_canopy({"subtree", "owner", "/moving"}), testing::HasSubstr("(shards 1)"));
-  // The stored session holds this lock until it expires.
-  const FileDescriptor locked = open_file(first / "remote/locked", O_RDWR);
-  EXPECT_TRUE(wait_until([&] { return flock(locked.get(), LOCK_EX | LOCK_NB) == 0; }));
-
-  EXPECT_EQ(run_script(get_cluster_directory(),
-                       "head -qn 1 server-?/data/identity | uniq; find . -name 'damaged-*'"),
-            "canopy_format_version=4\n");
+  verify_finished_work();
 }
 
 TEST_F(ReleaseDataTest, BackupRestoresWithItsDataDirectory) {
-  check_canopy({"backup", "restore", stored_ / "backup"});
-  const uint64_t cluster_id = read_cluster_id(get_cluster_directory() / "keys/ca.crt");
-  fs::rename(get_data_directory() / ("canopy-" + stored_id_),
-             get_data_directory() / fmt::format("canopy-{:016x}", cluster_id));
+  restore_stored_backup();
   verify_mounted_tree("backup-tree.txt");
+}
+
+// This archive also has the tree of tests/data/write_policy_tree.sh.
+class Release03DataTest : public ReleaseDataTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "needs root";
+    release = "0.3";
+    ReleaseDataTest::SetUp();
+  }
+
+  // Compares the listings with those of 0.3, and then uses each stored feature.
+  void verify_policy_tree() const {
+    const auto select_fields = [&](const std::string& json, std::string_view filter) {
+      get_scratch().write_file("listing.json", json);
+      return run_script(get_scratch().get_path(), fmt::format("jq -c '{}' listing.json", filter));
+    };
+    constexpr std::string_view kTrashFields =
+        "{id, removed_ns, removed_by_uid, expiry_ns, inode_number, mode, uid, size, path}";
+    EXPECT_EQ(select_fields(check_canopy({"trash", "list", "/trash", "--json"}) +
+                                check_canopy({"trash", "list", "/disabled-trash", "--json"}),
+                            kTrashFields),
+              select_fields(read_small_file(stored_ / "trash.json"), kTrashFields));
+    constexpr std::string_view kQuotaFields =
+        ".quotas[] | {files, file_limit, bytes, byte_limit, is_at_limit, path}";
+    EXPECT_EQ(select_fields(check_canopy({"quota", "list", "--json"}), kQuotaFields),
+              select_fields(read_small_file(stored_ / "quotas.json"), kQuotaFields));
+
+    run_script(first, fmt::format("CANOPY_CONFIG='{}' '{}/check_policy_tree.sh' '{}'",
+                                  get_client_configuration().string(), CANOPY_TEST_DATA_DIRECTORY,
+                                  CANOPY_PROGRAM));
+    check_canopy({"fsck", "--data-directory", get_data_directory()});
+  }
+};
+
+TEST_F(Release03DataTest, ClusterFinishesItsWorkAndKeepsEveryFeature) {
+  ASSERT_NO_FATAL_FAILURE(start_stored_cluster());
+  ASSERT_TRUE(wait_until([&] { return has_path("/pending/link"); }));
+  ASSERT_TRUE(wait_until([&] { return !has_path("/pending/removed/file"); }));
+  verify_mounted_tree("cluster-tree.txt");
+  verify_finished_work();
+  check_canopy({"trash", "restore", "/pending/removed/file"});
+  EXPECT_EQ(run_script(first / "pending", "stat -c %h link; rm linked; cat link removed/file"),
+            "2\nlinked\nremoved/file\n");
+  verify_policy_tree();
+}
+
+TEST_F(Release03DataTest, BackupKeepsEveryFeature) {
+  restore_stored_backup();
+  verify_mounted_tree("backup-tree.txt");
+  EXPECT_EQ(run_script(first / "pending", "stat -c %h linked; cat linked removed/file"),
+            "1\nlinked\nremoved/file\n");
+  verify_policy_tree();
 }
 
 }  // namespace

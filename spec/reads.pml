@@ -1,14 +1,10 @@
-/* One read of one record from a primary that is replaced at any time: the bypass of the commit, the
- * relay through a backup, and the lease of release 0.2, for whose end a new primary waits.
+/* One read of one record from a primary that is replaced at any time: the bypass of the commit, and
+ * the relay through a backup.
  * Follows src/replication/primary.cc and held_reads.cc.
  *
  * The primary never learns of the next epoch, in which backup 0 seals backup 1. A link holds one
- * message in each direction, which a later one replaces. Timers count down in ticks. */
+ * message in each direction, which a later one replaces. */
 #include "common.pml"
-
-#ifndef LEASE_TICK_COUNT
-#define LEASE_TICK_COUNT 0
-#endif
 
 #define BACKUP_COUNT 2
 #define self backups[backup]
@@ -33,12 +29,9 @@ Backup backups[BACKUP_COUNT];
 /* The primary. */
 byte last_index, committed_index, round, read_round, requested_round, confirmed_round;
 byte record_index; /* Of the last entry that wrote the record. */
-byte lease_ticks;
-byte requested_lease_ticks; /* The remainder of a lease that began with `requested_round`. */
 byte earlier_read_count;
 
 mtype successor = CANDIDATE;
-byte successor_wait_ticks;
 
 mtype read_state = IDLE;
 byte reply_index, reply_round;
@@ -65,7 +58,7 @@ inline send_read_reply() {
 #define CAN_BYPASS (record_index <= committed_index)
 #endif
 
-/* Primary::append_turn, and the use of a lease in release 0.2. */
+/* Primary::append_turn. */
 inline execute_read() {
 #ifndef NO_READ_ROUND
   round++;
@@ -74,17 +67,13 @@ inline execute_read() {
   reply_round = round;
   reply_index = record_index;
   is_reply_stale = successor == HAS_WRITTEN;
-  read_state = (CAN_BYPASS -> AWAITS_CONFIRMATION : AWAITS_COMMIT);
-  WHEN(CAN_BYPASS && lease_ticks > 0) send_read_reply() END_WHEN
+  read_state = (CAN_BYPASS -> AWAITS_CONFIRMATION : AWAITS_COMMIT)
 }
 
 /* Primary::request_confirmation. */
 inline request_confirmation() {
-#ifndef NO_REQUEST_ROUND
   round++;
-#endif
-  requested_round = round;
-  requested_lease_ticks = LEASE_TICK_COUNT
+  requested_round = round
 }
 
 inline send_append(is_relay) {
@@ -111,25 +100,9 @@ inline handle_append() {
 /* Primary::handle_message and Primary::confirm_round. */
 inline handle_append_reply() {
   committed_index = MAX(committed_index, self.reply.index);
-  WHEN(confirmed_round < requested_round && self.reply.round >= requested_round)
-#ifdef NO_LEASE_FROM_REQUEST
-    lease_ticks = LEASE_TICK_COUNT
-#else
-    lease_ticks = requested_lease_ticks
-#endif
-  END_WHEN;
   confirmed_round = MAX(confirmed_round, self.reply.round);
   clear_message(self.reply)
 }
-
-inline seal_epoch() {
-#ifndef NO_LEASE_WAIT
-  successor_wait_ticks = LEASE_TICK_COUNT;
-#endif
-  successor = SEALED
-}
-
-#define COUNT_DOWN(ticks) ticks = MAX(ticks, 1) - 1
 
 active [BACKUP_COUNT] proctype run_link() {
   byte backup = _pid;
@@ -146,7 +119,7 @@ init {
   do
   :: d_step { last_index < WRITE_COUNT -> last_index++; round++; record_index = last_index }
   :: d_step { last_index < WRITE_COUNT -> last_index++; round++ }
-  /* A read of another record, which may start a lease. */
+  /* A read of another record. */
   :: d_step { earlier_read_count == 0 -> earlier_read_count++; round++; read_round = round }
   :: d_step { read_state == IDLE -> execute_read() }
   :: d_step { read_round > confirmed_round && requested_round <= confirmed_round -> request_confirmation() }
@@ -156,11 +129,7 @@ init {
        read_state == AWAITS_COMMIT && reply_round <= confirmed_round && reply_index <= committed_index;
        send_read_reply()
      }
-  :: d_step { successor == CANDIDATE && backups[0].is_in_next_epoch && backups[1].is_in_next_epoch -> seal_epoch() }
-  :: d_step { successor == SEALED && successor_wait_ticks == 0 -> successor = HAS_WRITTEN }
-  :: d_step { COUNT_DOWN(successor_wait_ticks); COUNT_DOWN(lease_ticks); COUNT_DOWN(requested_lease_ticks) }
-#ifdef STOPPED_CLOCK
-  :: COUNT_DOWN(successor_wait_ticks)
-#endif
+  :: d_step { successor == CANDIDATE && backups[0].is_in_next_epoch && backups[1].is_in_next_epoch -> successor = SEALED }
+  :: d_step { successor == SEALED -> successor = HAS_WRITTEN }
   od
 }

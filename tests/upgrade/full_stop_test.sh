@@ -1,12 +1,16 @@
 #!/usr/bin/env bash
-# Loads a cluster of release 0.1, upgrades it by the steps in CHANGELOG.md, and runs the examples of
-# 0.1's manual against the result. Each argument is a checkout in which `make build-all` has run.
-# Usage: release_0.1_test.sh OLD_CHECKOUT NEW_CHECKOUT
+# Loads a cluster of an earlier release, upgrades it by the steps in CHANGELOG.md, and runs the
+# examples of that release's manual against the result. Each program must refuse the other. Needs root.
+# Usage: full_stop_test.sh OLD_PROGRAM OLD_DOCS_DIRECTORY NEW_BUILD_DIRECTORY
 set -euo pipefail
-old_checkout=$(realpath "$1")
-new_checkout=$(realpath "$2")
+repository=$(realpath "$(dirname "$0")/../..")
+old_program=$(realpath "$1")
+old_docs=$(realpath "$2")
+new_build=$(realpath "$3")
 work_directory=$(mktemp -d)
 cd "$work_directory"
+mkdir bin
+PATH=$PWD/bin:$PATH
 export CANOPY_CONFIG=$PWD/old-cluster/client.toml
 
 clean_up() {
@@ -24,10 +28,10 @@ describe_tree() {
   getfattr -d mount/files/large
 }
 
-# Arguments: a page of 0.1's manual, a language, and the number of a code block in that language.
+# Arguments: a page of the old manual, a language, and the number of a code block in that language.
 extract_example() {
   awk -v fence='```'"$2" -v number="$3" \
-    '/^```/ { is_selected = $0 == fence && ++count == number; next } is_selected' "$old_checkout/docs/$1"
+    '/^```/ { is_selected = $0 == fence && ++count == number; next } is_selected' "$old_docs/$1"
 }
 
 # Arguments: a page, and the number of a shell block. The example runs in the work directory.
@@ -36,14 +40,17 @@ run_example() {
     s#/(tmp|backups|shared)/##g; s|generate task-directories|& --root /example ${workload_options[*]}|" | bash -ex >/dev/null
 }
 
+# Argument: the program that the running cluster must refuse.
+expect_refusal() { { "$1" fs stat / 2>&1 || true; } | grep 'protocol version mismatch'; }
+
 workload_options=(--seconds 6 --clients 2000 --rate 2000 --files 200000 --bursts 1 --burst-rate 10000 --burst-seconds 2)
-PATH=$old_checkout/build/release/bin:$PATH
+ln -s "$old_program" bin/canopy
 canopy cluster up old-cluster --servers 4
 mkdir -m 700 objects mount
 canopy mount mount --data-directory objects
 mkdir -p mount/files/pinned mount/projects/lab
 canopy subtree pin /files/pinned --to 2
-cp -a "$old_checkout/docs" mount/files/pinned
+cp -a "$old_docs" mount/files/pinned
 seq 100000 >mount/files/large
 setfattr -n user.origin -v old mount/files/large
 ln mount/files/large mount/files/pinned/link
@@ -53,26 +60,31 @@ canopy key revoke revoked --keys old-cluster/keys
 canopy bench generate task-directories old-workload --root /old "${workload_options[@]}"
 canopy bench replay old-workload >/dev/null
 describe_tree >expected-tree
+has_policies=$([[ $(canopy --version) == "canopy 0.1."* ]] && echo false || echo true)
+if "$has_policies"; then env -C mount "$repository/tests/data/write_policy_tree.sh" canopy; fi
+expect_refusal "$new_build/bin/canopy"
 
 canopy key list --keys old-cluster/keys
 fusermount3 -u mount
 canopy backup create old-backup
 canopy cluster down old-cluster
-PATH=$new_checkout/build/release/bin:$PATH
+ln -sf "$new_build/bin/canopy" bin/canopy
 canopy cluster up old-cluster
 timeout 60 bash -c 'until canopy status | grep "health: healthy"; do sleep 1; done'
 canopy fsck --data-directory objects
 canopy mount mount --data-directory objects
 
 describe_tree | diff expected-tree -
+if "$has_policies"; then env -C mount "$repository/tests/data/check_policy_tree.sh" canopy; fi
+expect_refusal "$old_program"
 canopy bench verify old-workload
 canopy backup verify old-backup
 canopy subtree unpin /files/pinned
 canopy fs stat / --config valid/client.toml >/dev/null
 { canopy fs stat / --config revoked/client.toml 2>&1 || true; } | grep 'revoked'
 
-export CPATH=$new_checkout/include PYTHONPATH=$new_checkout/python
-export {LD_,}LIBRARY_PATH="$new_checkout/build/release/packaging"
+export CPATH=$repository/include PYTHONPATH=$repository/python
+export {LD_,}LIBRARY_PATH="$new_build/packaging"
 printf '#include <%s>\n' canopy/client.h system_error >example.cpp
 printf '#include <%s>\n' canopy/canopy.h err.h stdio.h >example.c
 for language in cpp c; do
@@ -93,4 +105,4 @@ canopy cluster up new-cluster --servers 3
 run_example backup.md 1
 run_example backup.md 2
 describe_tree | diff expected-tree -
-echo "the upgraded cluster has all data and runs the examples of 0.1"
+echo "the upgraded cluster has all data and runs the examples of the old manual"

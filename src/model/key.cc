@@ -143,7 +143,8 @@ bool is_record_key(std::string_view key) {
   }
   const KeyParts parts = split_record_key(key);
   if (parts.kind == KeyKind::kEntry) return parts.suffix.size() <= kMaxNameSize;
-  return parts.kind == KeyKind::kInode && parts.suffix.size() == sizeof(uint64_t);
+  return parts.kind == KeyKind::kInode &&
+         (parts.suffix.size() == sizeof(uint64_t) || parts.suffix.size() == kLinkSuffixSize);
 }
 
 std::string_view round_down_to_boundary(std::string_view key) {

@@ -6,6 +6,7 @@
 //   slot       = placement hash32 0x00          (what a request is addressed to)
 //   record key = slot low32 0x00 name           (entry)
 //              | slot low32 0x01 inode_number   (separate inode or forwarding record)
+//              | slot low32 0x01 inode_number link_id   (link record)
 //
 // hash32 and low32 are the halves of a name's 64-bit hash. A subtree sorts directly after the slot
 // of its entry, so one range holds a hash interval of a directory's entries and their subtrees.
@@ -25,6 +26,7 @@ namespace canopy {
 
 inline constexpr size_t kStepSize = 5;
 inline constexpr size_t kUniqueStepSize = 13;
+inline constexpr size_t kLinkSuffixSize = 16;
 inline constexpr size_t kMaxPlacementSize = 32 * kStepSize + kUniqueStepSize;
 inline constexpr size_t kMaxKeySize = 512;                 // Of a record key or a range boundary.
 inline constexpr uint64_t kSlotCount = uint64_t{1} << 32;  // Per directory.
@@ -52,7 +54,7 @@ struct KeyParts {
   std::string_view placement;
   uint64_t hash = 0;
   KeyKind kind = KeyKind::kEntry;
-  std::string_view suffix;  // The name, or the big-endian inode number.
+  std::string_view suffix;  // The name, or the big-endian inode number and any link id.
 };
 
 inline std::string_view trim_trailing_slashes(std::string_view path) {

@@ -69,8 +69,7 @@ struct QuotaStatus {
 CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, measurement)
 
 // Fails with EDQUOT if a quota root at or above the directory is at its byte limit. On another
-// inode, uses the directory of Inode::entry_hint, and fails with ENOTDIR unless that is its only
-// name.
+// inode, uses the directory of its name, and fails with ENOTDIR unless it has exactly one.
 struct CheckByteQuota {};
 
 // Returns the QuotaRegistry. For root only.

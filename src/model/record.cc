@@ -12,6 +12,7 @@ constexpr uint8_t kForwardingTag = 0x41;
 constexpr uint8_t kSessionTag = 0x42;
 constexpr uint8_t kTrashEntryTag = 0x43;
 constexpr uint8_t kRemovedInodeTag = 0x44;  // An inode follows.
+constexpr uint8_t kLinkTag = 0x45;
 
 // Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
 // tags.
@@ -20,17 +21,24 @@ enum InodeField : uint16_t {
   kHasDevice = 2,
   kHasXattrs = 4,
   kHasFormat1FileState = 8,
-  kHasEntryHint = 16,
+  kHasEntryHints = 16,  // Only releases 0.1 to 0.3 wrote them.
   kHasFileState = 32,
   kHasSeal = 128,
   kHasAcls = 256,
   kHasQuotaFlags = 512,
   kHasTrashPolicy = 1024,
   kHasRetention = 2048,
-  kAllInodeFields = 63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention
+  kHasLinks = 4096,
+  kAllInodeFields =
+      63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention | kHasLinks
 };
 
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
+
+void check_link(const Link& link) {
+  if (!is_record_key(link.key) || is_link_key(link.key))
+    throw DecodeError("a link has the invalid key " + format_key(link.key));
+}
 
 Record decode_inode(uint32_t fields, Decoder& decoder) {
   Record record;
@@ -46,7 +54,16 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasFormat1FileState) != 0) inode.file_state = format1::read_file_state(decoder);
   if ((fields & kHasFileState) != 0) read_all(inode.file_state.emplace());
   if (inode.file_state) inode.describe_contents();
-  if ((fields & kHasEntryHint) != 0) read_all(inode.entry_hint);
+  if ((fields & kHasEntryHints) != 0) {
+    // A directory's hint had the id of its last restore in place of its parent's inode number.
+    const auto hints = decoder.read<std::vector<EntryAddress>>();
+    if (inode.is_directory() && !hints.empty())
+      inode.links.restored_trash_id = hints.front().directory.inode_number;
+  }
+  if ((fields & kHasLinks) != 0) {
+    read_all(inode.links);
+    if (inode.links.first.exists()) check_link(inode.links.first);
+  }
   if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
@@ -120,13 +137,14 @@ std::string encode_record(const Inode& inode) {
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const bool has_seal = inode.has_seal_fields() || inode.seal.version != 0;
   const uint8_t quota_flags = attributes.quota_flags | inode.unused_policy_kinds;
-  const uint32_t fields =
-      (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
-      (quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
-      (attributes.device != 0 ? kHasDevice : 0) | (inode.xattrs.empty() ? 0 : kHasXattrs) |
-      (inode.file_state ? kHasFileState : 0) | (inode.entry_hint.empty() ? 0 : kHasEntryHint) |
-      (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
-      (inode.retention ? kHasRetention : 0);
+  const bool has_links = inode.links != InodeLinks{};
+  const uint32_t fields = (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
+                          (quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
+                          (attributes.device != 0 ? kHasDevice : 0) |
+                          (inode.xattrs.empty() ? 0 : kHasXattrs) |
+                          (inode.file_state ? kHasFileState : 0) | (has_links ? kHasLinks : 0) |
+                          (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
+                          (inode.retention ? kHasRetention : 0);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -134,7 +152,7 @@ std::string encode_record(const Inode& inode) {
   if (attributes.device != 0) append_encoded(value, attributes.device);
   if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
   if (inode.file_state) append_encoded(value, *inode.file_state);
-  if (!inode.entry_hint.empty()) append_encoded(value, inode.entry_hint);
+  if (has_links) append_encoded(value, inode.links);
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
   if (quota_flags != 0) append_encoded(value, quota_flags);
@@ -150,7 +168,11 @@ std::string encode_record(const Inode& inode) {
   return value;
 }
 
-std::string encode_record(const Reference& reference) { return encode(kReferenceTag, reference); }
+std::string encode_record(const Reference& reference) {
+  return encode(kReferenceTag) + encode(reference);
+}
+
+std::string encode_record(const Link& link) { return encode(kLinkTag, link); }
 
 std::string encode_record(const Forwarding& forwarding) {
   return encode(kForwardingTag, forwarding);
@@ -182,7 +204,12 @@ Record decode_record(std::string_view value) {
   Decoder decoder(value);
   const auto tag = decoder.read<uint32_t>();
   if (is_inode_tag(tag)) return decode_inode(tag, decoder);
-  if (tag == kReferenceTag) return decoder.read<Reference>();
+  if (tag == kReferenceTag) return decode<Reference>(decoder.get_remainder());
+  if (tag == kLinkTag) {
+    auto link = decoder.read<Link>();
+    check_link(link);
+    return link;
+  }
   if (tag == kForwardingTag) return decoder.read<Forwarding>();
   if (tag == kSessionTag) return decoder.read<SessionRecord>();
   if (tag == kTrashEntryTag || tag == kRemovedInodeTag) return decode_trash_record(tag, decoder);

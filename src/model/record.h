@@ -17,6 +17,7 @@
 #include "base/ids.h"
 #include "canopy/types.h"
 #include "model/file_state.h"
+#include "model/link.h"
 #include "model/quota.h"
 #include "model/trash.h"
 #include "model/tree_seal.h"
@@ -57,11 +58,7 @@ struct Inode {
   Attributes attributes;  // Every change of the attributes raises ctime_ns.
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
-  // A renamed or restored directory's name, with the trash id of its last restore in place of the
-  // parent's inode number. Otherwise a name that a confined key gave the inode, or a rename or
-  // link that may have changed its quota; it may be outdated. A vector, because an empty one is
-  // smaller than a std::optional.
-  std::vector<EntryAddress> entry_hint;
+  InodeLinks links;
   // Directories only.
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
@@ -92,8 +89,9 @@ struct Reference {
   InodeAddress address;
   uint32_t file_type = 0;      // The S_IFMT bits.
   Nanoseconds created_ns = 0;  // The inode's ctime, which differs for its earlier entries.
+  LinkId link_id = kUnrecordedLinkId;
 };
-CANOPY_FIELDS(Reference, address, file_type, created_ns)
+CANOPY_RECORD_FIELDS(Reference, address, file_type, created_ns, link_id)
 
 struct Forwarding {
   std::string entry_key;     // Where the rename put the inode.
@@ -121,16 +119,18 @@ struct TrashEntry {
   std::string placement;
   // The last part of the period of `removal`, in which a directory is kept only for its entries.
   uint32_t extension_seconds = 0;
+  LinkId link_id = kUnrecordedLinkId;
 };
 CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
-                         extension_seconds)
+                         extension_seconds, link_id)
 
 // How an inode decodes that only its Retention keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {
   Inode inode;
 };
 
-using Record = std::variant<Inode, Reference, Forwarding, SessionRecord, TrashEntry, RemovedInode>;
+using Record =
+    std::variant<Inode, Reference, Forwarding, SessionRecord, TrashEntry, RemovedInode, Link>;
 
 // The inode of an Inode or a RemovedInode; otherwise null.
 Inode* find_any_inode(Record& record);
@@ -141,6 +141,7 @@ inline std::string encode_record(const RemovedInode& removed) {
   return encode_record(removed.inode);
 }
 std::string encode_record(const Reference& reference);
+std::string encode_record(const Link& link);
 std::string encode_record(const Forwarding& forwarding);
 std::string encode_record(const SessionRecord& record);
 // Throws DecodeError.

@@ -1,5 +1,7 @@
 #include "namespace/confinement.h"
 
+#include "namespace/link_reader.h"
+
 namespace canopy {
 
 Result<Node> Confinement::read_handle_node(std::string_view handle, ReadMode mode) {
@@ -11,13 +13,7 @@ Result<Node> Confinement::read_handle_node(std::string_view handle, ReadMode mod
     if (named.get_status().error != ESTALE) return named;
   }
   ASSIGN_OR_RETURN(node, read_addressed_node(execution_, *address, mode));
-  if (!node.inode.is_directory()) {
-    for (const EntryAddress& hint : node.inode.entry_hint) {
-      Result<Node> named = read_named_node(hint, address->inode_number, mode);
-      if (named.get_status().error != ESTALE) return named;
-    }
-  }
-  RETURN_IF_ERROR(check_directory(node));
+  RETURN_IF_ERROR(node.inode.is_directory() ? check_directory(node) : check_links(node));
   return std::move(node);
 }
 
@@ -37,6 +33,21 @@ Status Confinement::check_directory(const Node& directory) {
   if (!directory.inode.is_directory()) return {ESTALE};
   ASSIGN_OR_RETURN(is_inside, is_within(execution_, directory, root_.inode_number));
   return {is_inside ? 0 : ESTALE};
+}
+
+Status Confinement::check_links(const Node& file) {
+  std::optional<std::string> outside_placement;  // Consecutive links are often in one directory.
+  const auto is_inside = [&](const Link& link) -> Result<bool> {
+    const std::string_view placement = get_placement(link.key);
+    if (link.is_in_trash() || placement == outside_placement) return false;
+    ASSIGN_OR_RETURN(directory, read_link_directory(execution_, link));
+    ASSIGN_OR_RETURN(is_within_root, is_within(execution_, directory, root_.inode_number));
+    if (is_within_root) target_entry_ = {directory.get_address(), std::string(link.get_name())};
+    outside_placement = placement;
+    return is_within_root;
+  };
+  ASSIGN_OR_RETURN(link, find_link(execution_, file, is_inside));
+  return {link ? 0 : ESTALE};
 }
 
 Result<Node> Confinement::read_named_node(const EntryAddress& address, uint64_t inode_number,

@@ -1,8 +1,8 @@
 // Keeps a request inside the subtree that its key is confined to. See docs/security.md.
 //
-// Handles hold no secret. Each use proves, with the transaction's own reads, that the inode is in
+// Each use of a handle proves, with the transaction's own reads, that the inode is in
 // the subtree at the linearization point: a directory by its chain of parents, and any other inode
-// by an entry that names it in such a directory.
+// by the entry in the handle, or else by one of its links, in such a directory.
 #pragma once
 
 #include "namespace/record_reader.h"
@@ -30,6 +30,7 @@ class Confinement {
 
  private:
   Status check_directory(const Node& directory);
+  Status check_links(const Node& file);
   Result<Node> read_named_node(const EntryAddress& address, uint64_t inode_number, ReadMode mode);
 
   Execution& execution_;

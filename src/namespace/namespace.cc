@@ -74,6 +74,7 @@ void Namespace::create_missing_root() {
   const Nanoseconds now_ns = transport_.clocks.issue_hybrid_time();
   const Inode root{.attributes = {kRootInodeNumber, S_IFDIR | 0755, 1, settings_.root_uid,
                                   settings_.root_gid, 0, 0, now_ns, now_ns, now_ns},
+                   .links = {.is_migration_finished = true},
                    .parent = {kRootInodeNumber, key},
                    .mtime_set_ns = now_ns,
                    .unused_policy_kinds = kAllPolicyKinds};

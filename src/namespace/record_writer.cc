@@ -20,28 +20,27 @@ void write_entry(Execution& execution, const Node& directory, std::string_view k
   execution.write_entry(key, std::move(value), directory.inode.attributes.ctime_ns);
 }
 
-std::string make_reference(const Node& node) {
+std::string make_reference(const Node& node, LinkId link_id) {
   const Attributes& attributes = node.inode.attributes;
   return encode_record(
-      Reference{node.get_address(), attributes.mode & S_IFMT, attributes.ctime_ns});
+      Reference{node.get_address(), attributes.mode & S_IFMT, attributes.ctime_ns, link_id});
 }
 
 Status separate_node(Execution& execution, Node& node) {
   if (!node.is_inline()) return {};
   std::string inode_key = make_inode_key(node.key, node.get_inode_number());
   RETURN_IF_ERROR(execution.read_record(inode_key).get_status());
-  const std::string entry_key = std::exchange(node.key, std::move(inode_key));
-  execution.write_record(entry_key, make_reference(node));
+  node.inode.links.first = {std::exchange(node.key, std::move(inode_key))};
+  execution.write_record(node.inode.links.first.key, make_reference(node, kFirstLinkId));
   return {};
 }
 
-Status drop_link(Execution& execution, Node& node) {
+Status write_unlinked_node(Execution& execution, Node& node) {
   if (node.is_inline()) {
     if (!node.inode.file_state) return {};
     node.key = make_inode_key(node.key, node.get_inode_number());
     RETURN_IF_ERROR(execution.read_record(node.key).get_status());
   }
-  --node.inode.attributes.link_count;
   if (node.inode.is_unused()) {
     execution.write_record(node.key, {});
   } else {

@@ -15,11 +15,11 @@ void update_node(Execution& execution, Node& node);
 void write_entry(Execution& execution, const Node& directory, std::string_view key,
                  std::string value);
 // The value of a new entry that refers to the separate inode `node`.
-std::string make_reference(const Node& node);
+std::string make_reference(const Node& node, LinkId link_id);
 // Makes `node` separate if it is inline. The caller must then write it.
 Status separate_node(Execution& execution, Node& node);
-// Accounts for the removal of one entry of `node`. The caller overwrites or erases that entry.
-// An inode with a FileState outlives its last link as an orphan.
-Status drop_link(Execution& execution, Node& node);
+// Writes or erases `node` after remove_link. The caller overwrites or erases the entry. An inode
+// with a FileState outlives its last link as an orphan.
+Status write_unlinked_node(Execution& execution, Node& node);
 
 }  // namespace canopy

@@ -414,6 +414,7 @@ class Shard::Components : public BalancerHost {
   WritePauses write_pauses_{transport_.context, scheduler_};
   ProbeResponder probe_responder_{transport_, scheduler_, records_, write_pauses_};
   Gatherer gatherer_{transport_, scheduler_};
+  DirectoryAddressCache directory_addresses_;
   ClientLimiter limiter_{transport_.context, settings_.transaction};
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
@@ -421,10 +422,14 @@ class Shard::Components : public BalancerHost {
   ShardClient shard_client_{transport_};
   Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_};
   TransactionDriver driver_{
-      transport_,    settings_.transaction,
-      scheduler_,    {records_, write_pauses_, grant_cache_, gatherer_, changes_},
-      grant_issuer_, limiter_,
-      gate_,         std::bind_front(&Components::execute_operation, this)};
+      transport_,
+      settings_.transaction,
+      scheduler_,
+      {records_, write_pauses_, grant_cache_, gatherer_, changes_, directory_addresses_},
+      grant_issuer_,
+      limiter_,
+      gate_,
+      std::bind_front(&Components::execute_operation, this)};
 
   ShardControls controls_{transport_.context};
   Exporter exporter_{transport_,

@@ -312,6 +312,7 @@ void TransactionDriver::release_locks(Task& task) {
   }
   transaction.locks.clear();
   task.optimistic_read = {};
+  task.directory_search = nullptr;
   task.revocation_deadline_ns = 0;
 }
 
@@ -327,6 +328,7 @@ TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& 
     }
   }
   gate_.register_transaction(transaction);
+  task.directory_search = nullptr;  // A lock holder's probe must name it, for wait-die.
   for (const Access& access : execution.get_accesses()) {
     if (access.is_locked) continue;
     sources_.records.lock_record(access.key, transaction.id);

@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxGrantWaitCount = 6;
 // A listing needs at most this many gathers if the write pause that it requests takes effect.
 constexpr uint32_t kMismatchesPerFailure = 4;
+// A search can miss a directory that was removed and made again since the operation read its key.
+constexpr uint32_t kMaxSearchFailureCount = 4;
 constexpr uint64_t kWorkBytesPerRead = 32;
 constexpr size_t kMaxScannedBytes = 1 << 20;
 constexpr size_t kMaxSharedReadBytes = 4 << 20;
@@ -173,6 +175,29 @@ Result<std::string> Execution::scan_directory_inodes(
   });
   if (!locked_key.empty()) return read_local_record(locked_key).get_status();
   return end;
+}
+
+// Each step is a probe, also on this shard, so that a long search is divided among turns.
+Result<InodeAddress> Execution::locate_directory(std::string_view placement) {
+  DirectoryAddressCache& cache = sources_.directory_addresses;
+  if (const InodeAddress* address = cache.find_address(placement)) return *address;
+  if (!task_.directory_search) task_.directory_search = std::make_unique<DirectorySearch>();
+  DirectorySearch& search = *task_.directory_search;
+  if (search.query && search.query->placement != placement) search.query.reset();
+  if (search.query && search.gather->is_complete) {
+    if (auto address =
+            search.apply_answer(std::exchange(search.gather, nullptr)->segments.front())) {
+      cache.store_address(placement, *address);
+      return std::move(*address);
+    }
+  }
+  if (search.failure_count >= kMaxSearchFailureCount) return Status{ESTALE};
+  if (!search.query) search.start_search(placement);
+  if (!search.gather) {
+    mark_trace_point("transaction.searched_directory");
+    search.gather = sources_.gatherer.start_gather(*search.query, transaction_);
+  }
+  return block_execution({Blocker::Kind::kRemoteReply, {}, {}, &search.gather->wait});
 }
 
 bool Execution::is_slot_vacant(std::string_view key) const {

@@ -54,6 +54,7 @@ struct RecordSources {
   GrantCache& grant_cache;
   Gatherer& gatherer;
   ChangeTracker& changes;
+  DirectoryAddressCache& directory_addresses;
 };
 
 // One run of an operation. Returned views are valid until the run ends; empty means absent.
@@ -96,6 +97,12 @@ class Execution {
   Result<std::string> scan_directory_inodes(
       const KeyRange& range, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+  // Where the inode of the directory `placement`, which is not the root's, was last seen. This is a
+  // hint, which the caller must read. Fails with ESTALE.
+  Result<InodeAddress> locate_directory(std::string_view placement);
+  void forget_directory(std::string_view placement) {
+    sources_.directory_addresses.erase_address(placement);
+  }
   // Counts a step that reads no record against the client's limit on long path walks.
   void count_read() { ++read_count_; }
   // Whether the slot of `key` is local and holds no record and no lock.
@@ -115,6 +122,8 @@ class Execution {
         accesses_, [&](const Access& access) { return access.was_present && access.key == key; });
   }
   bool holds_lock(std::string_view key) const { return transaction_.find_lock(key) != nullptr; }
+  std::span<const HeldLock> get_locks() const { return transaction_.locks; }
+  bool is_read_only() const { return is_read_only_; }
   // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
   bool has_too_many_collisions(std::string_view entry_key) const;
   // Whether `key` is local and this shard has CapacityLevel::kFull.

@@ -2,11 +2,13 @@
 
 #include "channel/retransmit_timer.h"
 #include "runtime/trace_point.h"
+#include "transaction/directory_locator.h"
 
 namespace canopy {
 
 void ProbeResponder::handle_probe(Probe probe) {
   if (probe.query.kind == QueryKind::kRecord) return answer_record_probe(probe);
+  if (probe.query.kind == QueryKind::kDirectory) return answer_directory_probe(probe);
 
   const uint64_t last_owned_hash = transport_.ownership.find_segment_last_hash(
       probe.query.key, probe.first_hash, probe.last_hash);
@@ -43,6 +45,12 @@ void ProbeResponder::answer_record_probe(const Probe& probe) {
   segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
   transport_.context.budget.add_work(segment.count_bytes());
   send_segment(probe, std::move(segment));
+}
+
+void ProbeResponder::answer_directory_probe(const Probe& probe) {
+  auto answer = search_directory(transport_, probe.query, probe.reader);
+  if (const auto* lock = std::get_if<EntryLock>(&answer)) return wait_for_lock(probe, *lock);
+  send_segment(probe, std::get<Segment>(std::move(answer)));
 }
 
 void ProbeResponder::send_segment(const Probe& probe, Segment segment) {

@@ -23,7 +23,7 @@ struct Probe {
   uint32_t withhold_token = 0;  // See kMaxRepeatedAnswerBytes.
 
   std::string make_key() const {
-    return query.kind == QueryKind::kRecord ? query.key : make_hash_boundary(query.key, first_hash);
+    return query.is_addressed_to_key() ? query.key : make_hash_boundary(query.key, first_hash);
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(Probe, requester, ticket, reader, query, pause, first_hash, last_hash,
@@ -59,6 +59,7 @@ class ProbeResponder {
 
  private:
   void answer_record_probe(const Probe& probe);
+  void answer_directory_probe(const Probe& probe);
   void send_segment(const Probe& probe, Segment segment);
   void wait_for_lock(Probe probe, const EntryLock& lock);
 

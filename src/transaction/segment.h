@@ -16,22 +16,30 @@ enum class QueryKind : uint8_t {
   kPage = 3,         // Up to `limit` entries from `first_hash`.
   kPartialPage = 4,  // The same from one segment, so it never pauses writes.
   kTrashEntry = 5,   // One blank entry if the segment may have a TrashEntry.
+  kDirectory = 6,    // The address of a directory (transaction/directory_locator.h).
 };
 
 struct Query {
   QueryKind kind = QueryKind::kRecord;
-  std::string key;  // A record key for kRecord, otherwise the directory's placement.
+  // A record key for kRecord, the first key for kDirectory, otherwise the directory's placement.
+  std::string key;
   uint64_t first_hash = 0;
   uint32_t limit = 0;
+  // For kDirectory.
+  std::string end_key;
+  std::string placement;
 
   auto operator<=>(const Query&) const = default;
+  bool is_addressed_to_key() const {
+    return kind == QueryKind::kRecord || kind == QueryKind::kDirectory;
+  }
   bool is_page() const { return kind == QueryKind::kPage || kind == QueryKind::kPartialPage; }
   // A page that continues a listing ends with its first segment.
   bool needs_all_segments() const {
-    return kind != QueryKind::kRecord && kind != QueryKind::kPartialPage && first_hash == 0;
+    return !is_addressed_to_key() && kind != QueryKind::kPartialPage && first_hash == 0;
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit)
+CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit, end_key, placement)
 
 struct ScannedEntry {
   uint64_t hash = 0;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "transaction/directory_locator.h"
 #include "transaction/gatherer.h"
 
 namespace canopy {
@@ -34,6 +35,7 @@ struct Task {
   Nanoseconds expiry_ns = 0;  // See TransactionDriver::expire_waiting_tasks.
   Nanoseconds revocation_deadline_ns = 0;
   OptimisticRead optimistic_read;
+  std::unique_ptr<DirectorySearch> directory_search;
   std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
   WaitCharge charge;                         // Valid while the task waits.
   WaitId wait_id = 0;                        // Of the current or last suspension.
@@ -53,6 +55,7 @@ struct Task {
     is_parked = false;
     expiry_ns = revocation_deadline_ns = first_wait_ns = 0;
     optimistic_read = {};
+    directory_search = nullptr;
     fetched_key_hashes.clear();
     queued_key.clear();
   }

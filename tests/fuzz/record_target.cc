@@ -20,7 +20,8 @@ std::vector<std::string> make_corpus() {
        {simulation::make_mkdir("/a"), simulation::make_mkdir("/a/b"),
         simulation::make_mkdir("/a/b/c"), simulation::make_create("/a/f"),
         simulation::make_symlink("a/f", "/s"), simulation::make_link("/a/f", "/g"),
-        simulation::make_rename("/a/b", "/b"), simulation::make_rename("/s", "/b/s"),
+        simulation::make_link("/g", "/a/h"), simulation::make_rename("/a/b", "/b"),
+        simulation::make_rename("/s", "/b/s"),
         Request{.operation = Operation::kSetXattr, .location = {{}, "/g"}, .name = "user.a"}}) {
     cluster.require_success(request);
   }

@@ -88,11 +88,12 @@ TEST_F(QuotaMonitorTest, ListNamesDirectoryThatRelease01Renamed) {
     auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
     if (state == nullptr) continue;
     auto inode = std::get<Inode>(decode_record(state->find_value(Table::kInode, key).value()));
-    inode.entry_hint.clear();
+    inode.links = {};
     state->put_record(Table::kInode, key, encode_record(inode));
   }
   set_quota(client, "/a/new/project", {.inode_limit = 1});
   EXPECT_EQ(list_quotas(client).at(0).path, "/a/new/project");
+  require_success(make_rename("/a/new", "/a/newer"));  // Gives it the link that fsck requires.
 }
 
 TEST_F(QuotaMonitorTest, ThrowsAfterEviction) {

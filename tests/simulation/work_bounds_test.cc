@@ -163,7 +163,7 @@ TEST_F(WorkBoundsTest, FilesPublishedThroughOneTemporaryNameMoveInSeveralHandoff
   }
   EXPECT_LT(measure_longest_write([&] { move_subtree("/a/spool", kSpareShard); }), kMaxWriteNs);
   EXPECT_LT(get_max_entry_bytes(), 2 * get_turn_bytes());
-  EXPECT_EQ(count_records(kSpareShard, Table::kInode), kFileCount);
+  EXPECT_EQ(count_records(kSpareShard, Table::kInode), 2 * kFileCount);  // With a link record.
   EXPECT_EQ(list_directory("/a/spool").size(), kFileCount);
 }
 

@@ -26,8 +26,9 @@ std::string_view get_problem_name(ProblemKind kind) {
                                         "missing_object",
                                         "surplus_object",
                                         "mismatched_object",
-                                        "wrong_seal"};
-  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kWrongSeal) + 1);
+                                        "wrong_seal",
+                                        "wrong_link"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kWrongLink) + 1);
   return kNames[static_cast<size_t>(kind)];
 }
 

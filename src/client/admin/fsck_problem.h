@@ -30,6 +30,7 @@ enum class ProblemKind : uint8_t {
   kSurplusObject,
   kMismatchedObject,
   kWrongSeal,
+  kWrongLink,
 };
 
 struct FsckProblem {

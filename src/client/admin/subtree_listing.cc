@@ -22,8 +22,9 @@ using DirectoryLinks = std::map<uint64_t, DirectoryLink>;  // By inode number.
 
 std::string get_directory_name(Table table, std::string_view key, const Inode& inode) {
   if (table == Table::kEntry) return std::string(split_record_key(key).suffix);
-  if (!inode.entry_hint.empty()) return inode.entry_hint.front().name;
-  return fmt::format("<inode {}>", inode.attributes.inode_number);  // Renamed in disk format 1.
+  if (inode.links.first.exists() && !inode.links.first.is_in_trash())
+    return std::string(inode.links.first.get_name());
+  return fmt::format("<inode {}>", inode.attributes.inode_number);  // Removed, or not migrated.
 }
 
 // Reads the directories that `queries` find, and their ancestors.

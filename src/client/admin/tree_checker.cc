@@ -38,6 +38,9 @@ void TreeChecker::add_decoded_record(std::string_view key, const Record& record)
   const bool is_entry = parts.kind == KeyKind::kEntry;
   const uint32_t directory_index = directories_.get_node_index(parts.placement);
   quotas_.add_record(key, record);
+  if (is_link_key(key) != std::holds_alternative<Link>(record))
+    throw DecodeError("only a link key must hold a link");
+  links_.add_record(key, record);
   if (is_entry) {
     ++counts_.entry_count;
     directories_.add_entry(directory_index);
@@ -117,7 +120,7 @@ void TreeChecker::add_inode(std::string_view key, const Inode& inode) {
 }
 
 void TreeChecker::check_links(const std::string& inode_key, const LinkTarget& target) {
-  for (const Link& link : target.links) {
+  for (const Name& link : target.links) {
     seals_.add_entry(link.entry_key, target.inherited_mark, target.links.size() > 1);
     if (link.inode_number == target.inode_number && link.file_type == target.file_type) continue;
     add_problem(ProblemKind::kDanglingReference, link.entry_key,
@@ -169,6 +172,8 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
     }
   }
   for (const auto& [inode_key, target] : link_targets_) check_links(inode_key, target);
+  for (LinkChecker::Problem& problem : links_.find_problems())
+    add_problem(ProblemKind::kWrongLink, problem.key, std::move(problem.description));
   for (const auto& [inode_number, key] : quotas_.list_unregistered_roots())
     add_problem(ProblemKind::kUnregisteredQuota, key, "the quota registry omits this quota root");
   directories_.check_structure();

@@ -10,6 +10,7 @@
 
 #include "client/admin/directory_graph.h"
 #include "client/admin/fsck_problem.h"
+#include "client/admin/link_checker.h"
 #include "client/admin/quota_checker.h"
 #include "client/admin/trash_checker.h"
 #include "client/admin/tree_seal_checker.h"
@@ -49,7 +50,7 @@ class TreeChecker {
     uint32_t directory_index = 0;  // Of the placement in its key.
   };
 
-  struct Link {
+  struct Name {
     std::string entry_key;
     uint64_t inode_number = 0;
     uint32_t file_type = 0;
@@ -62,7 +63,7 @@ class TreeChecker {
     uint32_t link_count = 0;
     uint64_t inherited_mark = 0;
     std::optional<uint32_t> directory_index;
-    std::vector<Link> links;
+    std::vector<Name> links;
   };
 
   void add_decoded_record(std::string_view key, const Record& record);
@@ -78,6 +79,7 @@ class TreeChecker {
   DirectoryGraph directories_{problems_};
   TreeSealChecker seals_{directories_};
   QuotaChecker quotas_;
+  LinkChecker links_;
   TrashChecker trash_{directories_};
   std::vector<std::string> warnings_;
   std::vector<InodeSummary> inodes_;

@@ -56,14 +56,12 @@ class TreeRepairPlanner {
     for (auto& [key, node] : nodes_) repair_links(node);
     register_quota_roots();
     break_cycles();
-    for (auto& [placement, node] : directories_) {
-      repair_parent(*node);
-      repair_entry_hint(*node);
-    }
+    for (auto& [placement, node] : directories_) repair_parent(*node);
     repair_trash_policies();
     repair_trash_entries();
     repair_retentions();
     if (has_seals_) repair_seals(scan);
+    rebuild_links(scan);
     erase_unused_holders();
     mark_lost_data_directory_id();
     return std::move(repair_);
@@ -555,14 +553,36 @@ class TreeRepairPlanner {
     write_node(node);
   }
 
-  // The paths of quota roots consist of the hints of separate directories.
-  void repair_entry_hint(Node& node) {
-    std::vector<EntryAddress>& hint = node.inode.entry_hint;
-    if (node.is_root() || node.is_inline() || (hint.empty() && !repair_.writes.contains(node.key)))
-      return;
-    const std::string_view name = split_record_key(node.links.front()).suffix;
-    hint.resize(1);
-    if (std::exchange(hint.front().name, name) != name) write_node(node);
+  // Visits the records as the planned writes leave them.
+  void scan_repaired_records(absl::FunctionRef<void(NamespaceVisitor)> scan,
+                             NamespaceVisitor visit) {
+    scan([&](Table table, std::string_view key, std::string_view value) {
+      if (table != Table::kDirectoryTime && !repair_.writes.contains(key)) visit(table, key, value);
+    });
+    for (const auto& [key, value] : repair_.writes) {
+      if (!value.empty()) visit(get_record_table(key), key, value);
+    }
+  }
+
+  // The names decide. What follows from another part of the repair is not reported.
+  void rebuild_links(absl::FunctionRef<void(NamespaceVisitor)> scan) {
+    LinkChecker checker;
+    scan_repaired_records(scan, [&](Table table, std::string_view key, std::string_view value) {
+      if (const auto record = try_decode_record(table, key, value))
+        checker.add_record(key, *record);
+    });
+    const bool is_only_repair = repair_.problems.empty();
+    LinkChecker::Repair links = checker.plan_repair();
+    if (is_only_repair && links.inode_count > 0) {
+      report_problem(ProblemKind::kWrongLink,
+                     fmt::format("rebuilt the links of {} inodes", links.inode_count));
+    }
+    if (links.inode_count == 0) return;
+    std::map<std::string, std::string> writes = std::move(links.link_writes);
+    scan_repaired_records(scan, [&](Table, std::string_view key, std::string_view value) {
+      if (auto updated = links.update_record(key, value)) writes.emplace(key, std::move(*updated));
+    });
+    for (auto& [key, value] : writes) repair_.writes[key] = std::move(value);
   }
 
   // A seal holds no data, so its owner can restore it.
@@ -577,13 +597,7 @@ class TreeRepairPlanner {
       ++unsealed.attributes.ctime_ns;
       unsealed_records.emplace(key, encode_record(unsealed));
     });
-    scan([&](Table table, std::string_view key, std::string_view value) {
-      if (table != Table::kDirectoryTime && !repair_.writes.contains(key))
-        checker.add_record(table, key, value);
-    });
-    for (const auto& [key, value] : repair_.writes) {
-      if (!value.empty()) checker.add_record(get_record_table(key), key, value);
-    }
+    scan_repaired_records(scan, std::bind_front(&TreeChecker::add_record, &checker));
     for (const FsckProblem& problem : checker.find_problems()) {
       if (problem.kind != ProblemKind::kWrongSeal) continue;
       report_problem(problem.kind, problem.description + ": unsealed all trees");

@@ -12,7 +12,7 @@ struct TreeRepair {
   std::vector<FsckProblem> problems;                       // Each says what the writes do about it.
 };
 
-// Calls `scan` up to three times, which must visit the same records each time. Erases only names
+// Calls `scan` up to five times, which must visit the same records each time. Erases only names
 // that lead nowhere and older copies of an inode; what has no path is linked into a new lost+found
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid
 // records. New directories get inode numbers above the counter `allocated_inode_count`.

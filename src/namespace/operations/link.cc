@@ -1,6 +1,6 @@
 // The operations that make an inode separate: link and kRetainHandle.
 #include "model/acl.h"
-#include "namespace/entry_hints.h"
+#include "namespace/links.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 
@@ -39,24 +39,16 @@ Status execute_link(OperationContext& context) {
   if (node.inode.is_directory()) return {EPERM};
   if (node.inode.is_orphan()) return {ENOENT};
   RETURN_IF_ERROR(check_quotas(context.execution, *name.get_value().directory));
-  if (node.inode.attributes.link_count == UINT32_MAX) return {EMLINK};
 
   RETURN_IF_ERROR(separate_node(context.execution, node));
-  Confinement* const confinement = context.resolver.find_confinement();
-  if (confinement != nullptr) add_entry_hint(node.inode, confinement->get_target_entry());
-  ++node.inode.attributes.link_count;
-  if (confinement != nullptr) {
-    confinement->set_target_entry({name.get_value().directory->get_address(),
-                                   std::string(split_record_key(name.get_value().key).suffix)});
-    add_entry_hint(node.inode, confinement->get_target_entry());
-  } else if (node.inode.file_state && node.inode.attributes.link_count == 2) {
-    // An unlink of the source may follow. A mount that has the file open then finds its quota here.
-    add_entry_hint(node.inode, {name.get_value().directory->get_address(),
-                                std::string(split_record_key(name.get_value().key).suffix)});
+  const Name new_name{*name.get_value().directory, name.get_value().key};
+  ASSIGN_OR_RETURN(link_id, add_link(context.execution, node, new_name));
+  if (Confinement* confinement = context.resolver.find_confinement()) {
+    confinement->set_target_entry(
+        {new_name.directory.get_address(), std::string(split_record_key(new_name.key).suffix)});
   }
   update_node(context.execution, node);
-  write_entry(context.execution, *name.get_value().directory, name.get_value().key,
-              make_reference(node));
+  write_entry(context.execution, new_name.directory, new_name.key, make_reference(node, link_id));
   describe_node(node, context.response);
   return {};
 }

@@ -75,7 +75,10 @@ Result<NewName> resolve_new_name(OperationContext& context, const Location& loca
 void initialize_directory(Execution& execution, const Node& directory, Node& node);
 // Includes the changes to a directory's entries in its mtime and ctime. Ignores other inodes.
 Status add_entry_times(Execution& execution, Node& node);
-// Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.
-Status prepare_directory_removal(Execution& execution, const Node& directory);
+// Removes the name `entry` of `directory` from `node`, and writes or erases that. The caller
+// overwrites or erases the entry. Fails with ENOTEMPTY. If `node` is a directory, no read may
+// follow.
+Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
+                   Node& node);
 
 }  // namespace canopy

@@ -1,5 +1,6 @@
 #include "namespace/operations/quotas.h"
 
+#include "namespace/link_reader.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -29,12 +30,8 @@ Result<std::string> read_directory_path(Execution& execution, Node directory) {
   std::string path;
   while (directory.get_inode_number() != kRootInodeNumber) {
     if (path.size() >= kMaxPathSize) return "..." + path;
-    const std::vector<EntryAddress>& hint = directory.inode.entry_hint;
-    if (directory.is_inline()) {
-      path.insert(0, split_record_key(directory.key).suffix);
-    } else {
-      path.insert(0, hint.empty() ? "?" : hint.front().name);
-    }
+    const Link link = get_first_link(directory);
+    path.insert(0, link.exists() ? link.get_name() : "?");
     path.insert(0, 1, '/');
     ASSIGN_OR_RETURN(parent,
                      read_addressed_node(execution, directory.inode.parent, ReadMode::kShared));
@@ -52,21 +49,13 @@ Result<Node> resolve_directory(OperationContext& context) {
 // See CheckByteQuota.
 Result<Node> find_quota_directory(OperationContext& context, Node node) {
   if (node.inode.is_directory()) return node;
-  if (node.inode.entry_hint.empty() || node.inode.attributes.link_count != 1 ||
-      context.resolver.is_confined())
+  if (node.inode.attributes.link_count != 1 || context.resolver.is_confined())
     return Status{ENOTDIR};
-  const EntryAddress& hint = node.inode.entry_hint.front();
-  Result<Node> result = read_addressed_node(context.execution, hint.directory, ReadMode::kShared);
-  if (result.get_status().error == ESTALE) return Status{ENOTDIR};
-  ASSIGN_OR_RETURN(directory, std::move(result));
-  if (make_entry_key(directory.inode.placement, hint.name) == node.key) return std::move(directory);
-  ASSIGN_OR_RETURN(entry, read_entry(context.execution, directory, hint.name, ReadMode::kShared));
-  if (!entry.exists() || !is_reference(entry.value) ||
-      std::get<Reference>(decode_record(entry.value)).address.inode_number !=
-          node.get_inode_number()) {
-    return Status{ENOTDIR};
-  }
-  return std::move(directory);
+  ASSIGN_OR_RETURN(link, find_link(context.execution, node, [](const Link& candidate) {
+                     return Result<bool>(!candidate.is_in_trash());
+                   }));
+  if (!link) return Status{ENOTDIR};
+  return read_link_directory(context.execution, *link);
 }
 
 Status require_root(const OperationContext& context) {

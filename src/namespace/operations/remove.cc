@@ -1,10 +1,20 @@
 // unlink and rmdir.
-#include "namespace/entry_hints.h"
+#include "namespace/links.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/trash.h"
 
 namespace canopy {
 namespace {
+
+// Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.
+Status prepare_directory_removal(Execution& execution, const Node& directory) {
+  const std::string& placement = directory.inode.placement;
+  ASSIGN_OR_RETURN(
+      scan, execution.scan_directory(directory.key, {QueryKind::kEmptiness, placement, 0, 1}));
+  if (!scan.entries.empty()) return {ENOTEMPTY};
+  execution.erase_directory_time(placement, scan.time_ns);
+  return {};
+}
 
 Status remove_entry(OperationContext& context, const Parent& parent, bool expects_directory) {
   Execution& execution = context.execution;
@@ -20,23 +30,20 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
     return {node.inode.is_directory() ? EISDIR : ENOTDIR};
   RETURN_IF_ERROR(
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
-  RETURN_IF_ERROR(apply_trash_policy(context, *parent.directory, entry, node));
-  if (expects_directory) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
-  erase_entry_hint(node.inode, *parent.directory, parent.name);
-  RETURN_IF_ERROR(drop_link(execution, node));
+  RETURN_IF_ERROR(unlink_node(context, *parent.directory, entry, node));
   write_entry(execution, *parent.directory, entry.key, {});
   return {};
 }
 
 }  // namespace
 
-Status prepare_directory_removal(Execution& execution, const Node& directory) {
-  const std::string& placement = directory.inode.placement;
-  ASSIGN_OR_RETURN(
-      scan, execution.scan_directory(directory.key, {QueryKind::kEmptiness, placement, 0, 1}));
-  if (!scan.entries.empty()) return {ENOTEMPTY};
-  execution.erase_directory_time(placement, scan.time_ns);
-  return {};
+Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
+                   Node& node) {
+  Execution& execution = context.execution;
+  RETURN_IF_ERROR(remove_link(execution, node, get_link_id(entry), {directory, entry.key}));
+  RETURN_IF_ERROR(apply_trash_policy(context, directory, entry, node));
+  if (node.inode.is_directory()) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
+  return write_unlinked_node(execution, node);
 }
 
 Status execute_unlink(OperationContext& context) {

@@ -1,4 +1,4 @@
-#include "namespace/entry_hints.h"
+#include "namespace/links.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 #include "namespace/operations/trash.h"
@@ -14,6 +14,7 @@ struct Side {
   std::optional<Node> node;
 
   const Node& get_directory() const { return *parent.directory; }
+  Name get_name() const { return {get_directory(), entry.key}; }
   bool is_directory() const { return node && node->inode.is_directory(); }
   bool contains_sealed_tree() const { return node && node->inode.seal.contains_tree(); }
 };
@@ -65,21 +66,9 @@ Status check_permissions(const OperationContext& context, const Side& source,
   return {};
 }
 
-// A confined key's handles follow the hint, and a mount that is writing the file finds its quota.
-void update_moved_entry_hint(const OperationContext& context, Side& source,
-                             const Side& destination) {
-  Inode& inode = source.node->inode;
-  const Node& from = source.get_directory();
-  const Node& to = destination.get_directory();
-  if (inode.is_directory()) return;
-  const bool may_change_quota = from.get_inode_number() != to.get_inode_number() &&
-                                (from.inode.attributes.quota_flags != 0 ||
-                                 to.inode.attributes.quota_flags != 0 || inode.file_state);
-  if (context.resolver.is_confined() || !inode.entry_hint.empty() ||
-      (S_ISREG(inode.attributes.mode) && may_change_quota)) {
-    replace_entry_hint(inode, from, source.parent.name,
-                       {to.get_address(), std::string(destination.parent.name)});
-  }
+// Returns the id of the link.
+Result<LinkId> move_side_link(Execution& execution, Side& from, const Side& to) {
+  return move_link(execution, *from.node, get_link_id(from.entry), from.get_name(), to.get_name());
 }
 
 // Whether a rename to `entry_key` moves the inline inode of `node`. Otherwise it becomes separate,
@@ -95,8 +84,8 @@ bool is_inode_carried(OperationContext& context, const Node& node, std::string_v
          !context.rename_counter.record_rename(attributes);
 }
 
-// Writes `node` to the entry of `destination`.
-void move_node(OperationContext& context, Node node, const Side& destination) {
+// Writes `node`, whose link `link_id` has moved, to the entry of `destination`.
+void move_node(OperationContext& context, Node node, LinkId link_id, const Side& destination) {
   Execution& execution = context.execution;
   const std::string& entry_key = destination.entry.key;
   const uint64_t inode_number = node.get_inode_number();
@@ -105,6 +94,7 @@ void move_node(OperationContext& context, Node node, const Side& destination) {
     execution.write_record(make_inode_key(entry_key, inode_number), {});
     execution.write_record(make_inode_key(node.key, inode_number),
                            encode_record(Forwarding{entry_key, execution.get_logical_time_ms()}));
+    node.inode.links.first = {};
     raise_ctime(execution, node.inode);
     write_entry(execution, destination.get_directory(), entry_key, encode_record(node.inode));
     return;
@@ -113,34 +103,31 @@ void move_node(OperationContext& context, Node node, const Side& destination) {
   if (node.inode.is_directory()) {
     node.inode.parent = destination.get_directory().get_address();
     inherit_quota_flag(node.inode, destination.get_directory().inode);
-    node.inode.entry_hint.resize(1);
-    node.inode.entry_hint.front().name = destination.parent.name;
   }
   update_node(execution, node);
-  write_entry(execution, destination.get_directory(), entry_key, make_reference(node));
+  write_entry(execution, destination.get_directory(), entry_key, make_reference(node, link_id));
 }
 
-Status exchange_nodes(OperationContext& context, const Side& source, const Side& destination) {
+Status exchange_nodes(OperationContext& context, Side& source, Side& destination) {
   Execution& execution = context.execution;
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, destination.entry.key));
   RETURN_IF_ERROR(read_inode_key(execution, *destination.node, source.entry.key));
-  move_node(context, *source.node, destination);
-  move_node(context, *destination.node, source);
+  ASSIGN_OR_RETURN(source_id, move_side_link(execution, source, destination));
+  ASSIGN_OR_RETURN(destination_id, move_side_link(execution, destination, source));
+  move_node(context, std::move(*source.node), source_id, destination);
+  move_node(context, std::move(*destination.node), destination_id, source);
   return {};
 }
 
 Status replace_destination(OperationContext& context, Side& source, Side& destination) {
   Execution& execution = context.execution;
+  ASSIGN_OR_RETURN(link_id, move_side_link(execution, source, destination));
   if (destination.node) {
-    RETURN_IF_ERROR(apply_trash_policy(context, destination.get_directory(), destination.entry,
-                                       *destination.node));
-    if (destination.is_directory())
-      RETURN_IF_ERROR(prepare_directory_removal(execution, *destination.node));
-    erase_entry_hint(destination.node->inode, destination.get_directory(), destination.parent.name);
-    RETURN_IF_ERROR(drop_link(execution, *destination.node));
+    RETURN_IF_ERROR(
+        unlink_node(context, destination.get_directory(), destination.entry, *destination.node));
   }
   if (source.is_directory()) execution.report_renamed_directory(source.node->inode.placement);
-  move_node(context, std::move(*source.node), destination);
+  move_node(context, std::move(*source.node), link_id, destination);
   write_entry(execution, source.get_directory(), source.entry.key, {});
   return {};
 }
@@ -174,6 +161,7 @@ Status execute_rename(OperationContext& context) {
   }
   ASSIGN_OR_RETURN(source_node, read_entry_node(execution, source_entry));
   RETURN_IF_ERROR(read_inode_key(execution, source_node, source_entry.key));
+  RETURN_IF_ERROR(prefetch_link(execution, source_node, get_link_id(source_entry)));
   Side source{std::move(from), std::move(source_entry), std::move(source_node)};
   Side destination{std::move(to)};
   ASSIGN_OR_RETURN(closes_cycle, is_ancestor(execution, source, destination));
@@ -210,10 +198,8 @@ Status execute_rename(OperationContext& context) {
   }
 
   RETURN_IF_ERROR(read_inode_key(execution, *source.node, destination.entry.key));
-  update_moved_entry_hint(context, source, destination);
-  if (!is_exchange) return replace_destination(context, source, destination);
-  update_moved_entry_hint(context, destination, source);
-  return exchange_nodes(context, source, destination);
+  return is_exchange ? exchange_nodes(context, source, destination)
+                     : replace_destination(context, source, destination);
 }
 
 }  // namespace canopy

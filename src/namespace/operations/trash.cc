@@ -4,7 +4,7 @@
 #include "model/removal_flags.h"
 #include "model/retention.h"
 #include "model/trash_id.h"
-#include "namespace/entry_hints.h"
+#include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
 #include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
@@ -208,8 +208,7 @@ Status execute_call(OperationContext& context, const ListTrash& call) {
   if (range.begin >= range.end) return {EBADF};
 
   TrashPage page;
-  if (const std::vector<EntryAddress>& hint = directory.inode.entry_hint; !hint.empty())
-    page.restored_id = hint.front().directory.inode_number;
+  page.restored_id = directory.inode.links.restored_trash_id;
   const auto add_entry = [&](std::string_view key, std::string_view value) {
     Record record = decode_record(value);
     auto* entry = std::get_if<TrashEntry>(&record);
@@ -244,14 +243,13 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   // A mount may be deleting the object of an orphan without a Retention.
   if (inode.attributes.link_count == 0 && !inode.retention) return {ESTALE};
   RETURN_IF_ERROR(check_may_delete(context.user, source.inode, inode, inode.is_directory()));
-  if (inode.attributes.link_count == UINT32_MAX) return {EMLINK};
 
   if (inode.is_directory()) {
     if (inode.attributes.link_count > 0) return {ESTALE};  // A salvage has combined two states.
     if (source.get_inode_number() != name.directory->get_inode_number())
       RETURN_IF_ERROR(check_access(context.user, inode, W_OK));
     inode.parent = name.directory->get_address();
-    inode.entry_hint = {{{get_trash_id(call.key)}, std::string(split_record_key(name.key).suffix)}};
+    inode.links.restored_trash_id = get_trash_id(call.key);
     if (!inode.is_trash_top()) inode.trash_policy = name.directory->inode.trash_policy;
     inherit_quota_flag(inode, name.directory->inode);
     if (inode.is_quota_root()) RETURN_IF_ERROR(register_quota_root(execution, node));
@@ -259,14 +257,10 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   mark_trace_point("trash.restored_entry");
   release_retention(inode, entry);
   if (inode.is_directory()) extend_retention(inode, entry.removal);
-  ++inode.attributes.link_count;
-  if (!inode.is_directory()) {  // The removal may have erased the hint.
-    add_entry_hint(inode,
-                   {name.directory->get_address(), std::string(split_record_key(name.key).suffix)});
-  }
+  ASSIGN_OR_RETURN(link_id, add_link(execution, node, {*name.directory, name.key}));
   update_node(execution, node);
   execution.write_record(call.key, {});
-  write_entry(execution, *name.directory, name.key, make_reference(node));
+  write_entry(execution, *name.directory, name.key, make_reference(node, link_id));
   describe_node(node, context.response);
   return {};
 }

@@ -6,7 +6,7 @@
 namespace canopy {
 
 // Writes the TrashEntry for `entry` if a policy applies, or if `node` may hold trash entries. Then
-// makes its inode `node` separate and gives it a Retention; the caller must pass it to drop_link.
+// makes its inode `node` separate and gives it a Retention; the caller must write it.
 // Must precede prepare_directory_removal, because no read may follow its probe.
 Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
                           Node& node);

@@ -116,6 +116,45 @@ class SnapshotCheckTest : public testing::Test {
 
 TEST_F(SnapshotCheckTest, AcceptsConsistentTree) { EXPECT_THAT(list_problems(), IsEmpty()); }
 
+// The names of the fixture are those of a release without link records.
+TEST_F(SnapshotCheckTest, RepairRecordsLinksThatTheMigrationCannotReach) {
+  get_inode(root).links.is_migration_finished = true;
+  EXPECT_THAT(list_problems(),
+              ElementsAre(StartsWith("wrong_link: /"), StartsWith("wrong_link: /")));
+  EXPECT_THAT(repair_tree(), ElementsAre("rebuilt the links of 2 inodes"));
+  EXPECT_THAT(list_problems(), IsEmpty());
+  EXPECT_EQ(get_inode(renamed).links.first.get_name(), "renamed");
+}
+
+TEST_F(SnapshotCheckTest, FindsAndRepairsEachKindOfWrongLink) {
+  get_inode(root).links.is_migration_finished = true;
+  repair_tree();
+  const std::string record_key = make_link_key(linked, 2);
+  const std::string name_key = std::get<Link>(records.at(record_key)).key;
+  const std::vector<std::function<void()>> corruptions = {
+      [&] { records.erase(record_key); },
+      [&] { records[record_key] = Link{file}; },
+      [&] { records[make_link_key(linked, 9)] = Link{name_key}; },
+      [&] { records[make_link_key(make_inode_key(file, 77), 2)] = Link{file}; },
+      [&] { get_inode(linked).links.first = {}; },
+      [&] { get_inode(linked).links.last_id = 0; },
+      [&] { get_inode(linked).links.trash_count = 1; },
+      [&] { std::get<Reference>(records.at(name_key)).link_id = kFirstLinkId; },
+      [&] { std::get<Reference>(records.at(name_key)).link_id = kUnrecordedLinkId; }};
+  const auto intact_records = records;
+  for (size_t index = 0; index < corruptions.size(); ++index) {
+    for (const size_t write_count : {0, 1, 2, 3}) {
+      SCOPED_TRACE(fmt::format("index={} write_count={}", index, write_count));
+      records = intact_records;
+      corruptions[index]();
+      EXPECT_THAT(list_problems(), ElementsAre(StartsWith("wrong_link: ")));
+      repair_tree(write_count);
+      repair_tree();
+      EXPECT_THAT(list_problems(), IsEmpty());
+    }
+  }
+}
+
 TEST_F(SnapshotCheckTest, FindsUnownedRange) {
   shards[1].owned_rows[0].range.end = "\xff\xff\xff";
   EXPECT_THAT(list_problems(),

@@ -830,7 +830,6 @@ TEST(GoldenBytesTest, Records) {
   expect_record_bytes("3701a48302020304050907080601016101620b0001020b0c000000000000010a01630164",
                       Inode{.attributes = file,
                             .xattrs = {{"a", "b"}},
-                            .entry_hint = {{{10, "c"}, "d"}},
                             .file_state = FileState{.registrations = {{11, 12}}}});
   expect_record_bytes("000180c00200000000000161",
                       Inode{.attributes = {1, S_IFLNK}, .symlink_target = "a"});
@@ -838,6 +837,11 @@ TEST(GoldenBytesTest, Records) {
       "00018080010000000000016102016203",
       Inode{.attributes = {1, S_IFDIR}, .placement = "a", .parent = {2, "b"}, .mtime_set_ns = 3});
   expect_record_bytes("4001016180800202", Reference{{1, "a"}, S_IFREG, 2});
+  expect_record_bytes("400101618080020203", Reference{{1, "a"}, S_IFREG, 2, 3});
+  const auto link = Link{make_entry_key("", "a")};
+  expect_record_bytes("450c0be6c632b6001e964e1f0061", link);
+  expect_record_bytes("8020018080020000000000110c0be6c632b6001e964e1f006102030104",
+                      Inode{.attributes = {1, S_IFREG}, .links = InodeLinks{link, 2, 3, true, 4}});
   expect_record_bytes("41016101", Forwarding{"a", 1});
   expect_record_bytes("420161", SessionRecord{"a"});
 }

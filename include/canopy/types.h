@@ -181,6 +181,11 @@ struct Attributes {
   // 0 without POSIX ACLs. Bit 0 is set for a default ACL; the others are the access ACL's digest.
   uint64_t acl_summary = 0;
   uint8_t quota_flags = 0;  // QuotaFlag bits. Directories only.
+  // The remaining ones are for mounts. See "The data directory" in docs/mount.md.
+  bool needs_fencing = false;  // A mount whose session has ended may still change the object.
+  uint16_t object_directory = 0;
+  uint32_t object_salt = 0;
+  uint32_t object_generation = 0;
 
   bool operator==(const Attributes&) const = default;
 };

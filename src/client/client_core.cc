@@ -10,6 +10,7 @@
 #include "client/hint_subscriber.h"
 #include "client/relaying_network.h"
 #include "client/request_tracker.h"
+#include "model/capability_messages.h"
 
 namespace canopy {
 
@@ -60,6 +61,7 @@ struct ClientCore::State {
   AdminCallTracker admin_calls;
   ControllerCaller controller_caller;
   std::function<void(uint64_t)> lock_handler = [](uint64_t) {};
+  NoticeHandler notice_handler = [](const Registration&, const MountNotice&) {};
   bool has_seen_epochs = false;
 };
 
@@ -100,6 +102,10 @@ void ClientCore::set_lock_handler(std::function<void(uint64_t)> handler) {
   state_->lock_handler = std::move(handler);
 }
 
+void ClientCore::set_notice_handler(NoticeHandler handler) {
+  state_->notice_handler = std::move(handler);
+}
+
 const ClientSettings& ClientCore::get_settings() const { return state_->settings; }
 
 ControllerCaller& ClientCore::get_controller_caller() { return state_->controller_caller; }
@@ -126,6 +132,10 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
       return state_->hint_subscriber.handle_hints(decoder);
     case MessageType::kLockAvailable:
       return state_->lock_handler(decoder.read<uint64_t>());
+    case MessageType::kMountNotice: {
+      const auto recipient = decoder.read<Registration>();
+      return state_->notice_handler(recipient, decoder.read<MountNotice>());
+    }
     case MessageType::kAdminReply:
       return state_->admin_calls.handle_admin_reply(decoder);
     case MessageType::kServerStatus:

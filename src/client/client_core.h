@@ -16,6 +16,9 @@
 
 namespace canopy {
 
+struct MountNotice;
+struct Registration;
+
 // One logical client's hints: a range map and the placements of renamed directories.
 class LocationCache;
 std::shared_ptr<LocationCache> make_location_cache();
@@ -62,6 +65,9 @@ class ClientCore : public Process {
                             const ServerStatusRequest& request = {});
   // `handler` receives the wait id of each MessageType::kLockAvailable.
   void set_lock_handler(std::function<void(uint64_t)> handler);
+  // `handler` receives the fields of each MessageType::kMountNotice.
+  using NoticeHandler = std::function<void(const Registration& recipient, const MountNotice&)>;
+  void set_notice_handler(NoticeHandler handler);
   ControllerCaller& get_controller_caller();
   const ClientSettings& get_settings() const;
   // Makes every outstanding `submit_request` fail with kOutcomeUnknown in the next turn.

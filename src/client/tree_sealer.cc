@@ -19,6 +19,8 @@ constexpr size_t kMaxOutstandingCallCount = 512;
 constexpr size_t kMaxOutstandingListingCount = 32;
 // Until the mounts have registered the files that were open for writing when the command began.
 constexpr Nanoseconds kOpenWriterTimeoutNs = 4 * kOpenWriterScanIntervalNs;
+// Until the reclaiming mount has found a file that needs fencing.
+constexpr Nanoseconds kFencingStartTimeoutNs = 60 * kSecond;
 
 struct TreeEntry {
   SharedPath path;
@@ -242,6 +244,7 @@ class TreeSealer {
   // Finds the causes of a refusal before any write in the tree fails with EROFS.
   void check_tree() {
     LinkCounter links;
+    Level unfenced_files;
     for (Level level = {top_}; !level.empty(); level = list_children(level)) {
       for (const TreeEntry& entry : level) {
         const Attributes& attributes = entry.attributes;
@@ -250,10 +253,43 @@ class TreeSealer {
         if (credentials_.uid != 0 && credentials_.uid != attributes.uid)
           throw_error(entry.path.build_string(), EPERM);
         if (attributes.writer_count > 0) throw_error(entry.path.build_string(), ETXTBSY);
+        if (attributes.needs_fencing) unfenced_files.push_back(entry);
         links.add_entry(entry);
       }
     }
     links.require_no_outside_links();
+    fence_files(std::move(unfenced_files));
+  }
+
+  // Waits until a mount has copied each object that an expired writer may still change.
+  void fence_files(Level files) {
+    const Nanoseconds start_ns = client_.get_monotonic_ns();
+    for (Nanoseconds progress_ns = start_ns; !files.empty();) {
+      if (client_.get_monotonic_ns() - progress_ns > kFencingStartTimeoutNs) {
+        throw TreeSealError(files.front().path.build_string(), ETXTBSY,
+                            "a mount's session has ended while it was writing the file, and no "
+                            "running mount has copied its object");
+      }
+      client_.report_progress(fmt::format(
+          "waiting for a mount to copy {} files whose writers' sessions have ended", files.size()));
+      client_.wait_poll_interval(start_ns);
+      execute_for_each(
+          files, kMaxOutstandingCallCount,
+          [](const TreeEntry& file) { return make_mount_request(file.handle, RequestFencing{}); },
+          [&](TreeEntry& file, const Response& response) {
+            if (response.error != 0 && response.error != ESTALE)
+              throw_error(file.path.build_string(), response.error);
+            file.attributes = response.attributes;
+          });
+      const auto is_copying = [](const TreeEntry& file) {
+        return file.attributes.needs_fencing && file.attributes.writer_count > 0;
+      };
+      const auto is_fenced = [](const TreeEntry& file) {
+        return !file.attributes.needs_fencing && file.attributes.writer_count == 0;
+      };
+      if (std::erase_if(files, is_fenced) > 0 || std::ranges::any_of(files, is_copying))
+        progress_ns = client_.get_monotonic_ns();
+    }
   }
 
   // Stores the resulting attributes in `entries`.

@@ -45,7 +45,7 @@ Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
     if (user != nullptr) call.user = *user;
     ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
     lock.lock();
-    is_object_mtime_unknown_ = !response.value.empty();
+    is_object_mtime_unknown_ = decode<WriterStatus>(response.value).is_object_mtime_unknown;
     registration_ = registration;
     object_.set_writing_session(session);
     if (!is_renewal) registered_users_.clear();

@@ -40,6 +40,7 @@ enum class MessageType : uint8_t {
   kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
   kLockAvailable = 75,   // SetFileLock::wait_id.
   kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
+  kMountNotice = 77,     // The recipient's Registration, MountNotice.
 };
 
 CANOPY_FIELDS(Location, base, path)
@@ -50,7 +51,8 @@ CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
 CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
                          atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count,
-                         sealed_tree, acl_summary, quota_flags)
+                         sealed_tree, acl_summary, quota_flags, needs_fencing, object_directory,
+                         object_salt, object_generation)
 template <>
 inline constexpr bool kOmitsTrailingZeros<InodePermissions> = true;
 template <>

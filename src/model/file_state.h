@@ -1,9 +1,11 @@
 // The part of a regular file's inode that only mounts use. See docs/mount.md.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/ids.h"
+#include "canopy/types.h"
 
 namespace canopy {
 
@@ -49,6 +51,50 @@ struct FileLock {
 };
 CANOPY_EXTENSIBLE_FIELDS(FileLock, registration, owner, type, first_offset, last_offset, pid)
 
+// The bytes [begin, end).
+struct ByteInterval {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  bool operator==(const ByteInterval&) const = default;
+  bool is_empty() const { return begin >= end; }
+  bool contains_interval(const ByteInterval& other) const {
+    return !is_empty() && begin <= other.begin && other.end <= end;
+  }
+};
+CANOPY_FIELDS(ByteInterval, begin, end)
+
+inline constexpr ByteInterval kAllBytes{0, UINT64_MAX};
+
+// Every change of an object runs under one.
+enum class Capability : uint8_t {
+  kNone = 0,
+  kShared = 1,     // For writes at offsets.
+  kExclusive = 2,  // Also for appends, truncations and dirty pages.
+};
+
+constexpr bool are_conflicting(Capability first, Capability second) {
+  return std::min(first, second) != Capability::kNone &&
+         std::max(first, second) == Capability::kExclusive;
+}
+
+// Together with the inode number, it names an object. All zero for those of releases 0.1 to 0.3.
+struct ObjectId {
+  uint16_t directory = 0;  // The index of the data directory.
+  uint32_t salt = 0;       // Random, because a restored cluster can reuse an inode number.
+  uint32_t generation = 0;
+
+  auto operator<=>(const ObjectId&) const = default;
+  bool has_same_file(const ObjectId& other) const {
+    return directory == other.directory && salt == other.salt;
+  }
+};
+CANOPY_FIELDS(ObjectId, directory, salt, generation)
+
+inline ObjectId get_object_id(const Attributes& attributes) {
+  return {attributes.object_directory, attributes.object_salt, attributes.object_generation};
+}
+
 // A mount that may change the object. While an inode has one, the object is the authority for the
 // size and mtime. Unlike a Registration, a Writer does not keep an orphan.
 struct Writer {
@@ -56,10 +102,20 @@ struct Writer {
   bool is_privileged = true;  // Whether only root has written through it.
   // Otherwise, groups of which each other user who has written through it is a member.
   std::vector<uint32_t> common_groups;
+  Capability capability = Capability::kNone;
+  bool writes_at_offsets = false;  // Then it must learn of each change of the size.
+  // With Capability::kExclusive: where other mounts may write under Capability::kShared.
+  ByteInterval yielded_range;
 
   bool operator==(const Writer&) const = default;
+  // Whether it keeps another mount from getting `requested` for a change of `range`.
+  bool blocks_request(Capability requested, const ByteInterval& range) const {
+    return are_conflicting(capability, requested) &&
+           !(requested == Capability::kShared && yielded_range.contains_interval(range));
+  }
 };
-CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups)
+CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups, capability,
+                         writes_at_offsets, yielded_range)
 
 // The clock from which a file system takes an object's mtime ticks at least this often.
 inline constexpr Nanoseconds kObjectClockTickNs = 10 * kMillisecond;
@@ -77,7 +133,8 @@ constexpr uint64_t count_blocks(uint64_t size) { return (size + 511) / 512; }
 // An inode that has this may have an object in the data directory. Removing its last link makes it
 // an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
 struct FileState {
-  uint64_t content_version = 0;  // The number of settlements.
+  uint64_t content_version =
+      0;  // Rises with each settlement, and each change of `object` or `needs_fencing`.
   // Further ones may lie in other records (FileHolders), but only if `registrations` is not empty.
   std::vector<Registration> registrations;
   std::vector<FileLock> locks;  // Each belongs to a registration.
@@ -88,10 +145,20 @@ struct FileState {
   Nanoseconds object_mtime_ns = 0;
   // When the library set the mtime, if there have been writers since. Supersedes earlier writes.
   Nanoseconds mtime_set_ns = 0;
+  ObjectId object;
+  // Above the object's generation, it is pending: a copy of the object may be in progress. Equal to
+  // it, superseded objects may exist. Otherwise 0.
+  uint32_t issued_generation = 0;
+  // Writers whose sessions have ended while they had a capability. Their writes may still arrive.
+  std::vector<Registration> expired_holders;
 
   bool operator==(const FileState&) const = default;
+  bool has_pending_generation() const { return issued_generation > object.generation; }
+  // Whether the next write, lock or seal needs a new generation.
+  bool needs_fencing() const { return has_pending_generation() || !expired_holders.empty(); }
 };
 CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks, writers, has_object,
-                         block_count, object_mtime_ns, mtime_set_ns)
+                         block_count, object_mtime_ns, mtime_set_ns, object, issued_generation,
+                         expired_holders)
 
 }  // namespace canopy

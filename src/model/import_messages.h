@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "canopy/types.h"
+#include "model/file_state.h"
 
 namespace canopy {
 
@@ -36,13 +37,15 @@ CANOPY_EXTENSIBLE_FIELDS(ImportedEntry, name, mode, uid, gid, atime_ns, mtime_ns
 // one.
 struct ImportEntries {
   std::vector<ImportedEntry> entries;
+  ObjectId object;  // Of each regular file that is not empty.
 };
-CANOPY_EXTENSIBLE_FIELDS(ImportEntries, entries)
+CANOPY_EXTENSIBLE_FIELDS(ImportEntries, entries, object)
 
 struct ImportResult {
   uint64_t inode_number = 0;  // 0 if the name exists already. Then it is unchanged.
   Handle directory_handle;
+  ObjectId object;
 };
-CANOPY_EXTENSIBLE_FIELDS(ImportResult, inode_number, directory_handle)
+CANOPY_EXTENSIBLE_FIELDS(ImportResult, inode_number, directory_handle, object)
 
 }  // namespace canopy

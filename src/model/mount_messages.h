@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "model/capability_messages.h"
 #include "model/client_messages.h"
 #include "model/import_messages.h"
 #include "model/quota_messages.h"
@@ -122,15 +123,6 @@ CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, h
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
-// Adds a Writer, and a FileState if the inode has none. With a `user`, removes the privileges that
-// a write by that user removes. Fails with EACCES for a client key and a file that only root may
-// write, and with ENFILE beyond kMaxRegistrationCount.
-struct RegisterWriter {
-  Registration registration;
-  std::optional<Credentials> user;
-};
-CANOPY_EXTENSIBLE_FIELDS(RegisterWriter, registration, user)
-
 // Whether the Writer that a kCreate with `mode` adds counts its caller as a user who has written.
 // Otherwise the first write needs a RegisterWriter, and no earlier settlement removes bits for it.
 constexpr bool is_creator_registered(uint32_t mode) { return (mode & (S_ISUID | S_ISGID)) == 0; }
@@ -143,7 +135,8 @@ struct LastWrite {
 };
 CANOPY_EXTENSIBLE_FIELDS(LastWrite, time_ns, content_version, user)
 
-// Copies the state of the object to the inode, and removes `ended_writers`. Returns Settlement.
+// Copies the state of the object to the inode, and removes `ended_writers`. Those that have a
+// capability become expired holders. Returns Settlement.
 // For a client key and a file that only root may write, it can only remove writers, unless one of
 // the file's writers has that key's tag, or has no tag and is not `is_privileged`.
 struct SettleContents {
@@ -157,9 +150,12 @@ struct SettleContents {
   bool is_mappable = false;          // The caller's host may have stored to the object directly.
   bool is_object_predicted = false;  // Then a second writer is a conflict too.
   bool accepts_conflict = false;     // If a writer remains, proceed without storing `object`.
+  // The caller's. They have no change in progress, and give up their capabilities first.
+  std::vector<Registration> released_holders;
 };
 CANOPY_EXTENSIBLE_FIELDS(SettleContents, content_version, object, last_write, ended_writers,
-                         time_granularity_ns, is_mappable, is_object_predicted, accepts_conflict)
+                         time_granularity_ns, is_mappable, is_object_predicted, accepts_conflict,
+                         released_holders)
 
 struct Settlement {
   bool has_conflict = false;  // Then the call had no effect.
@@ -183,7 +179,8 @@ struct ReleaseFile {
 };
 CANOPY_EXTENSIBLE_FIELDS(ReleaseFile, registration)
 
-// Removes the registrations and locks of `session`. Fails with EBUSY unless it has ended.
+// Removes the registrations and locks of `session`, and makes it an expired holder if it has a
+// capability. Fails with EBUSY unless it has ended.
 struct EvictSession {
   SessionId session = 0;
 };
@@ -222,14 +219,17 @@ struct ListOrphans {};
 struct Orphan {
   InodeAddress address;
   std::vector<Registration> registrations;  // Some, if it has any.
+  ObjectId object;
 };
-CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations)
+CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations, object)
 
 struct WrittenFile {
   InodeAddress address;
   std::vector<Registration> writers;  // Some or all.
+  ObjectId object;
+  uint32_t issued_generation = 0;  // See FileState.
 };
-CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers)
+CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers, object, issued_generation)
 
 struct ShardCursor {
   ShardId shard = 0;  // A hint.
@@ -240,7 +240,7 @@ CANOPY_EXTENSIBLE_FIELDS(ShardCursor, shard, cursor)
 struct OrphanPage {
   std::vector<Orphan> orphans;
   Handle next_cursor;                      // Empty after the last page.
-  std::vector<WrittenFile> written_files;  // The other inodes that have writers.
+  std::vector<WrittenFile> written_files;  // The other inodes with writers or an issued generation.
   // Where the next few shards' first ranges from `next_cursor` begin, in order, so that a scan can
   // omit an unavailable shard.
   std::vector<ShardCursor> shard_cursors;
@@ -257,6 +257,8 @@ using MountCall = NumberedVariant<
     Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
     Alternative<8, SetFileLock>, Alternative<9, EraseOrphan>, Alternative<10, ListOrphans>,
     Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
+    Alternative<13, AdoptGeneration>, Alternative<14, RequestFencing>,
+    Alternative<15, ForgetSupersededObjects>, Alternative<16, NotifyMounts>,
     Alternative<21, ListLockingSessions>, Alternative<22, SeparateWrittenFiles>,
     Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,

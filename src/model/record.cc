@@ -129,6 +129,10 @@ void Inode::describe_contents() {
                                : file_state->block_count;
   attributes.content_version = file_state->content_version;
   attributes.writer_count = file_state->writers.size();
+  attributes.needs_fencing = file_state->needs_fencing();
+  attributes.object_directory = file_state->object.directory;
+  attributes.object_salt = file_state->object.salt;
+  attributes.object_generation = file_state->object.generation;
 }
 
 std::string encode_record(const Inode& inode) {

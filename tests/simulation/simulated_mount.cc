@@ -53,7 +53,7 @@ Result<OpenFilePointer> SimulatedMount::create_empty_file(const std::string& pat
   const Registration writer = files.make_writer_registration();
   Request request = make_create(path);
   request.flags |= kWithContents;
-  request.value = encode(writer);
+  request.value = encode(RegisterWriter{writer});
   ASSIGN_OR_RETURN(file, open_file(std::move(request)));
   file->writer.adopt_registration(writer, {}, /*mode=*/0);
   return file;

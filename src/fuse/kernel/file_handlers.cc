@@ -248,7 +248,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                          .location = {{}, name},
                          .flags = kExclusive | kWithContents,
                          .mode = mode,
-                         .value = writer ? encode(*writer) : ""};
+                         .value = writer ? encode(RegisterWriter{*writer}) : ""};
   Result<Response> result =
       create_or_find_file(request, directory, apply_umask(request, creation), info->flags);
   if (writer && request.interrupted_response.valid())

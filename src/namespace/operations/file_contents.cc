@@ -1,31 +1,10 @@
-// The writers of a file, and the settlement of its size and mtime. See journal/mount-contents.md.
+// The settlement of a file's size and mtime. See journal/mount-contents.md.
 #include "model/acl.h"
-#include "namespace/operations/mount_calls.h"
+#include "namespace/operations/capabilities.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
-
-// Further writers of a file record only the file's own group, which bounds the size of its inode.
-constexpr size_t kMaxWriterCountWithAllGroups = 8;
-
-// Records that `user` may write through `writer`, which is one of the writers of `inode`.
-void add_writing_user(const Inode& inode, const Credentials& user, Writer& writer) {
-  if (is_root(user)) return;
-  const Credentials previous =
-      writer.is_privileged ? user : make_group_member(std::move(writer.common_groups));
-  writer.is_privileged = false;
-  writer.common_groups = intersect_groups(previous, user).groups;
-  if (inode.file_state->writers.size() > kMaxWriterCountWithAllGroups)
-    std::erase_if(writer.common_groups, [&](uint32_t gid) { return gid != inode.attributes.gid; });
-}
-
-Credentials get_writing_user(const OperationContext& context,
-                             const std::optional<Credentials>& claimed_user) {
-  Credentials user = claimed_user.value_or(Credentials{});
-  if (context.has_flag(kIsRootSquashed)) squash_root(user);
-  return user;
-}
 
 // A stored 0 means that the mtime is unknown.
 Nanoseconds get_stored_mtime_ns(const ObjectState& object) {
@@ -101,6 +80,10 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
     state.block_count = std::max<uint64_t>(object->block_count, object->size > 0);
     state.object_mtime_ns = call.is_object_predicted ? 0 : get_stored_mtime_ns(*object);
   }
+  for (const Registration& holder : call.released_holders) release_capability(state, holder);
+  for (Writer& writer : state.writers) {
+    if (has_ended(writer)) expire_capability(state, writer);
+  }
   std::erase_if(state.writers, has_ended);
   if (state.writers.empty()) state.mtime_set_ns = 0;
   return true;
@@ -121,6 +104,8 @@ bool may_settle(const OperationContext& context, const Inode& inode) {
 // Fails with EPERM if `call` removes a writer of `state` that another key's open session has.
 Status check_ended_writers(const OperationContext& context, const SettleContents& call,
                            const FileState& state) {
+  for (const Registration& holder : call.released_holders)
+    RETURN_IF_ERROR(check_registration_key(context, holder));
   for (const Writer& writer : state.writers) {
     const Registration& registration = writer.registration;
     if (!is_foreign_key(context, get_key_tag(registration)) ||
@@ -141,7 +126,9 @@ bool reduce_to_writer_removal(const SettleContents& call, const Inode& inode, In
     return false;
   }
   std::vector<Writer> writers = std::move(settled.file_state->writers);
+  std::vector<Registration> expired_holders = std::move(settled.file_state->expired_holders);
   settled = inode;
+  settled.file_state->expired_holders = std::move(expired_holders);
   if (writers.empty()) settled.file_state->mtime_set_ns = 0;
   settled.file_state->writers = std::move(writers);
   return true;
@@ -169,6 +156,7 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   if (call.object) settlement.attributes.size = call.object->size;
   settlement.writers = list_some_writers(*settled.file_state);
   if (settlement.is_stored) inode = std::move(settled);
+  notify_capability_waiters(context, inode);
   return settlement;
 }
 
@@ -188,17 +176,6 @@ std::vector<Registration> list_some_writers(const FileState& state) {
   return writers;
 }
 
-Status attach_contents(const OperationContext& context, Inode& inode) {
-  FileState& state = inode.file_state.emplace();
-  if (context.request.value.empty()) return {};
-  ASSIGN_OR_RETURN(registration, decode_argument<Registration>(context));
-  state.writers.push_back({registration});
-  if (is_creator_registered(context.request.mode))
-    add_writing_user(inode, context.user, state.writers.back());
-  inode.describe_contents();
-  return {};
-}
-
 Result<bool> settle_before_setattr(OperationContext& context, Inode& inode) {
   if (!context.has_flag(kWithContents)) {
     if (inode.attributes.writer_count > 0 && context.has_flag(kSetMtime | kSetMtimeNow))
@@ -211,31 +188,6 @@ Result<bool> settle_before_setattr(OperationContext& context, Inode& inode) {
   ASSIGN_OR_RETURN(settlement, settle_inode(context, call, inode));
   context.response.value = encode(settlement);
   return !settlement.has_conflict;
-}
-
-Status execute_call(OperationContext& context, const RegisterWriter& call) {
-  RETURN_IF_ERROR(check_registration_key(context, call.registration));
-  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  RETURN_IF_ERROR(check_unsealed(node.inode));
-  if (!may_change_contents(context, node.inode)) return {EACCES};
-  std::vector<Writer>& writers = get_file_state(node).writers;
-  auto writer = std::ranges::find(writers, call.registration, &Writer::registration);
-  if (writer == writers.end()) {
-    if (writers.size() >= kMaxRegistrationCount) return {ENFILE};
-    writer = writers.insert(writer, {call.registration});
-  }
-  node.inode.describe_contents();
-  // A value asks the writer to settle before its first change, which records the object's mtime.
-  if (const FileState& state = *node.inode.file_state;
-      state.has_object && state.object_mtime_ns == 0)
-    context.response.value = encode(true);
-  if (!call.user) return write_file(context, node);
-  const Credentials user = get_writing_user(context, call.user);
-  add_writing_user(node.inode, user, *writer);
-  if (!remove_privileges_on_write(user, node.inode)) return write_file(context, node);
-  update_node(context.execution, node);
-  describe_node(node, context.response);
-  return {};
 }
 
 Status execute_call(OperationContext& context, const SettleContents& call) {

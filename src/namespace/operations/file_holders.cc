@@ -146,6 +146,7 @@ Status FileHolders::store_file() {
       write_mount_record(execution, key, sizes_);
     }
   }
+  node_.inode.describe_contents();
   return write_file(context_, node_);
 }
 

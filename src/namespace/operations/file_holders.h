@@ -32,7 +32,7 @@ class FileHolders {
   // Considers all buckets.
   Result<std::map<SessionId, size_t>> count_locks_by_session();
   // Makes the inode separate if it has a registration, and stores and describes it. Fails with
-  // ENFILE or ENOLCK beyond a limit. Must be the last call.
+  // ENFILE or ENOLCK beyond a limit. Only get_node may follow.
   Status store_file();
 
  private:

@@ -24,7 +24,7 @@ Status check_entry(const ImportedEntry& entry) {
   return {is_valid ? 0 : EINVAL};
 }
 
-Inode make_inode(Execution& execution, const ImportedEntry& entry) {
+Inode make_inode(Execution& execution, const ImportedEntry& entry, const ObjectId& object) {
   const Nanoseconds now_ns = execution.get_time_ns();
   Inode inode{.attributes = {execution.allocate_inode_number(), entry.mode, 1, entry.uid, entry.gid,
                              entry.size + entry.symlink_target.size(), entry.device, entry.atime_ns,
@@ -35,23 +35,25 @@ Inode make_inode(Execution& execution, const ImportedEntry& entry) {
   inode.file_state = {.content_version = 1,  // With 0, mounts would not look for the object.
                       .has_object = true,
                       .block_count = std::max<uint64_t>(entry.block_count, 1),
-                      .object_mtime_ns = entry.mtime_ns > now_ns ? entry.mtime_ns : 0};
+                      .object_mtime_ns = entry.mtime_ns > now_ns ? entry.mtime_ns : 0,
+                      .object = object};
   inode.describe_contents();
   return inode;
 }
 
 Result<ImportResult> import_entry(OperationContext& context, const Node& directory, std::string key,
-                                  const ImportedEntry& entry) {
+                                  const ImportedEntry& entry, const ObjectId& object) {
   Execution& execution = context.execution;
   RETURN_IF_ERROR(check_entry(entry));
   ASSIGN_OR_RETURN(value, execution.read_record(key));
   if (!value.empty()) return ImportResult{};
   RETURN_IF_ERROR(check_quotas(execution, directory));
   if (execution.is_full_at(key) || execution.has_too_many_collisions(key)) return Status{ENOSPC};
-  Node node{make_inode(execution, entry), std::move(key)};
+  Node node{make_inode(execution, entry, object), std::move(key)};
   if (node.inode.is_directory()) initialize_directory(execution, directory, node);
   execution.write_record(node.key, encode_record(node.inode));
-  ImportResult result{node.get_inode_number()};
+  ImportResult result{.inode_number = node.get_inode_number(),
+                      .object = get_object_id(node.inode.attributes)};
   if (node.inode.is_directory()) {
     result.directory_handle =
         encode_directory_handle({result.inode_number, node.key}, node.inode.placement);
@@ -82,7 +84,8 @@ Status execute_call(OperationContext& context, const ImportEntries& call) {
       break;
     }
     previous_hash32 = get_hash32(hash);
-    Result<ImportResult> result = import_entry(context, directory, std::move(key), entry);
+    Result<ImportResult> result =
+        import_entry(context, directory, std::move(key), entry, call.object);
     if (const Status failure = result.get_status(); !failure.is_ok()) {
       if (results.empty() || failure.error == kBlocked) return failure;
       break;

@@ -1,6 +1,7 @@
 // The mount calls that change the registrations and locks of one inode.
 #include "namespace/file_locks.h"
 #include "namespace/lock_waiters.h"
+#include "namespace/operations/capabilities.h"
 #include "namespace/operations/file_holders.h"
 #include "runtime/trace_point.h"
 
@@ -19,16 +20,14 @@ Status store_registered_file(FileHolders& holders, const Registration& registrat
   return holders.store_file();
 }
 
-Status remove_registrations(OperationContext& context, SessionId session,
-                            absl::FunctionRef<bool(const Registration&)> is_removed) {
-  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, session));
+void remove_registrations(OperationContext& context, FileHolders& holders,
+                          absl::FunctionRef<bool(const Registration&)> is_removed) {
   FileState& state = holders.get_state();
   std::erase_if(state.registrations, is_removed);
   if (std::erase_if(state.locks,
                     [&](const FileLock& lock) { return is_removed(lock.registration); }) > 0) {
     context.lock_waiters.handle_lock_change(holders.get_inode_number(), state.locks);
   }
-  return holders.store_file();
 }
 
 std::vector<FileLock> list_owned_locks(const FileState& state, const FileLock& lock) {
@@ -81,19 +80,30 @@ Status execute_call(OperationContext& context, const RegisterFile& call) {
 
 Status execute_call(OperationContext& context, const ReleaseFile& call) {
   RETURN_IF_ERROR(check_registration_key(context, call.registration));
-  return remove_registrations(
-      context, call.registration.session,
-      [&](const Registration& registration) { return registration == call.registration; });
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, call.registration.session));
+  remove_registrations(context, holders, [&](const Registration& registration) {
+    return registration == call.registration;
+  });
+  return holders.store_file();
 }
 
 Status execute_call(OperationContext& context, const EvictSession& call) {
-  RETURN_IF_ERROR(remove_registrations(
-      context, call.session,
-      [&](const Registration& registration) { return registration.session == call.session; }));
+  ASSIGN_OR_RETURN(holders, FileHolders::load_file(context, call.session));
+  remove_registrations(context, holders, [&](const Registration& registration) {
+    return registration.session == call.session;
+  });
+  FileState& state = holders.get_state();
+  for (Writer& writer : state.writers) {
+    if (writer.registration.session != call.session) continue;
+    state.content_version += writer.capability != Capability::kNone;
+    expire_capability(state, writer);
+  }
+  RETURN_IF_ERROR(holders.store_file());
   // The session table is read last, so that the transaction decides there without locking it.
   ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, call.session));
   if (is_open) return {EBUSY};
   mark_trace_point("session.evicted");
+  notify_capability_waiters(context, holders.get_node().inode);
   return {};
 }
 

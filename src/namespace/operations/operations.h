@@ -9,6 +9,7 @@
 namespace canopy {
 
 class LockWaiters;
+struct MountContacts;
 class RenameCounter;
 
 struct OperationContext {
@@ -18,6 +19,7 @@ struct OperationContext {
   PathResolver resolver;
   Response& response;
   LockWaiters& lock_waiters;
+  MountContacts& mounts;
   RenameCounter& rename_counter;
   PolicyLookup& policy_lookup;
   uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.

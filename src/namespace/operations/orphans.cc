@@ -58,9 +58,10 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
     FileState& state = *inode->file_state;
     if (inode->is_orphan() && !inode->retention) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
-      page.orphans.push_back({std::move(address), std::move(state.registrations)});
-    } else if (!state.writers.empty()) {
-      page.written_files.push_back({std::move(address), list_some_writers(state)});
+      page.orphans.push_back({std::move(address), std::move(state.registrations), state.object});
+    } else if (!state.writers.empty() || state.issued_generation != 0) {
+      page.written_files.push_back(
+          {std::move(address), list_some_writers(state), state.object, state.issued_generation});
     }
   };
   ASSIGN_OR_RETURN(next_key,

@@ -2,6 +2,7 @@
 // small part of it, and a record with the key of each session. See journal/many-mounts.md.
 #include "namespace/operations/sessions.h"
 
+#include "namespace/mount_contacts.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -358,6 +359,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   if (call.declines_reclamation) header.declining_sessions.push_back(renewed.id);
   update_substitute(header, sessions, renewed.id, context.has_flag(kIsRootSquashed));
   partition.write_record(kHeaderIndex, header);
+  context.mounts.session_routes.record_renewal(renewed.id, execution.get_route());
   context.response.value =
       encode(SessionStatus{.session = renewed.id,
                            .data_directory_id = call.data_directory_id,

@@ -103,7 +103,7 @@ Status set_mark(OperationContext& context, Node& node, uint64_t tree) {
   if (inode.has_seal_fields()) return {EBUSY};
   if (!has_owner_rights(context.user, inode)) return {EPERM};
   if (inode.is_directory()) RETURN_IF_ERROR(check_access(context.user, inode, R_OK | X_OK));
-  if (inode.attributes.writer_count > 0) return {ETXTBSY};
+  if (inode.attributes.writer_count > 0 || inode.attributes.needs_fencing) return {ETXTBSY};
   mark_trace_point("tree_seal.marked");
   inode.attributes.sealed_tree = tree;
   update_node(context.execution, node);

@@ -873,6 +873,49 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
 }
 
+TEST(GoldenBytesTest, Capabilities) {
+  const auto object = ObjectId{.directory = 1, .salt = 2, .generation = 3};
+  const auto range = ByteInterval{.begin = 4, .end = 5};
+  expect_bytes("09020000010002010405", Writer{.capability = Capability::kExclusive,
+                                              .writes_at_offsets = true,
+                                              .yielded_range = range});
+  expect_bytes("1000000000000000000102030401020506",
+               FileState{.object = object, .issued_generation = 4, .expired_holders = {{5, 6}}});
+  expect_bytes(
+      "140000000000000000000000000000000001020304",
+      Attributes{
+          .needs_fencing = true, .object_directory = 2, .object_salt = 3, .object_generation = 4});
+  expect_bytes("1002000000010203010102010206070405",
+               RegisterWriter{.object = object,
+                              .writes_at_offsets = true,
+                              .capability = Capability::kShared,
+                              .mode = AcquisitionMode::kResume,
+                              .previous_registrations = {{6, 7}},
+                              .range = range});
+  expect_bytes("140102040506070004050100080102090a01020b0c",
+               WriterStatus{.is_granted = true,
+                            .capability = Capability::kExclusive,
+                            .range = range,
+                            .pending_generation = 6,
+                            .frozen_size = 7,
+                            .recalled_range = range,
+                            .is_user_registered = true,
+                            .retry_delay_ms = 8,
+                            .holders = {{9, 10}},
+                            .offset_writers = {{11, 12}}});
+  expect_bytes("0c000000000000000001020102", SettleContents{.released_holders = {{1, 2}}});
+  expect_bytes("03010203", AdoptGeneration{.object = object});
+  expect_bytes("03010203", ForgetSupersededObjects{.object = object});
+  expect_bytes("0d01020102080203020607080405",
+               NotifyMounts{.recipients = {{1, 2}},
+                            .notice = MountNotice{NoticeKind::kSizeChanged, 3, {6, 7}, 8, range}});
+  expect_bytes("06000000010203", Orphan{.object = object});
+  expect_bytes("0700000001020304", WrittenFile{.object = object, .issued_generation = 4});
+  expect_bytes("040d0e0f10", list_numbers<MountCall, AdoptGeneration, RequestFencing,
+                                          ForgetSupersededObjects, NotifyMounts>());
+  expect_bytes("4d", MessageType::kMountNotice);
+}
+
 TEST(GoldenBytesTest, Trash) {
   const auto policy = TrashPolicy{.tree = 1, .retention_seconds = 2};
   const auto removal = Removal{.time_ns = 3, .uid = 4, .policy = policy};

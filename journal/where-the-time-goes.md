@@ -5,3 +5,70 @@
 At full size (64 servers, 20,000 clients, 400,000 operations/s), how far is release 0.3 from the least time that the machines allow, and are the machines busy,
 waiting, or held up by a few of them? One machine cannot answer that: its clients and servers share the cores, and it has no network.
 The same series compares `relay_reads = false` and a longer sync interval with the defaults, since both trade packets for hops.
+
+## Method
+
+Release 0.3 with default settings ran `task-directories` on 64 server machines of 4 vCPUs, with 936 client processes on 78 machines of 3 or 4 vCPUs and 2 million files.
+Three bursts of 3 s add 50,000 creates/s each. A first echo found 20 machines at three times the median, and two more with a slow echo; they were replaced. No run had a wrong or unknown result, and
+every final tree was exact. Times are in ms and open loop. A range covers the bursts of the runs: six of Canopy in two runs, three of the echo in one.
+
+**The machines were far worse than in [earlier series](burst-series.md), where the echo's longest call took 132 ms.** Their hosts took a median of 15% of the CPU time, and up to 78%.
+Replacing machines did not help: 16 client machines were impaired before it, and 14 after it. At most 4 may be, so **these runs do not test the 300 ms promise.**
+
+The limit is counted from the bare TCP echo with the same schedule, on the same machines. A durable write needs two round trips and a sync of about 0.2 ms, so its least median is twice the echo's
+plus 0.2. For a tail the limit is the echo's own, because a stall delays one round trip as much as two. The job's schedule takes 20 s.
+
+## The table
+
+| | Canopy | Limit | Ratio |
+| --- | --- | --- | --- |
+| **The whole job,** until its last reply | 30.1 and 33.0 s | About 26 s | 1.2 |
+| Median write between bursts | 21 | 9.7 | 2.2 |
+| A write of an onset: median | 30 to 196 | 10 to 11 | 3 to 18 |
+| The same: slowest 1% begin at | 2,494 to 9,535 | 875 to 4,328 | 2.2 to 2.9 |
+| Onset p99.9 of the worst burst: all machines | 8,978 and 11,993 | 6,062 | 1.5 to 2 |
+| The same: the unimpaired ones (61; the echo's 64) | 1,032 and 1,073 | 422 | 2.5 |
+| Longest write: all; unimpaired | 11,141 and 14,583; 1,650 and 1,725 | 7,624; 1,299 | 1.5 to 1.9; 1.3 |
+| Longest call time | 1,480 and 971 | 534 | 1.8 to 2.8 |
+| **Phases,** by client machine | **Half; 90%; the last** | **The echo's** | |
+| First reply, after the burst's start | 54 to 293; 92 to 327; 674 to 6,500 | 4 to 5; 22 to 40; 260 to 1,865 | **6 to 30** for half, against two round trips |
+| Relief | 200 to 1,850; never; never | 0; never; never | |
+| Last reply, after the burst's end | 97 to 193; 886 to 2,242; 7,393 to 13,695 | 47 to 88; 620 to 811; 4,060 to 7,125 | 2 for the last |
+| **An onset's CPU time,** median machine | **Servers; clients** | **The echo's** | |
+| Computing (user) | 10 to 11%; 13% | 4%; 7% | |
+| Sending and receiving (kernel, with the network's tunnels) | 35 to 38%; 34 to 37% | 30%; 33% | |
+| Taken by the host | 14 to 16%; 15 to 18% | 13%; 14% | |
+| Idle | 38%; 32% | 53%; 45% | |
+| A server's disk is busy | 44% of the time | 0 | |
+| A server's event loop: running; waiting for a CPU | 40 to 41%; 23 to 25% | 13%; 11% | |
+| **What the fastest 90% of an onset's writes waited for** (one traced run) | | | |
+| In a server, without an incident: commit, queue or forward | 16% | | |
+| A slow log write of a backup or the primary | 12% | | |
+| A pause or the receive queue of the primary or a backup | 12% | | |
+| The network, without an incident | 15% | | |
+| The client: scheduling, pacing, pauses | 16% | | |
+| Unmatched, and causes below 2.5% | 29% | | |
+| **Why the last were last** | | | |
+| Client pauses, gaps and queues in the slowest 10% of an onset's writes | 64% of their time; four machines hold 65% | The same machines | |
+| Steal time of the four slowest client machines | 55 to 70% | | |
+
+The longest write of a client machine follows its steal time (correlation 0.75 and 0.65). Such a machine cannot keep its schedule: one of the slowest 0.1% of the writes ends a chain of 150 calls.
+
+With a quarter of the background (100,000 operations/s), 9 to 12 client machines were still impaired. The unimpaired ones had an onset of 411, 409 and 542 and a longest write of 817, 574 and 711;
+the echo had 91 and 276. Half of the machines had their first reply after 35 to 244 ms in the first two of these runs, and the echo's after 3.5.
+
+## What follows
+
+1. **The tail is the slower machines',** and the echo has it too. Canopy can only give such a machine less to do: its own process takes 15% of a client machine, and the kernel and tunnels, which follow
+   the 4.6 packets per operation, take more than twice that.
+2. **The largest gap that is Canopy's own is the first reply of a burst.** No machine gets any reply for 35 to 290 ms, and then half to 90% of them get one within 30 ms. So the first writes wait together, for
+   the split, although the network delivers in 5 ms. That is a matter of coordination, and it holds at a quarter of the load too.
+3. **No server is saturated.** The busiest event loop ran for 55% of an onset. But a loop waits for a CPU for a quarter of the time, beside the tunnels and its own threads, so fewer packets and wake-ups shorten every hop.
+4. The disk is busy for 44% of the time at any load, since each turn syncs. Slow log writes are an eighth of a typical write.
+
+## What failed
+
+- **The comparison of settings was abandoned** after one run with `relay_reads = false`: median write 16 instead of 21, median read 16.5 instead of 17, onset of the unimpaired machines 1,620. One run under this noise decides nothing.
+- The first slow echo sent each message only after the previous reply. A machine with round trips of 25 ms then fell behind without bound and counted as impaired. It now sends on schedule.
+- Wrong guess: replacing the outliers of one echo would give a quiet set. Steal time moved to other machines as soon as the load did.
+- Joining the captures takes the coordinator two minutes per traced run, during which all machines are idle. Trace one run of a series, not all.

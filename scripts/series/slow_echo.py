@@ -7,7 +7,6 @@ stall of one peer therefore does not count against this machine.
 import argparse
 import select
 import socket
-import time
 
 from machine_group import connect_with_retries, get_wall_us
 
@@ -21,20 +20,26 @@ def measure_longest_delay_us(peers: list[tuple[str, int]], start_us: int, end_us
     received_sizes = {connect_with_retries(peer): 0 for peer in peers}
     for connection in received_sizes:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    longest_delay_us = 0
-    for index, time_us in enumerate(range(start_us, end_us, PERIOD_US)):
-        time.sleep(max(0, time_us - get_wall_us()) / 1e6)
-        for connection in received_sizes:
-            connection.sendall(bytes(MESSAGE_SIZE))
-        while max(received_sizes.values()) < (index + 1) * MESSAGE_SIZE:
-            readable = select.select(list(received_sizes), [], [], TIMEOUT_SECONDS)[0]
-            if not readable:
-                raise TimeoutError(f"none of {peers} has answered for {TIMEOUT_SECONDS} s")
-            for connection in readable:
-                if not (data := connection.recv(65536)):
-                    raise ConnectionError(f"{connection.getpeername()} has closed the connection")
-                received_sizes[connection] += len(data)
-        longest_delay_us = max(longest_delay_us, get_wall_us() - time_us)
+    times_us = range(start_us, end_us, PERIOD_US)
+    sent_count = answered_count = longest_delay_us = 0
+    while answered_count < len(times_us):
+        timeout_seconds: float = TIMEOUT_SECONDS
+        if sent_count < len(times_us):
+            timeout_seconds = max(0, times_us[sent_count] - get_wall_us()) / 1e6
+        readable = select.select(list(received_sizes), [], [], timeout_seconds)[0]
+        for connection in readable:
+            if not (data := connection.recv(65536)):
+                raise ConnectionError(f"{connection.getpeername()} has closed the connection")
+            received_sizes[connection] += len(data)
+        if (count := max(received_sizes.values()) // MESSAGE_SIZE) > answered_count:
+            longest_delay_us = max(longest_delay_us, get_wall_us() - times_us[answered_count])
+            answered_count = count
+        if sent_count < len(times_us) and get_wall_us() >= times_us[sent_count]:
+            for connection in received_sizes:
+                connection.sendall(bytes(MESSAGE_SIZE))
+            sent_count += 1
+        elif not readable and sent_count == len(times_us):
+            raise TimeoutError(f"none of {peers} has answered for {TIMEOUT_SECONDS} s")
     return longest_delay_us
 
 

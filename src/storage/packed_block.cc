@@ -6,6 +6,9 @@ namespace canopy {
 namespace {
 
 constexpr size_t kAllocationStep = 512;
+// Alternating erases and insertions reallocate nothing within these margins.
+constexpr size_t kMaxUnusedSize = 3 * kAllocationStep;
+constexpr size_t kShrinkMarginCount = 2;
 constexpr size_t kMaxPrefetchedRecordCount = 12;
 
 size_t get_varint_size(size_t value) { return value < 0x80 ? 1 : (std::bit_width(value) + 6) / 7; }
@@ -146,7 +149,9 @@ void PackedBlock::erase_records(size_t begin, size_t end) {
   }
   std::copy(get_slots() + end, get_slots() + get_count(), get_slots() + begin);
   header_->count -= end - begin;
-  if (get_slots_offset() + get_size() + 3 * kAllocationStep < header_->capacity) {
+  const size_t unused_size = header_->capacity - get_slots_offset() - get_size();
+  if (unused_size > kMaxUnusedSize ||
+      (unused_size >= kAllocationStep && get_count() + kShrinkMarginCount <= header_->initial_count)) {
     *this = copy_records(0, get_count());
   }
 }
@@ -163,7 +168,7 @@ void PackedBlock::append_block(const PackedBlock& other) {
   if (!other.header_) return;
   const std::string_view prefix =
       header_ ? get_common_prefix(get_prefix(), other.get_prefix()) : other.get_prefix();
-  PackedBlock merged = allocate_block(prefix, predict_size(other));
+  PackedBlock merged = allocate_block(prefix, predict_size(other), get_count() + other.get_count());
   merged.append_records(*this, 0, get_count());
   merged.append_records(other, 0, other.get_count());
   *this = std::move(merged);
@@ -184,7 +189,7 @@ size_t PackedBlock::append_puts(std::span<const StoreMutation> puts, size_t max_
     ++count;
   }
   if (count == 0) return 0;
-  PackedBlock extended = allocate_block(prefix, size);
+  PackedBlock extended = allocate_block(prefix, size, get_count() + count);
   extended.append_records(*this, 0, get_count());
   for (const StoreMutation& put : puts.first(count)) {
     extended.write_record(extended.get_count(), put.key, put.operand);
@@ -193,13 +198,14 @@ size_t PackedBlock::append_puts(std::span<const StoreMutation> puts, size_t max_
   return count;
 }
 
-PackedBlock PackedBlock::allocate_block(std::string_view prefix, size_t size) {
+PackedBlock PackedBlock::allocate_block(std::string_view prefix, size_t size, size_t count) {
   const auto capacity = static_cast<uint32_t>(
       round_up(sizeof(Header) + round_up(prefix.size(), sizeof(Slot)) + size, kAllocationStep));
   PackedBlock block;
   block.header_.reset(new (::operator new(capacity))
                           Header{.capacity = capacity,
                                  .records_offset = capacity,
+                                 .initial_count = static_cast<uint8_t>(count),
                                  .prefix_size = static_cast<uint16_t>(prefix.size())});
   prefix.copy(block.get_bytes() + sizeof(Header), prefix.size());
   return block;
@@ -226,13 +232,13 @@ void PackedBlock::reserve_record(std::string_view key, std::string_view value) {
     if (garbage_size < kAllocationStep / 2) return grow_block(garbage_size + record_size);
     spare_size = kAllocationStep;  // Alternating erases and insertions then compact less often.
   }
-  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value) + spare_size);
+  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value) + spare_size, get_count() + 1);
   rebuilt.append_records(*this, 0, get_count());
   *this = std::move(rebuilt);
 }
 
 void PackedBlock::grow_block(size_t added_size) {
-  PackedBlock grown = allocate_block(get_prefix(), get_size() + added_size);
+  PackedBlock grown = allocate_block(get_prefix(), get_size() + added_size, get_count() + 1);
   const uint32_t shift = grown.header_->capacity - header_->capacity;
   grown.header_->size = header_->size;
   grown.header_->count = header_->count;
@@ -255,7 +261,7 @@ PackedBlock PackedBlock::copy_records(size_t begin, size_t end) const {
   }
   KeyBuffer buffer;
   PackedBlock copy =
-      allocate_block(get_key(begin, buffer).substr(0, header_->prefix_size + shared_size), size);
+      allocate_block(get_key(begin, buffer).substr(0, header_->prefix_size + shared_size), size, end - begin);
   copy.append_records(*this, begin, end);
   return copy;
 }

@@ -13,7 +13,7 @@ namespace canopy {
 // A record is two varint sizes, its key after the prefix, and its value. A slot holds the first six
 // bytes after the prefix and the record's 16-bit offset, so a search rarely reads a record.
 // The allocation follows the contents in steps of 512 bytes. A block with several records must stay
-// below 64 KiB; a single record may have any size. Every mutation invalidates all views.
+// below 64 KiB and 256 records; a single record may have any size. Every mutation invalidates all views.
 class PackedBlock {
  public:
   struct Position {
@@ -79,7 +79,8 @@ class PackedBlock {
     uint32_t capacity;
     uint32_t size;
     uint32_t records_offset;  // The end of the free space.
-    uint16_t count;
+    uint8_t count;
+    uint8_t initial_count;  // The records for which the block was allocated.
     uint16_t prefix_size;
   };
   struct HeaderDeleter {
@@ -90,7 +91,7 @@ class PackedBlock {
     std::string_view value;
   };
 
-  static PackedBlock allocate_block(std::string_view prefix, size_t size);
+  static PackedBlock allocate_block(std::string_view prefix, size_t size, size_t count);
   // The slot of `key` in a block whose prefix has `prefix_size` bytes, without the offset.
   static Slot make_slot_head(std::string_view key, size_t prefix_size);
 

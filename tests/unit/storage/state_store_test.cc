@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "storage/logged_store.h"
+#include "support/heap_size.h"
 #include "unit/storage/reference_store.h"
 
 namespace canopy {
@@ -262,6 +264,24 @@ TEST(StateStoreTest, CountsCollidingNamesAcrossLeaves) {
     for (const std::string_view name : {"a", "ii", "z"})
       ASSERT_EQ(state.count_colliding_names(Table::kEntry, make_key(hash, name)), hash % 5) << hash;
   }
+}
+
+TEST(StateStoreTest, ScatteredErasuresFreeMemory) {
+  constexpr size_t kRecordCount = 100'000;
+  constexpr size_t kErasedPercent = 15;
+  std::mt19937_64 random(1);
+  std::vector<std::string> keys(kRecordCount);
+  for (std::string& key : keys)
+    key = make_record_key({"", random(), KeyKind::kEntry, std::string(24, 'n')});
+  const size_t initial_bytes = get_heap_bytes();
+  StateStore state;
+  for (const std::string& key : keys) state.put_record(Table::kEntry, key, std::string(30, 'v'));
+  const size_t full_bytes = get_heap_bytes() - initial_bytes;
+  if (full_bytes == 0) GTEST_SKIP() << "the allocator has no statistics";
+  for (size_t index = 0; index < kRecordCount * kErasedPercent / 100; ++index)
+    state.erase_record(Table::kEntry, keys[index]);
+  EXPECT_LT(get_heap_bytes() - initial_bytes, full_bytes * (100 - kErasedPercent * 2 / 3) / 100)
+      << "full_bytes=" << full_bytes;
 }
 
 }  // namespace

@@ -24,13 +24,17 @@ namespace {
 using Json = nlohmann::json;
 
 using Duration = std::chrono::steady_clock::duration;
+using TimePoint = std::chrono::steady_clock::time_point;
 
 constexpr const char* kReadPath = "/v3/kv/range";
-constexpr Duration kMinTimeout = std::chrono::seconds(1);
-constexpr Duration kMaxTimeout = std::chrono::seconds(5);
+constexpr Duration kTimeout = std::chrono::seconds(5);
 // A healthy etcd answers well before the first repetition.
 constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
-constexpr int kMaxAttemptCount = 20;       // Spread evenly over a request's timeout.
+// Repetitions are frequent for as long as an election can take.
+constexpr std::chrono::seconds kElectionDuration(1);
+constexpr std::chrono::milliseconds kFastRepeatDelay(50);
+constexpr std::chrono::milliseconds kSlowRepeatDelay(250);
+constexpr size_t kMaxAttemptCount = kElectionDuration / kFastRepeatDelay + kTimeout / kSlowRepeatDelay;
 constexpr size_t kMaxIdleClientCount = 8;  // Per endpoint.
 
 struct EtcdClient : httplib::SSLClient {
@@ -60,7 +64,7 @@ std::unique_ptr<EtcdClient> make_client(const std::string& endpoint, const TlsFi
   client->set_ca_cert_path(tls.ca_file);  // Otherwise the system's CAs would be trusted too.
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
-  set_timeouts(*client, kMinTimeout);
+  set_timeouts(*client, kTimeout);
   return client;
 }
 
@@ -176,14 +180,8 @@ class EtcdStore::Worker {
     std::string address;
     std::vector<std::shared_ptr<EtcdClient>> idle_clients;  // Connected.
     bool is_connecting = false;
-    bool has_long_attempt = false;
     // By path, because an etcd that has exceeded its quota fails only writes.
     std::map<std::string_view, std::string> last_failures;
-  };
-
-  struct Timing {
-    Duration timeout = kMinTimeout;  // Twice the latency of the last answer.
-    bool has_failed = false;         // No answer has arrived since a request failed.
   };
 
   struct Call {
@@ -192,33 +190,29 @@ class EtcdStore::Worker {
     std::optional<Json> response;
     size_t running_count = 0;
     std::map<size_t, std::string> failures;  // By endpoint index.
-    bool has_failed = false;
+    TimePoint deadline;
+    TimePoint last_attempt_time;
   };
 
   Json execute_call(const std::shared_ptr<Call>& call) {
     std::unique_lock lock(mutex_);
     const auto start_time = std::chrono::steady_clock::now();
-    const Duration own_timeout = timings_[call->path].timeout;
-    // Writes are rare, and no faster than reads.
-    const Timing timing{std::max(own_timeout, timings_[kReadPath].timeout),
-                        timings_[call->path].has_failed};
+    call->deadline = start_time + kTimeout;
     const size_t first_index = preferred_index_;
-    for (size_t attempt = 0; call->failures.size() < endpoints_.size() &&
-                             std::chrono::steady_clock::now() < start_time + timing.timeout;
-         ++attempt) {
-      const bool has_started =
-          start_attempt(call, (first_index + attempt) % endpoints_.size(), timing);
-      const Duration delay = attempt == 0 ? kFirstRepeatDelay : timing.timeout / kMaxAttemptCount;
-      attempt_ended_.wait_for(
-          lock, delay, [&] { return call->response || (has_started && call->running_count == 0); });
+    for (size_t attempt = 0; call->failures.size() < endpoints_.size(); ++attempt) {
+      const auto now = std::chrono::steady_clock::now();
+      if (now + kSlowRepeatDelay >= call->deadline) break;
+      const bool has_started = start_attempt(call, (first_index + attempt) % endpoints_.size());
+      const Duration delay = now - start_time < kElectionDuration ? kFastRepeatDelay : kSlowRepeatDelay;
+      attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : delay, [&] {
+        return call->response || (has_started && call->running_count == 0);
+      });
       if (call->response) return *call->response;
     }
     // An attempt that is slow may outlast those that failed.
-    attempt_ended_.wait_until(lock, start_time + timing.timeout,
+    attempt_ended_.wait_until(lock, call->deadline,
                               [&] { return call->response || call->running_count == 0; });
     if (call->response) return *call->response;
-    call->has_failed = true;
-    if (timings_[call->path].timeout == own_timeout) timings_[call->path] = {.has_failed = true};
     std::vector<std::string> causes;
     for (size_t index = 0; index < endpoints_.size(); ++index) {
       causes.push_back(fmt::format(
@@ -228,35 +222,33 @@ class EtcdStore::Worker {
     throw std::runtime_error(fmt::to_string(fmt::join(causes, ". ")));
   }
 
-  // Handshakes could take all the time of a slow member, so each has at most one. The only member
-  // has no leader to lose, and gets no repetition. After a failed request, one more attempt per
-  // endpoint may outlast its request, which tells a slow etcd from one that is down.
-  bool start_attempt(const std::shared_ptr<Call>& call, size_t index, const Timing& timing) {
+  // Handshakes could take all the time of a slow member, so each has at most one. The only endpoint
+  // rarely has a leader to lose, and gets few repetitions.
+  bool start_attempt(const std::shared_ptr<Call>& call, size_t index) {
     Endpoint& endpoint = endpoints_[index];
+    const auto now = std::chrono::steady_clock::now();
     if ((endpoint.idle_clients.empty() && endpoint.is_connecting) ||
-        (endpoints_.size() == 1 && call->running_count > 0)) {
+        (endpoints_.size() == 1 && call->running_count > 0 &&
+         now < call->last_attempt_time + kElectionDuration)) {
       return false;
     }
-    const bool is_long = timing.has_failed && !std::exchange(endpoint.has_long_attempt, true);
     std::shared_ptr<EtcdClient> client;
     if (endpoint.idle_clients.empty()) {
-      endpoint.is_connecting = !is_long;
+      endpoint.is_connecting = true;
     } else {
       client = std::move(endpoint.idle_clients.back());
       endpoint.idle_clients.pop_back();
     }
     ++call->running_count;
-    asio::post(attempt_threads_,
-               [=, this] { run_attempt(*call, index, client, is_long, timing.timeout); });
+    call->last_attempt_time = now;
+    asio::post(attempt_threads_, [=, this] { run_attempt(*call, index, client, call->deadline - now); });
     return true;
   }
 
   // Connects if `client` is null.
-  void run_attempt(Call& call, size_t index, std::shared_ptr<EtcdClient> client, bool is_long,
-                   Duration timeout) {
-    const auto start_time = std::chrono::steady_clock::now();
+  void run_attempt(Call& call, size_t index, std::shared_ptr<EtcdClient> client, Duration timeout) {
     Endpoint& endpoint = endpoints_[index];
-    bool is_connecting = client == nullptr && !is_long;
+    bool is_connecting = client == nullptr;
     const auto end_connecting = [&] {
       const std::scoped_lock lock(mutex_);
       if (std::exchange(is_connecting, false)) endpoint.is_connecting = false;
@@ -266,7 +258,7 @@ class EtcdStore::Worker {
     std::string failure;
     try {
       if (client == nullptr) client = make_client(endpoint.address, tls_);
-      set_timeouts(*client, is_long ? kMaxTimeout : timeout);
+      set_timeouts(*client, timeout);
       response = send_request(*client, call.path, call.request, end_connecting);
     } catch (const std::exception& error) {
       failure = error.what();
@@ -278,13 +270,10 @@ class EtcdStore::Worker {
       endpoint.idle_clients.push_back(client);
     }
     --call.running_count;
-    if (is_long) endpoint.has_long_attempt = false;
-    if (call.response || (is_long && call.has_failed && !failure.empty())) return;
+    if (call.response) return;
     if (failure.empty()) {
       call.response = std::move(response);
       preferred_index_ = index;
-      const Duration latency = std::chrono::steady_clock::now() - start_time;
-      timings_[call.path] = {std::clamp(2 * latency, kMinTimeout, kMaxTimeout)};
     } else {
       call.failures[index] = failure;
     }
@@ -303,10 +292,9 @@ class EtcdStore::Worker {
   const TlsFiles tls_;
   std::string failure_cause_;  // Used by the event loop only.
 
-  std::mutex mutex_;  // Guards the next three fields, and what attempts write to a Call.
+  std::mutex mutex_;  // Guards the next two fields, and what attempts write to a Call.
   std::vector<Endpoint> endpoints_;
   size_t preferred_index_ = 0;
-  std::map<std::string_view, Timing> timings_;  // By path, because a slow disk delays only writes.
   std::condition_variable attempt_ended_;
 
   asio::thread_pool attempt_threads_;

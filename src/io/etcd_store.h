@@ -11,8 +11,7 @@ namespace canopy {
 
 // Sends each request to the endpoint that answered last. While there is no answer, it repeats the
 // request at the other endpoints, because a member drops what it has forwarded to a dead leader. A
-// request fails once every endpoint has failed, or after a second. Only a slow answer raises that
-// timeout, so an outage does not.
+// request fails once every endpoint has failed, or after 5 s.
 class EtcdStore final : public ConsensusStore {
  public:
   // Throws ConfigurationError.

@@ -12,7 +12,6 @@
 #include "cluster/cluster_fixture.h"
 #include "io/files.h"
 #include "support/key_validity.h"
-#include "support/known_bug.h"
 #include "support/network_node.h"
 
 namespace canopy {
@@ -127,10 +126,7 @@ TEST_F(EtcdStoreTest, ReadsFromEtcdThatTakesTwoSecondsPerRequest) {
     });
     return try_read().has_value();
   };
-  try_slow_read();
-  const bool has_second_result = try_slow_read();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_second_result));
-  EXPECT_TRUE(try_slow_read());
+  for (int index = 0; index < 3; ++index) EXPECT_TRUE(try_slow_read()) << "index=" << index;
 }
 
 TEST_F(EtcdStoreTest, StopsUsingConnectionWhenKeyExpires) {

@@ -12,6 +12,8 @@ constexpr Nanoseconds kAnswerTimeoutNs = 100 * kMillisecond;
 constexpr Nanoseconds kRotationIntervalNs = kSecond;
 constexpr Nanoseconds kSecondSourceDelayNs = 500 * kMillisecond;
 constexpr size_t kServersBeforeControllers = 3;
+// After this many unanswered subscriptions, any candidate is a second source.
+constexpr size_t kMaxIndependentAttemptCount = 3;
 
 void validate_map(const ClusterMap& map) {
   for (const ShardEntry& shard : map.shards) {
@@ -24,7 +26,7 @@ void validate_map(const ClusterMap& map) {
 }  // namespace
 
 ClusterMapSubscriber::ClusterMapSubscriber(const ClientSettings& settings, Network& network)
-    : network_(network) {
+    : network_(network), random_(settings.random_seed) {
   const uint64_t offset = static_cast<uint32_t>(settings.random_seed);
   for (uint32_t index = 0; index < settings.server_count; ++index) {
     const ServerId server = (offset + index) % settings.server_count;
@@ -43,6 +45,29 @@ ClusterMapSubscriber::ClusterMapSubscriber(const ClientSettings& settings, Netwo
 bool ClusterMapSubscriber::is_reported_down(NodeId node) const {
   return node.kind == NodeKind::kServer && node.index < map_.servers.size() &&
          !map_.servers[node.index].is_up;
+}
+
+std::vector<ServerId> ClusterMapSubscriber::list_independent_servers() const {
+  if (sources_.empty() || unanswered_count_ >= kMaxIndependentAttemptCount) return {};
+  const auto get_domain = [&](NodeId node) -> std::string_view {
+    if (node.kind != NodeKind::kServer || node.index >= map_.servers.size()) return {};
+    return map_.servers[node.index].failure_domain;
+  };
+  const std::string_view domain = get_domain(*sources_.begin());
+  if (domain.empty() ||
+      std::ranges::any_of(sources_, [&](NodeId node) { return get_domain(node) != domain; })) {
+    return {};
+  }
+  std::vector<ServerId> servers;
+  for (ServerId server = 0; server < map_.servers.size(); ++server) {
+    const ServerEntry& entry = map_.servers[server];
+    if (entry.is_up && entry.failure_domain != domain) servers.push_back(server);
+  }
+  return servers;
+}
+
+void ClusterMapSubscriber::count_sources() {
+  source_count_ = list_independent_servers().empty() ? sources_.size() : 1;
 }
 
 std::vector<ShardId> ClusterMapSubscriber::handle_map(NodeId source, ClusterMap map) {
@@ -70,6 +95,7 @@ std::vector<ShardId> ClusterMapSubscriber::handle_map(NodeId source, ClusterMap 
     unanswered_count_ = 0;
     next_subscription_ns_ = last_subscription_ns_;
   }
+  count_sources();
   return changed_shards;
 }
 
@@ -84,7 +110,7 @@ std::vector<ShardId> ClusterMapSubscriber::handle_update(NodeId source, const Ma
 }
 
 void ClusterMapSubscriber::handle_disconnect(NodeId node, Nanoseconds now_ns) {
-  sources_.erase(node);
+  if (sources_.erase(node) > 0) count_sources();
   // Once every candidate has failed, the answer timeout paces further attempts.
   if (node == pending_source_ && unanswered_count_ < candidates_.size()) {
     next_subscription_ns_ = now_ns;
@@ -110,6 +136,9 @@ void ClusterMapSubscriber::report_stall(Nanoseconds duration_ns, Nanoseconds now
 
 void ClusterMapSubscriber::run_timers(Nanoseconds now_ns) {
   if (now_ns < get_next_timer_ns()) return;
+  if (const std::vector<ServerId> servers = list_independent_servers(); !servers.empty()) {
+    return subscribe_to_node(make_server_node(servers[random_() % servers.size()]), now_ns);
+  }
   while (sources_.contains(candidates_[next_candidate_index_ % candidates_.size()])) {
     ++next_candidate_index_;
   }
@@ -117,12 +146,16 @@ void ClusterMapSubscriber::run_timers(Nanoseconds now_ns) {
 }
 
 void ClusterMapSubscriber::subscribe_to_next_candidate(Nanoseconds now_ns) {
-  const NodeId candidate = candidates_[next_candidate_index_++ % candidates_.size()];
-  pending_source_ = candidate;
+  subscribe_to_node(candidates_[next_candidate_index_++ % candidates_.size()], now_ns);
+}
+
+void ClusterMapSubscriber::subscribe_to_node(NodeId node, Nanoseconds now_ns) {
+  pending_source_ = node;
   ++unanswered_count_;
+  count_sources();
   last_subscription_ns_ = now_ns;
   next_subscription_ns_ = now_ns + kAnswerTimeoutNs;
-  network_.send(candidate, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
+  network_.send(node, TrafficClass::kClient, encode(MessageType::kSubscribeClusterMap));
 }
 
 }  // namespace canopy

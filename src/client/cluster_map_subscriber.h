@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <random>
 #include <set>
 #include <vector>
 
@@ -12,7 +13,7 @@ namespace canopy {
 
 // Subscribes to one source, normally a server, so that a short-lived process needs one connection
 // and no controller. Adds a second source once a request stalls or the process stays in use,
-// because a silent source cannot report its own failover.
+// because a silent source cannot report its own failover. That one is in another failure domain.
 class ClusterMapSubscriber {
  public:
   // A request without a reply for this long is stalled.
@@ -33,19 +34,26 @@ class ClusterMapSubscriber {
   void report_stall(Nanoseconds duration_ns, Nanoseconds now_ns);
   void run_timers(Nanoseconds now_ns);
   Nanoseconds get_next_timer_ns() const {
-    return sources_.size() < required_source_count_ ? next_subscription_ns_ : kNoDeadline;
+    return source_count_ < required_source_count_ ? next_subscription_ns_ : kNoDeadline;
   }
 
  private:
   void subscribe_to_next_candidate(Nanoseconds now_ns);
+  void subscribe_to_node(NodeId node, Nanoseconds now_ns);
   bool is_reported_down(NodeId node) const;
+  // The servers that are up and in another failure domain than all sources. Empty if the sources
+  // span several domains, or if too many subscriptions have failed.
+  std::vector<ServerId> list_independent_servers() const;
+  void count_sources();
 
   Network& network_;
   ClusterMap map_;
   std::vector<NodeId> candidates_;
   size_t next_candidate_index_ = 0;
   std::set<NodeId> sources_;  // Have answered, and are not known to have failed since.
+  size_t source_count_ = 0;   // 1 while an independent server could be added to `sources_`.
   size_t required_source_count_ = 1;
+  std::minstd_rand random_;  // Spreads the clients over the independent servers.
   std::optional<NodeId> pending_source_;
   size_t unanswered_count_ = 0;  // Consecutive subscriptions.
   Nanoseconds last_subscription_ns_ = 0;

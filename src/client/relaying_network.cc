@@ -120,7 +120,7 @@ std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
     links_[server].was_stalled = is_stalled;
     if (is_stalled && was_stalled) {
       mark_broken(server);
-    } else if (is_stalled) {
+    } else if (is_stalled || !network_.is_connected(node, TrafficClass::kClient)) {
       send_ns = now_ns;
       next_check_ns = std::min(next_check_ns, now_ns + kAcknowledgementTimeoutNs);
     }

@@ -89,12 +89,14 @@ struct HandshakeWorker::State {
 // One connection attempt. Its pending operations own it.
 class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake> {
  public:
-  Handshake(State& state, tcp::socket socket, std::string peer_address, Callback callback)
+  Handshake(State& state, tcp::socket socket, std::string peer_address, Callback callback,
+            std::shared_ptr<PeerWait> wait = std::make_shared<PeerWait>())
       : state_(state),
         socket_(std::move(socket)),
         timer_(state.io),
         peer_address_(std::move(peer_address)),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+ wait_(std::move(wait)) {
     ++state_.handshake_count;
   }
   ~Handshake() { --state_.handshake_count; }
@@ -110,6 +112,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
       std::error_code error;
       const auto ip_address = asio::ip::make_address(address.host, error);
       if (!error) return connect_to_addresses({ip_address});
+      wait_->begin_wait(/*descriptor=*/-1, /*events=*/0);
       state_.resolver.resolve_name(address.host, make_handler(connect_to_addresses));
     });
   }
@@ -158,6 +161,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   // Runs `step` unless the attempt has finished. An exception fails the attempt.
   void run_step(const std::function<void()>& step) {
     if (!callback_) return;
+    wait_->end_wait();
     try {
       step();
     } catch (const ConnectionError& error) {
@@ -225,6 +229,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
                               process_input();
                             });
                           });
+    wait_->begin_wait(socket_.native_handle(), POLLOUT);
   }
 
   void begin_session(TlsSession::Side side) {
@@ -234,10 +239,15 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   }
 
   void receive_input(const std::function<void()>& continuation) {
-    socket_.async_read_some(asio::buffer(buffer_), make_handler([this, continuation](size_t size) {
-                              input_ = {buffer_.data(), size};
-                              continuation();
-                            }));
+    // Unlike async_read_some, this leaves the input in the socket until the handler runs.
+    socket_.async_wait(tcp::socket::wait_read, make_handler([this, continuation] {
+                         std::error_code error;
+                         input_ = {buffer_.data(), socket_.read_some(asio::buffer(buffer_), error)};
+                         if (error == asio::error::would_block) return receive_input(continuation);
+                         if (error) return report_failure(error.message(), FailureKind::kTransient);
+                         continuation();
+                       }));
+    wait_->begin_wait(socket_.native_handle(), POLLIN);
   }
 
   void process_input() {
@@ -291,6 +301,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   std::string peer_address_;
   std::vector<tcp::endpoint> endpoints_;  // Of `peer_address_`, and not yet tried.
   Callback callback_;                     // Empty once the attempt has finished.
+  const std::shared_ptr<PeerWait> wait_;
   bool uses_pool_ = false;
   std::optional<TlsSession> session_;
   std::array<char, 2048> buffer_{};
@@ -359,10 +370,12 @@ uint16_t HandshakeWorker::listen_on(const std::string& address, size_t max_hands
   return bound_port;
 }
 
-void HandshakeWorker::connect_to(const std::string& address, Callback callback) {
-  asio::post(state_->io, [&state = *state_, address, callback = std::move(callback)] {
-    std::make_shared<Handshake>(state, tcp::socket(state.io), address, callback)->start_initiator();
+std::shared_ptr<PeerWait> HandshakeWorker::connect_to(const std::string& address, Callback callback) {
+  auto wait = std::make_shared<PeerWait>();
+  asio::post(state_->io, [&state = *state_, address, callback = std::move(callback), wait] {
+    std::make_shared<Handshake>(state, tcp::socket(state.io), address, callback, wait)->start_initiator();
   });
+  return wait;
 }
 
 }  // namespace canopy

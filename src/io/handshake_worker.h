@@ -10,6 +10,7 @@
 
 #include "io/connection_error.h"
 #include "io/event_loop.h"
+#include "io/peer_wait.h"
 #include "io/tls_session.h"
 
 namespace canopy {
@@ -44,8 +45,8 @@ class HandshakeWorker {
   // concurrent handshakes wait in the kernel's backlog. Returns the bound port. Throws
   // std::runtime_error. Call it at most once.
   uint16_t listen_on(const std::string& address, size_t max_handshake_count, Callback callback);
-  // Calls `callback` once.
-  void connect_to(const std::string& address, Callback callback);
+  // Calls `callback` once. Until then, the result tells whether the peer delays the attempt.
+  std::shared_ptr<PeerWait> connect_to(const std::string& address, Callback callback);
 
  private:
   class Handshake;

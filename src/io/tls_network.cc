@@ -103,7 +103,13 @@ bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
 bool TlsNetwork::is_stalled(NodeId node, Nanoseconds duration_ns) const {
   const Link link(node, TrafficClass::kClient);
   TlsConnection* connection = find_connection(link);
-  if (connection == nullptr) return attempts_.contains(link);
+  if (connection == nullptr) {
+    const auto entry = attempts_.find(link);
+    if (entry == attempts_.end() || entry->second.wait == nullptr) return false;
+    connection = entry->second.connection;
+    // The wait begins later than the send from which the caller counts `duration_ns`.
+    if (connection == nullptr) return entry->second.wait->is_overdue(duration_ns / 2);
+  }
   return is_connection_stalled(connection->stream.get_descriptor(), duration_ns,
                                connection->send_progress);
 }

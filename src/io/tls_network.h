@@ -82,6 +82,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
     uint64_t id = 0;
     ByteQueue frames;                     // Sent once the link is established.
     TlsConnection* connection = nullptr;  // Set once the Hello has been sent.
+    std::shared_ptr<PeerWait> wait;       // Set once the backoff has ended.
   };
   struct Backoff {
     Nanoseconds delay_ns = 0;

@@ -43,14 +43,16 @@ TlsNetwork::Attempt* TlsNetwork::find_attempt(const Link& link, uint64_t id) {
 }
 
 void TlsNetwork::start_attempt(const Link& link, uint64_t id) {
-  if (find_attempt(link, id) == nullptr) return;
-  handshake_worker_.connect_to(addresses_.at(link.first), [this, link, id](HandshakeResult result) {
+  Attempt* started = find_attempt(link, id);
+  if (started == nullptr) return;
+  const auto handle_result = [this, link, id](HandshakeResult result) {
     Attempt* attempt = find_attempt(link, id);
     if (attempt == nullptr) return;
     if (auto* error = std::get_if<ConnectionError>(&result)) return fail_attempt(link, *error);
     attempt->connection = &add_pending_connection(std::get<SecureSocket>(std::move(result)), link);
     send_hello(*attempt->connection, link);
-  });
+  };
+  started->wait = handshake_worker_.connect_to(addresses_.at(link.first), handle_result);
 }
 
 void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {

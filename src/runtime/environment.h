@@ -65,7 +65,7 @@ class Network {
   virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
-  // Whether a connection of class kClient is still being opened, or holds data although the peer's
+  // Whether a connection of class kClient waits for the peer's part of its handshake, or holds data although the peer's
   // machine has acknowledged nothing for `duration_ns`. The machine of a paused or overloaded
   // process still acknowledges. A send after an idle period also makes it true for one round trip,
   // so a caller confirms it `duration_ns` later, with twice that duration.

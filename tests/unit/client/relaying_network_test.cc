@@ -36,5 +36,14 @@ TEST_F(RelayingNetworkTest, UsesARelayAfterTwoStalledChecks) {
   EXPECT_FALSE(submit_next_create());
 }
 
+TEST_F(RelayingNetworkTest, KeepsCheckingAnAttemptThatWaitsForItsOwnProcess) {
+  connected_servers.erase(kOwner);
+  last_acknowledgements_ns.clear();
+  for (int count = 0; count < 3; ++count) advance_time(kAcknowledgementTimeoutNs);
+  last_acknowledgements_ns[kOwner] = now_ns;
+  for (int count = 0; count < 2; ++count) advance_time(kAcknowledgementTimeoutNs);
+  EXPECT_FALSE(submit_next_create());
+}
+
 }  // namespace
 }  // namespace canopy

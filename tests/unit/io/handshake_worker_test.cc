@@ -44,7 +44,7 @@ class HandshakeWorkerTest : public NetworkTest {
                     std::move(lookup));
   }
   void start_attempt(const std::string& host) {
-    worker_->connect_to(fmt::format("{}:{}", host, get_server_port()),
+    wait_ = worker_->connect_to(fmt::format("{}:{}", host, get_server_port()),
                         [this](HandshakeResult result) {
                           const auto* error = std::get_if<ConnectionError>(&result);
                           outcome_ = error == nullptr ? "connected" : error->what();
@@ -62,6 +62,7 @@ class HandshakeWorkerTest : public NetworkTest {
 
   std::atomic<int> lookup_count_ = 0;
   std::string outcome_;
+  std::shared_ptr<PeerWait> wait_;  // Of the last attempt.
   std::optional<HandshakeWorker> worker_;
 };
 
@@ -78,6 +79,37 @@ TEST_F(HandshakeWorkerTest, DetectsSilentPeerBeforeHandshakeTimeout) {
   ASSERT_EQ(poll(&event, 1, 60'000), 1);  // The kernel acknowledges the ClientHello.
   discard_packets(connection);
   EXPECT_THAT(wait_for_outcome(), testing::HasSubstr("Connection timed out"));
+}
+
+TEST_F(HandshakeWorkerTest, WaitIsOverdueIfPeerDoesNotAnswer) {
+  const FileDescriptor listener = listen_on_second_address();
+  discard_packets(listener);
+  start_worker(nullptr);
+  start_attempt("127.0.0.2");
+  EXPECT_TRUE(run_nodes_until({server_.get()}, [&] { return wait_->is_overdue(10 * kMillisecond); }));
+}
+
+// The loop does not run, so the result of the handshake stays in its queue.
+TEST_F(HandshakeWorkerTest, WaitIsNotOverdueWhileOnlyThisProcessDelaysTheAttempt) {
+  start_worker(nullptr);
+  start_attempt("127.0.0.1");
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_FALSE(wait_->is_overdue(500 * kMillisecond));
+  EXPECT_EQ(wait_for_outcome(), "connected");
+}
+
+TEST(PeerWaitTest, IsNotOverdueIfTheAnswerIsUnread) {
+  std::array<int, 2> descriptors{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), "socketpair");
+  const FileDescriptor local(descriptors[0]);
+  const FileDescriptor peer(descriptors[1]);
+  PeerWait wait;
+  EXPECT_FALSE(wait.is_overdue(0));
+  wait.begin_wait(local.get(), POLLIN);
+  EXPECT_TRUE(wait.is_overdue(0));
+  EXPECT_FALSE(wait.is_overdue(3600 * kSecond));
+  ASSERT_EQ(write(peer.get(), "x", 1), 1);
+  EXPECT_FALSE(wait.is_overdue(0));
 }
 
 TEST_F(HandshakeWorkerTest, TriesNextAddressAfterSilentOne) {

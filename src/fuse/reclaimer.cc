@@ -123,7 +123,13 @@ Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& 
     ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
     if (!status.min_acknowledged_sequence) continue;
     const bool can_other_delete = !status.declines_reclamation;
-    if (can_other_delete == can_delete ? partition < own_partition : can_other_delete) return false;
+    if (can_other_delete == can_delete ? partition < own_partition : can_other_delete) {
+      // A partition's sessions expire only while it is inspected. Unless one of them is known to
+      // renew, continue, so that the crashed sessions of all partitions expire concurrently.
+      const uint64_t previous_sequence = std::exchange(inspected_sequences_[partition], status.sequence);
+      if (previous_sequence != 0 && previous_sequence != status.sequence) return false;
+      is_acknowledged = false;
+    }
     is_acknowledged &= *status.min_acknowledged_sequence > scan_end_sequences_[partition];
   }
   return is_acknowledged;

@@ -51,6 +51,8 @@ class Reclaimer {
   absl::flat_hash_set<uint64_t> current_orphans_;
   // The last one that each partition had issued when the previous scan ended.
   std::array<uint64_t, kSessionPartitionCount> scan_end_sequences_{};
+  // Of the partitions that take precedence over this one, at their last inspection.
+  std::array<uint64_t, kSessionPartitionCount> inspected_sequences_{};
   uint64_t inspected_sequence_ = 0;  // Of the renewal before the last inspect_partitions.
 };
 

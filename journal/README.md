@@ -47,6 +47,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Old disks, a taken id, full disks, and outages in the middle of a change](control-plane-faults.md)
 - [Salvage: serving after two disks of a shard are lost](salvage.md)
 - [Broken links: relay, do not fail over](broken-links.md)
+- [Indirect probes: no controller calls a server down alone](indirect-probes.md)
 
 ## Network and security
 
@@ -278,7 +279,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A killed `subtree move` left the tree half moved](bug-killed-move-stops-halfway.md)
 - [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
 - [A shard refused retransmissions right after an outage of over an hour](bug-lagging-shard-expires-retransmission.md)
-- [A path that loses only large packets stalled a client (open)](bug-large-packet-loss-stalls-client.md)
+- [A path that loses only large packets stalled a client](bug-large-packet-loss-stalls-client.md)
 - [A batch of large requests made no progress](bug-large-requests-time-out.md)
 - [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
 - [During an upgrade, an unconfined link made a confined key's handle stale](bug-link-displaces-first-entry-hint.md)
@@ -294,6 +295,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
 - [A cluster that had lost its session table accepted any data directory (open)](bug-lost-session-table-accepts-any-directory.md)
 - [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
+- [A client's two map sources were in one rack](bug-map-sources-in-one-domain.md)
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
 - [A store to a mapping changed a sealed file after its mount had stalled](bug-mapping-changes-sealed-file.md)
 - [A mapping raises SIGBUS for pages that another mount has appended (open)](bug-mapping-misses-remote-growth.md)
@@ -339,6 +341,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A partition split a large append](bug-partition-splits-large-append.md)
 - [A partition splits an untraceable caller's append (open)](bug-partition-splits-untraceable-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
+- [After all mounts crashed, the session partitions expired one after another](bug-partitions-expire-serially.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
 - [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
 - [An `O_PATH` descriptor loses a file that is restored with its directory and removed again (open)](bug-path-descriptor-loses-restored-file.md)
@@ -364,6 +367,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
 - [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
 - [Five Python calls differed from those of `os`](bug-python-arguments-differ-from-os.md)
+- [`canopy status` reported broken links in an idle cluster of 200 servers](bug-queued-handshake-counts-as-broken-link.md)
 - [Requests timed out in the client's own queue](bug-queued-requests-time-out.md)
 - [A write-back that waited behind another file's undid a later write](bug-queued-writeback-undoes-write.md)
 - [`quota list` printed a nonexistent path after a salvage](bug-quota-list-names-wrong-path-after-salvage.md)
@@ -391,7 +395,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A refused lookup broke another user's getcwd (open)](bug-refused-lookup-breaks-getcwd.md)
 - [A mount whose key had expired blocked writes for good, and did not name the key](bug-rejected-key-blocks-writes.md)
 - [A lock that was closed while the server key had expired was never released](bug-rejected-release-leaves-lock.md)
-- [A client keeps a relay that does not reach the destination (open)](bug-relay-without-link-is-kept.md)
+- [A client keeps a relay that does not reach the destination](bug-relay-without-link-is-kept.md)
 - [Replies to a relayed client were sent over its broken link](bug-relayed-reply-is-lost.md)
 - [A backup of release 0.2 hid the old disks of its shard (open)](bug-release-02-backup-hides-old-disks.md)
 - [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
@@ -467,6 +471,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Removals were unreachable after a salvage lost their directory](bug-salvage-strands-surviving-trash.md)
 - [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
 - [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
+- [Removing 15% of the files from all directories freed no memory](bug-scattered-removals-free-no-memory.md)
 - [A seal missed an open writer during another shard's outage](bug-seal-misses-writer-during-outage.md)
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)
@@ -486,7 +491,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A routine signal failed a waiting `mkdir` (open)](bug-signal-fails-waiting-mkdir.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
 - [Slow disks stopped the session clock](bug-slow-disks-stop-session-clock.md)
-- [An etcd that needs over a second for every request allowed no failover (open)](bug-slow-etcd-allows-no-failover.md)
+- [An etcd that needs over a second for every request allowed no failover](bug-slow-etcd-allows-no-failover.md)
 - [A rebuild never ended if the joining server was slower than the log](bug-slow-joining-server-blocks-rebuild.md)
 - [A replica never joined over a slow link](bug-slow-link-rebuild-never-ends.md)
 - [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)

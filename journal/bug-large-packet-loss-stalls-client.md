@@ -1,4 +1,4 @@
-# A path that loses only large packets stalled a client (open)
+# A path that loses only large packets stalled a client
 
 Found by a model that read [the detection of broken links](broken-links.md), and reproduced on real processes.
 
@@ -21,3 +21,7 @@ Replies that queue for over a second are still repeated, as before that fix (2.6
 **Tests.** `PathMtuTest.ClientAvoidsPathThatLosesLargeReplies`. Its former message filter did not show the missing acknowledgements to the sender; the simulated network now has a limit on the size of packets.
 `TcpOptionsTest.ConnectionIsNotStalledWithinItsRoundTrip`. `LargeClusterPathMtuTest.ColdClientAvoidsPathThatLosesLargeReplies` and `ClientRetransmissionTest.ReplyTimeoutAdaptsToASlowLink` are expected to fail.
 The check of the loss recovery has no automated test; a model ran it on real processes.
+
+**Second fix (0.4).** A client that has heard nothing for 100 ms after an acknowledged send names another server to which it is connected (`kNoticeRoute`), and the stalled server reports through that one.
+`ColdClientAvoidsPathThatLosesLargeReplies` now passes. A report through all servers would cost the square of their number when a host with many connections fails.
+A change of route at each retransmission timeout would take a second, and would bypass the backpressure of an overloaded server. The repeated replies on a slow link remain.

@@ -1,4 +1,4 @@
-# A client keeps a relay that does not reach the destination (open)
+# A client keeps a relay that does not reach the destination
 
 Suspected by a model that tested the core, and reproduced in the simulator.
 
@@ -6,6 +6,7 @@ Suspected by a model that tested the core, and reproduced in the simulator.
 
 **Cause.** `RelayingNetwork::choose_relay` replaces a relay only if the client's own link to it fails, and `MessageRouter::relay_message` uses only the direct link.
 
-**Fix.** None was built. The relay could pass the message to its own relay, with a bound on the hops, or the client could try the next relay after a timeout.
+**Fix.** The relay sends a client's message over its own route to the destination, which may be a second relay. A rotation of the client's relay at each timeout
+would also work, but needs a second per attempt, and cannot tell a slow destination from a broken link.
 
-**Tests.** `BrokenLinkTest.ClientReplacesARelayThatDoesNotReachTheDestination` expects the failure.
+**Tests.** `BrokenLinkTest.RelayOfAClientUsesItsOwnRelay`.

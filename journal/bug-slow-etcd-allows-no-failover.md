@@ -1,4 +1,4 @@
-# An etcd that needs over a second for every request allowed no failover (open)
+# An etcd that needs over a second for every request allowed no failover
 
 Found by a model that read the code against [its dependencies](dependency-assumptions.md).
 
@@ -15,3 +15,6 @@ A model that tested this fix found that `canopy status` took that answer for a b
 
 **Tests.** `EtcdStoreTest.ReadsFromEtcdThatTakesTwoSecondsPerRequest` and `SlowEtcdTest`. The former had stopped etcd again before it could answer at all; it now leaves it a second between two stops.
 It requires that the third read succeeds. The second one, whose late answer raises the timeout, is expected to fail.
+
+**Second fix (0.4).** The adaptive timeout is deleted: every request may take 5 s. The repetitions at other endpoints already end the wait after an election, and a single endpoint now gets one per second.
+All three reads of the test succeed. In exchange, an etcd that is silent is called slow for 5 s before it is called down.

@@ -63,17 +63,31 @@ std::optional<ServerId> RelayingNetwork::choose_relay(ServerId server) {
     return links_[server].relay = std::nullopt;
   }
   std::optional<ServerId> relay = links_[server].relay;
-  if (relay && is_usable_relay(*relay)) return relay;
-  relay.reset();
+  if (!relay || !is_usable_relay(*relay)) relay = find_relay_candidate(server);
+  return links_[server].relay = relay;
+}
+
+std::optional<ServerId> RelayingNetwork::find_relay_candidate(ServerId server) {
+  std::optional<ServerId> relay;
   for (size_t step = 1; step < map_.servers.size(); ++step) {
     const auto other = static_cast<ServerId>((server + step) % map_.servers.size());
-    if (!is_usable_relay(other)) continue;
+    if (other == server || !is_usable_relay(other)) continue;
     const bool has_connection =
         network_.is_connected(make_server_node(other), TrafficClass::kClient);
     if (has_connection || !relay) relay = other;
     if (has_connection) break;
   }
-  return links_[server].relay = relay;
+  return relay;
+}
+
+// Only the server can see that its large replies are lost, and it must tell that through another.
+void RelayingNetwork::send_notice_route(ServerId server) {
+  const std::optional<ServerId> relay = find_relay_candidate(server);
+  if (!relay) return;
+  if (!network_.is_connected(make_server_node(*relay), TrafficClass::kClient)) {
+    network_.open_connection(make_server_node(*relay), TrafficClass::kClient);
+  }
+  network_.send(make_server_node(server), TrafficClass::kClient, encode(MessageType::kNoticeRoute, *relay));
 }
 
 void RelayingNetwork::record_input(ServerId server) { get_link(server) = {}; }
@@ -123,6 +137,8 @@ std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
     } else if (is_stalled || !network_.is_connected(node, TrafficClass::kClient)) {
       send_ns = now_ns;
       next_check_ns = std::min(next_check_ns, now_ns + kAcknowledgementTimeoutNs);
+    } else if (!std::exchange(links_[server].has_sent_notice_route, true)) {
+      send_notice_route(server);
     }
   }
   next_check_ns_ = next_check_ns;

@@ -52,6 +52,7 @@ class RelayingNetwork final : public Network {
     bool was_stalled = false;    // At the last check.
     uint32_t failure_count = 0;  // Of connections, since the last input.
     bool is_broken = false;
+    bool has_sent_notice_route = false;  // Since the last input.
     std::optional<ServerId> relay;
     Nanoseconds next_ping_ns = 0;
   };
@@ -59,6 +60,9 @@ class RelayingNetwork final : public Network {
   Link& get_link(ServerId server);
   void send_directly(ServerId server, std::string_view message);
   std::optional<ServerId> choose_relay(ServerId server);
+  // Prefers a server to which this client is connected.
+  std::optional<ServerId> find_relay_candidate(ServerId server);
+  void send_notice_route(ServerId server);
   bool is_usable_relay(ServerId server);
   void handle_relay_failure(ServerId relay);
   void send_due_ping(ServerId server);

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "controller/request_planner.h"
+#include "controller/server_planner.h"
 #include "controller/stored_map.h"
 #include "model/admin_messages.h"
 #include "model/controller_problem.h"
@@ -68,6 +69,7 @@ class Controller::Components {
   ControllerStatus get_status() const {
     ControllerStatus status = status_;
     status.problem = get_problem();
+    status.hears_no_server = monitor_.has_waited_for_reports() && monitor_.get_reports().empty();
     if (status.problem.empty() && map_.version == 0) status.problem = "there is no cluster map yet";
     return status;
   }
@@ -82,6 +84,8 @@ class Controller::Components {
     const bool is_server = sender.role == Role::kServer && sender.node.kind == NodeKind::kServer;
     if (type == MessageType::kControl && is_server) {
       handle_report(sender.node.index, decode<ServerReport>(decoder.get_remainder()));
+    } else if (type == MessageType::kRelayedReport && is_server) {
+      handle_relayed_report(sender.node.index, decoder.read<RelayedReport>());
     } else if (type == MessageType::kSubscribeClusterMap && sender.node.kind == NodeKind::kClient) {
       publisher_.add_subscriber(sender.node);
     } else if (type == MessageType::kControllerRequest && sender.node.kind == NodeKind::kClient) {
@@ -107,11 +111,13 @@ class Controller::Components {
     if (now_ns >= check_deadline_ns_) {
       check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
       monitor_.expire_reports();
+      monitor_.schedule_probes(map_);
       for (ServerId server = 0; server < map_.servers.size(); ++server)
         schedule_overdue_check(server);
       monitor_.track_commit_records(map_);
       needs_plan_ = true;
     }
+    send_probe_requests();
     const Nanoseconds status_deadline_ns =
         std::min(answer_overdue_calls(checked_status_calls_, now_ns),
                  answer_overdue_calls(status_calls_, now_ns));
@@ -287,10 +293,32 @@ class Controller::Components {
           clock_.get_monotonic_ns() + std::ssize(map_.servers) * kResendIntervalPerServerNs;
       send_to_server(server, make_map_update(map_, report.map_version));
     }
+    if (monitor_.admit_direct_report(server, report)) record_report(server, std::move(report));
+  }
+
+  void send_probe_requests() {
+    for (const auto [witness, server] : monitor_.take_probe_requests(map_)) {
+      const ReportRequest request{settings_.index, server, monitor_.get_check_interval_ns() / 2};
+      network_.send(make_server_node(witness), TrafficClass::kControl,
+                    encode(MessageType::kReportRequest, request));
+    }
+  }
+
+  void handle_relayed_report(ServerId witness, RelayedReport relayed) {
+    if (!relayed.report) {
+      needs_plan_ |= monitor_.record_probe_failure(relayed.server, witness);
+    } else if (monitor_.admit_relayed_report(relayed.server, *relayed.report)) {
+      mark_trace_point("controller.receive_relayed_report");
+      record_report(relayed.server, std::move(*relayed.report));
+    }
+  }
+
+  void record_report(ServerId server, ServerReport report) {
     if (const std::optional<Nanoseconds> delay_ns = monitor_.record_load(server, report))
       count_false_failover(server, *delay_ns);
     schedule_overdue_check(server);
-    needs_plan_ |= report.map_version > map_.version;
+    needs_plan_ |= report.map_version > map_.version ||
+                   (server < map_.servers.size() && refutes_down_mark(report, map_.servers[server]));
     needs_plan_ |= monitor_.record_report(server, std::move(report));
   }
 

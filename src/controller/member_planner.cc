@@ -230,7 +230,7 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   const ServerId joining = entry.change->joining;
   // Both conditions need the primary's report, so that controllers with different views agree.
   const bool is_joining_down =
-      contains_server(primary.silent_backups, joining) && monitor_.is_down(joining);
+      contains_server(primary.silent_backups, joining) && monitor_.is_confirmed_down(joining);
   const bool is_leaving_back = leaving && !contains_server(primary.silent_backups, *leaving) &&
                                monitor_.is_up(*leaving) && !is_drained(*leaving) &&
                                contains_server(entry.preferred_members, *leaving);
@@ -246,7 +246,7 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   // A controller that hears the joining server gives it its vote long before the primary reports
   // it.
   const bool awaits_vote =
-      contains_server(primary.ready_backups, joining) && !monitor_.is_down(joining);
+      contains_server(primary.ready_backups, joining) && !monitor_.is_confirmed_down(joining);
   if (contains_server(primary.stalled_servers, joining) && !awaits_vote) {
     if (!can_cancel_stalled_change(entry, primary)) return plan_handover_for_change(shard, primary);
     entry.change.reset();

@@ -63,6 +63,14 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
 
 void ServerMonitor::record_map(const ClusterMap& previous, const ClusterMap& next) {
   primary_policy_.record_map(previous, next, detector_clock_.read_ns());
+  for (ServerId server = 0; server < std::min(previous.servers.size(), next.servers.size()); ++server) {
+    if (previous.servers[server].incarnation != next.servers[server].incarnation) {
+      prober_.clear_failures(server);
+    } else if (!previous.servers[server].is_up && next.servers[server].is_up && !is_up(server)) {
+      dispute_expiry_ns_[server] =
+          detector_clock_.read_ns() + std::max(settings_.replacement_delay_ns, settings_.report_timeout_ns);
+    }
+  }
   for (ShardId shard = 0; shard < std::min(previous.shards.size(), next.shards.size()); ++shard) {
     const std::optional<MemberChange>& change = previous.shards[shard].change;
     if (change && !contains_server(list_hosts(next.shards[shard]), change->joining))
@@ -112,8 +120,27 @@ bool ServerMonitor::is_join_paused(ShardId shard, ServerId server) const {
   return checked_ns_ < start_ns + overflow.backoff_ns / kBackoffPerJoinPause;
 }
 
+bool ServerMonitor::admit_direct_report(ServerId server, const ServerReport& report) {
+  direct_report_ns_[server] = detector_clock_.read_ns();
+  prober_.end_probe(server);
+  const ReportNumber& last = last_report_numbers_[server];
+  return report.incarnation != last.incarnation || report.sequence >= last.sequence;
+}
+
+// Only direct reports claim an id, so a relayed one never displaces that of another process.
+bool ServerMonitor::admit_relayed_report(ServerId server, const ServerReport& report) {
+  if (!prober_.is_probing(server) || !report.is_registered) return false;
+  const ReportNumber& last = last_report_numbers_[server];
+  if (report.incarnation == last.incarnation ? report.sequence <= last.sequence : is_up(server))
+    return false;
+  prober_.clear_failures(server);
+  return true;
+}
+
 bool ServerMonitor::record_report(ServerId server, ServerReport report) {
   last_message_ns_[server] = detector_clock_.read_ns();
+  last_report_numbers_[server] = {report.incarnation, std::exchange(report.sequence, 0)};
+  dispute_expiry_ns_.erase(server);
   if (report.capacity_level >= CapacityLevel::kFull)
     full_report_ns_[server] = last_message_ns_[server];
   bool has_new_epoch = false;
@@ -131,7 +158,35 @@ bool ServerMonitor::record_report(ServerId server, ServerReport report) {
   return true;
 }
 
-bool ServerMonitor::record_disconnect(ServerId server) { return reports_.erase(server) > 0; }
+// During a probe, the report has not come over the failed connection, or is about to expire.
+bool ServerMonitor::record_disconnect(ServerId server) {
+  if (prober_.is_probing(server)) return false;
+  prober_.schedule_round(server);
+  return reports_.erase(server) > 0;
+}
+
+void ServerMonitor::schedule_probes(const ClusterMap& map) {
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    const ServerEntry& entry = map.servers[server];
+    if (entry.is_drained() && !entry.is_up && prober_.is_unreachable(server)) continue;
+    if (prober_.is_probing(server) ||
+        checked_ns_ - direct_report_ns_[server] >= settings_.report_timeout_ns / 2) {
+      prober_.schedule_round(server);
+    }
+  }
+}
+
+std::vector<ServerProber::Request> ServerMonitor::take_probe_requests(const ClusterMap& map) {
+  if (!prober_.has_due_rounds()) return {};
+  std::vector<ServerId> witnesses;
+  for (const auto& [server, report] : reports_) {
+    if (server < map.servers.size() && report.incarnation == map.servers[server].incarnation &&
+        !prober_.is_probing(server)) {
+      witnesses.push_back(server);
+    }
+  }
+  return prober_.start_rounds(map, witnesses);
+}
 
 void ServerMonitor::expire_reports() {
   checked_ns_ = detector_clock_.read_ns();
@@ -207,8 +262,14 @@ bool ServerMonitor::is_down(ServerId server) const {
   return !is_up(server) && (last_message_ns_.contains(server) || has_waited_for_reports());
 }
 
+bool ServerMonitor::is_confirmed_down(ServerId server) const {
+  const auto dispute = dispute_expiry_ns_.find(server);
+  return is_down(server) && prober_.is_unreachable(server) &&
+         (dispute == dispute_expiry_ns_.end() || checked_ns_ >= dispute->second);
+}
+
 bool ServerMonitor::is_lost(ServerId server) const {
-  return is_down(server) && get_silence_ns(server) >= settings_.replacement_delay_ns;
+  return is_confirmed_down(server) && get_silence_ns(server) >= settings_.replacement_delay_ns;
 }
 
 }  // namespace canopy

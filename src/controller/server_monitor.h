@@ -6,6 +6,7 @@
 
 #include "controller/controller.h"
 #include "controller/primary_policy.h"
+#include "controller/server_prober.h"
 #include "replication/control_messages.h"
 #include "replication/detector_clock.h"
 
@@ -17,7 +18,7 @@ enum class IdClaim : uint8_t {
   kRefused,  // It is running.
 };
 
-// Keeps the latest report of each server that is up.
+// Keeps the latest report of each server that is up, whether it came directly or through a witness.
 class ServerMonitor {
  public:
   ServerMonitor(const ControllerSettings& settings, const Clock& clock);
@@ -36,7 +37,17 @@ class ServerMonitor {
   // Each returns whether the change can affect a plan.
   bool record_report(ServerId server, ServerReport report);
   bool record_disconnect(ServerId server);
+  bool record_probe_failure(ServerId server, ServerId witness) {
+    return prober_.record_failure(server, witness);
+  }
   void expire_reports();
+  // Call one of these before record_load. Each returns false if `report` must be ignored.
+  bool admit_direct_report(ServerId server, const ServerReport& report);
+  bool admit_relayed_report(ServerId server, const ServerReport& report);
+  // Call it after expire_reports. Schedules a round for each server without recent direct reports.
+  void schedule_probes(const ClusterMap& map);
+  // The ReportRequests that are due.
+  std::vector<ServerProber::Request> take_probe_requests(const ClusterMap& map);
   // Forgets each process that another one may have replaced. It has missed what its successor
   // acknowledged, so it must never be registered again. Also forgets each new process that
   // check_claim would not grant its id under `map`. No report is ahead of `map`.
@@ -51,7 +62,11 @@ class ServerMonitor {
   bool has_waited_for_reports() const { return checked_ns_ >= settings_.report_timeout_ns; }
   // A server can be neither up nor down just after this controller has started.
   bool is_up(ServerId server) const { return reports_.contains(server); }
+  // The view of this controller alone, which a fault of its own links can cause.
   bool is_down(ServerId server) const;
+  // Whether the server is down, other servers do not reach it either, and no other controller has
+  // recently contradicted that.
+  bool is_confirmed_down(ServerId server) const;
   // Whether the server is up, at `max_level` or below.
   bool has_capacity(ServerId server, CapacityLevel max_level = CapacityLevel::kNormal) const {
     return is_up(server) && reports_.at(server).capacity_level <= max_level;
@@ -60,7 +75,7 @@ class ServerMonitor {
   std::vector<ServerId> list_overflowed_servers(ShardId shard) const;
   // Whether `server` is in the first part of that backoff, in which it is not even the last choice.
   bool is_join_paused(ShardId shard, ServerId server) const;
-  // Whether the server has been down for `replacement_delay_ns`.
+  // Whether the server is confirmed to be down, and has been silent for `replacement_delay_ns`.
   bool is_lost(ServerId server) const;
   // The latest one that any primary has reported, even if it is down now.
   LogPosition get_committed_position(ShardId shard) const;
@@ -84,6 +99,11 @@ class ServerMonitor {
     Nanoseconds expiry_ns = 0;
   };
 
+  struct ReportNumber {
+    uint64_t incarnation = 0;
+    uint64_t sequence = 0;
+  };
+
   // Call it when `server` has stopped joining `shard` without becoming a member.
   void record_cancelled_join(ShardId shard, ServerId server);
   // Whether `report` is from a new process, while the one that `map` names may still be running.
@@ -96,6 +116,11 @@ class ServerMonitor {
   Nanoseconds checked_ns_ = 0;  // On the DetectorClock, as is `last_message_ns_`.
   std::map<ServerId, ServerReport> reports_;
   std::map<ServerId, Nanoseconds> last_message_ns_;
+  std::map<ServerId, Nanoseconds> direct_report_ns_;
+  std::map<ServerId, ReportNumber> last_report_numbers_;
+  ServerProber prober_;
+  // Of the servers that another controller has marked as up while this one did not hear them.
+  std::map<ServerId, Nanoseconds> dispute_expiry_ns_;
   std::map<ServerId, Nanoseconds> holder_message_ns_;  // From the process that the map named.
   std::map<uint64_t, Nanoseconds> claim_start_ns_;     // By incarnation, while it is contested.
   std::map<ServerId, Nanoseconds> full_report_ns_;     // Of the last one with CapacityLevel::kFull.

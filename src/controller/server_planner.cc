@@ -23,9 +23,13 @@ void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
              .mode = entry.is_drained() ? ServerMode::kDrained : ServerMode::kActive};
     plan.events.push_back(fmt::format("server {}: registered at {}", server, entry.address));
     plan.justifies_takeover = true;
-  } else if (entry.is_up ? monitor.is_down(server) : report != nullptr) {
-    entry.is_up = !entry.is_up;
-    plan.events.push_back(fmt::format("server {}: {}", server, entry.is_up ? "up" : "down"));
+  } else if (entry.is_up && monitor.is_confirmed_down(server)) {
+    entry.is_up = false;
+    plan.events.push_back(fmt::format("server {}: down", server));
+  } else if (report != nullptr && refutes_down_mark(*report, entry)) {
+    entry.is_up = true;
+    plan.events.push_back(fmt::format("server {}: up", server));
+    plan.justifies_takeover = true;
   } else {
     return;
   }

@@ -28,6 +28,7 @@ struct ResourceUsage {
     if (used_bytes >= limit_bytes / 10 * 9) return CapacityLevel::kShedding;
     return used_bytes >= limit_bytes / 10 * 8 ? CapacityLevel::kDeclining : CapacityLevel::kNormal;
   }
+  bool operator==(const ResourceUsage&) const = default;
 };
 CANOPY_FIELDS(ResourceUsage, used_bytes, limit_bytes)
 

@@ -34,10 +34,13 @@ enum class MessageType : uint8_t {
   kFragment = 24,            // Fragment; see src/replication/server_links.h. Between servers.
   kLinkPing = 25,            // LinkPing, to a server or as its answer.
   kRelayed = 26,             // RelayedMessage, to a server.
+  kReportRequest = 27,       // ReportRequest: controller to witness, and witness to server.
+  kRelayedReport = 28,       // RelayedReport: server to witness, and witness to controller.
   // Optional (is_optional_type).
   kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
   kPushedHints = 65,     // Subscription id, PushedHints.
   kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
+  kNoticeRoute = 71,     // From a client: the ServerId through which kRepliesLost reaches it.
   kLockAvailable = 75,   // SetFileLock::wait_id.
   kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
   kMountNotice = 77,     // The recipient's Registration, MountNotice.

@@ -47,8 +47,6 @@ CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, comm
                          namespace_digest, entry_count, problem, executed_digests, capacity_level,
                          has_unfinished_restore)
 
-// A controller answers with one too, in which it sets only `problem`, `map_version` and
-// `dashboard_address`.
 // The server does not reach `peer` directly, and sends through `relay`.
 struct BrokenLink {
   ServerId peer = 0;
@@ -56,6 +54,8 @@ struct BrokenLink {
 };
 CANOPY_EXTENSIBLE_FIELDS(BrokenLink, peer, relay)
 
+// A controller answers with one too, in which it sets only `problem`, `map_version` and
+// `dashboard_address`.
 struct ServerStatus {
   std::vector<ReplicaStatus> replicas;
   Nanoseconds busy_ns = 0;  // Clock::get_busy_ns.
@@ -75,11 +75,12 @@ struct ServerStatus {
   uint64_t relayed_client_count = 0;      // Clients that reach it only through another server.
   std::optional<ServerId> request_relay;  // Through which the request for this status came.
   bool is_sync_requested = false;         // `sync_count` will rise unless the disk hangs.
+  std::vector<uint32_t> relayed_controllers;  // Those that hear it only through other servers.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,
                          sync_count, commit_latency, problem, capacity, map_version,
                          clock_offset_ns, has_unsaved_revocations, max_entry_bytes,
                          dashboard_address, broken_links, relayed_client_count, request_relay,
-                         is_sync_requested)
+                         is_sync_requested, relayed_controllers)
 
 }  // namespace canopy

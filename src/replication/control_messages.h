@@ -61,10 +61,11 @@ CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible
 struct CommitReport {
   ShardId shard = 0;
   LogPosition committed;
+  uint64_t namespace_bytes = 0;  // StateStore::get_namespace_bytes.
 
   bool operator==(const CommitReport&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(CommitReport, shard, committed)
+CANOPY_EXTENSIBLE_FIELDS(CommitReport, shard, committed, namespace_bytes)
 
 // The time from a primary's Append to its acknowledgement, over about a second. For the primary
 // itself, the time until its own disk has synced an entry.
@@ -81,10 +82,12 @@ struct ServerLoad {
   uint64_t input_rate = 0;    // Client requests and messages of other shards, per second.
   uint64_t busy_percent = 0;  // Of the event loop.
   std::vector<ReplicaLatency> replica_latencies;
+  ResourceUsage memory;
+  ResourceUsage disk;
 
   bool operator==(const ServerLoad&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(ServerLoad, input_rate, busy_percent, replica_latencies)
+CANOPY_EXTENSIBLE_FIELDS(ServerLoad, input_rate, busy_percent, replica_latencies, memory, disk)
 
 // A server's whole state, so any report replaces all earlier ones. Sent to every controller.
 struct ServerReport {
@@ -101,12 +104,34 @@ struct ServerReport {
   std::optional<ServerLoad> load;         // A change causes no report.
   bool has_used_directory = false;        // LogStore::is_directory_used.
   bool has_damaged_directory = false;     // LogStore::is_directory_damaged.
+  uint64_t sequence = 0;                  // Rises with each report of a process.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load, has_used_directory, has_damaged_directory)
+                         revoked_key_ids, load, has_used_directory, has_damaged_directory, sequence)
+
+// A controller that does not hear `server` asks another server, the witness, to fetch its report.
+struct ReportRequest {
+  uint32_t controller = 0;
+  ServerId server = 0;
+  Nanoseconds timeout_ns = 0;  // Of the witness. The controller repeats the request after twice this.
+  uint64_t map_version = 0;    // Of the witness.
+
+  // Keeps a malformed value from overflowing a deadline.
+  Nanoseconds get_bounded_timeout_ns() const {
+    return std::clamp<Nanoseconds>(timeout_ns, 0, 3600 * kSecond);
+  }
+};
+CANOPY_EXTENSIBLE_FIELDS(ReportRequest, controller, server, timeout_ns, map_version)
+
+struct RelayedReport {
+  uint32_t controller = 0;
+  ServerId server = 0;
+  std::optional<ServerReport> report;  // Absent if the witness does not reach `server` either.
+};
+CANOPY_EXTENSIBLE_FIELDS(RelayedReport, controller, server, report)
 
 // Why the controller does not make a change that the server waits for, and what to do.
 struct ChangeRefusal {

@@ -24,6 +24,7 @@ class Replica {
   // Only a serving primary may change it.
   StateStore& get_state() { return context_.store.get_state(); }
   const StateStore& get_state() const { return context_.store.get_state(); }
+  uint64_t estimate_namespace_bytes() const { return context_.store.estimate_namespace_bytes(); }
   uint64_t get_duplicate_bytes() const { return context_.store.get_duplicate_bytes(); }
   bool is_candidate() const { return candidate_ != nullptr; }
   // Null in other roles.

@@ -55,6 +55,12 @@ void ClientLinks::record_entry_reply(const ClientRoute& route, size_t byte_count
   if (checks_.size() < kMaxCheckCount / 2) record_direct_reply(route);
 }
 
+void ClientLinks::redirect_checks(const ClientRoute& route, ServerId own_server) {
+  for (Check& check : checks_) {
+    if (check.route.client == route.client && check.route.entry_server == own_server) check.route = route;
+  }
+}
+
 std::vector<ClientRoute> ClientLinks::take_stalled_routes() {
   if (checks_.empty() && relays_.empty()) return {};
   const Nanoseconds now_ns = clock_.get_monotonic_ns();

@@ -30,6 +30,8 @@ class ClientLinks {
   void record_direct_reply(const ClientRoute& route);
   // For a reply on the connection of its request, whose path may still lose large packets.
   void record_entry_reply(const ClientRoute& route, size_t byte_count);
+  // Makes `route` the result of the running checks of its client that know no other server.
+  void redirect_checks(const ClientRoute& route, ServerId own_server);
 
   // Returns the routes whose replies were not acknowledged. Their clients are now unreachable.
   std::vector<ClientRoute> take_stalled_routes();

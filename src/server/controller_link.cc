@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include "model/link_messages.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -126,16 +127,12 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const bool is_waiting =
       !has_own_incarnation() || absl::c_any_of(replicas, is_waiting_for_controller);
-  if (replicas == reported_replicas_ && capacity_level == reported_capacity_level_ &&
+  if (replicas == report_.replicas && capacity_level == report_.capacity_level &&
       now_ns < report_deadline_ns_ && !(is_waiting && is_heartbeat_due)) {
     return;
   }
-  reported_replicas_ = replicas;
-  reported_capacity_level_ = capacity_level;
   report_deadline_ns_ = now_ns + settings_.report_interval_ns;
-  const std::string message =
-      encode(MessageType::kControl,
-             ServerReport{.cluster_id = settings_.cluster_id,
+  report_ = {.cluster_id = settings_.cluster_id,
                           .incarnation = settings_.random_seed,
                           .address = settings_.address,
                           .failure_domain = settings_.failure_domain,
@@ -148,10 +145,41 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
                                                                : std::vector<uint64_t>(),
                           .load = std::move(load),
                           .has_used_directory = log_store_.is_directory_used(),
-                          .has_damaged_directory = log_store_.is_directory_damaged()});
+                          .has_damaged_directory = log_store_.is_directory_damaged(),
+ .sequence = report_.sequence + 1};
+  const std::string message = encode(MessageType::kControl, report_);
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }
+  std::erase_if(report_routes_, [&](const auto& route) { return now_ns >= route.second.expiry_ns; });
+  for (const auto& [controller, route] : report_routes_) send_through_witness(controller, route.witness);
+}
+
+void ControllerLink::send_through_witness(uint32_t controller, ServerId witness) {
+  network_.send(make_server_node(witness), TrafficClass::kShard,
+                encode(MessageType::kRelayedReport, RelayedReport{controller, settings_.server, report_}));
+}
+
+void ControllerLink::handle_report_request(ServerId witness, const ReportRequest& request) {
+  if (!report_.is_registered || request.controller >= settings_.controller_count) return;
+  request_map_if_older(make_server_node(witness), request.map_version);
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  ReportRoute& route = report_routes_[request.controller];
+  route = {.witness = witness,
+           .first_request_ns = now_ns < route.expiry_ns ? route.first_request_ns : now_ns,
+           .last_request_ns = now_ns,
+           .expiry_ns = now_ns + 4 * request.get_bounded_timeout_ns()};
+  ++report_.sequence;
+  send_through_witness(request.controller, witness);
+}
+
+std::vector<uint32_t> ControllerLink::list_relayed_controllers() const {
+  std::vector<uint32_t> controllers;
+  for (const auto& [controller, route] : report_routes_) {
+    if (route.last_request_ns - route.first_request_ns >= kMinReportedRelayNs)
+      controllers.push_back(controller);
+  }
+  return controllers;
 }
 
 }  // namespace canopy

@@ -46,8 +46,20 @@ class ControllerLink {
   // heartbeat.
   void send_report(std::vector<ReplicaReport> replicas, std::vector<CommitReport> commits,
                    CapacityLevel capacity_level, ServerLoad load, bool is_heartbeat_due);
+  // Sends the last report through `witness`, and the next ones too while such requests continue.
+  void handle_report_request(ServerId witness, const ReportRequest& request);
+  // For ServerStatus::relayed_controllers.
+  std::vector<uint32_t> list_relayed_controllers() const;
 
  private:
+  struct ReportRoute {
+    ServerId witness = 0;
+    Nanoseconds first_request_ns = 0;
+    Nanoseconds last_request_ns = 0;
+    Nanoseconds expiry_ns = 0;
+  };
+
+  void send_through_witness(uint32_t controller, ServerId witness);
   bool has_own_incarnation() const;
   void request_map(NodeId peer);
   MapChange apply_update(const MapUpdate& update);
@@ -64,8 +76,8 @@ class ControllerLink {
   bool is_id_refused_ = false;
   std::string refusal_cause_;
   Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
-  std::vector<ReplicaReport> reported_replicas_;
-  CapacityLevel reported_capacity_level_ = CapacityLevel::kNormal;
+  ServerReport report_;                            // The last one.
+  std::map<uint32_t, ReportRoute> report_routes_;  // By controller.
   Nanoseconds report_deadline_ns_ = 0;
   std::map<NodeId, Nanoseconds> map_request_deadlines_ns_;
 };

@@ -49,8 +49,18 @@ void MessageRouter::relay_message(const RelayedMessage& relayed) {
   }
   if (relayed.destination >= map_.servers.size()) return;  // The sender's map may be newer.
   mark_trace_point("server.relay_message");
-  process_.links.send_message(relayed.destination, relayed.traffic_class,
-                              encode(MessageType::kRelayed, relayed));
+  const std::string message = encode(MessageType::kRelayed, relayed);
+  // A client cannot see the second link, so its message may take a second relay. That one finds a
+  // server as the origin, which bounds the hops.
+  if (relayed.origin.kind == NodeKind::kClient)
+    return server_links_.send_message(relayed.destination, relayed.traffic_class, message);
+  process_.links.send_message(relayed.destination, relayed.traffic_class, message);
+}
+
+void MessageRouter::set_notice_route(const ClientRoute& route) {
+  if (route.entry_server == process_.server || route.entry_server >= map_.servers.size()) return;
+  if (!client_links_.is_unreachable(route.client)) return client_links_.redirect_checks(route, process_.server);
+  if (!client_links_.find_relay(route.client)) report_lost_replies(route);
 }
 
 // Without another entry server, it is unknown to which servers the client is connected.

@@ -35,6 +35,9 @@ class MessageRouter {
   // Passes on a message for another server. Throws DecodeError.
   void relay_message(const RelayedMessage& relayed);
 
+  // `route.client` waits for a reply, and is connected to `route.entry_server`.
+  void set_notice_route(const ClientRoute& route);
+
   bool has_local_messages() const { return !local_messages_.empty(); }
   // The messages for shards whose primary is this server, each encoded as a string.
   std::string take_local_messages() { return std::exchange(local_messages_, {}); }

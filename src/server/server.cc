@@ -10,6 +10,7 @@
 #include "runtime/trace_point.h"
 #include "server/controller_link.h"
 #include "server/process_load_meter.h"
+#include "server/report_witness.h"
 #include "server/shard_host.h"
 
 namespace canopy {
@@ -82,6 +83,7 @@ class Server::Components {
     status.map_version = get_map().version;
     status.clock_offset_ns = cluster_clock_.get_local_offset_ns();
     status.has_unsaved_revocations = !revocations_.is_durable();
+    status.relayed_controllers = controller_link_.list_relayed_controllers();
     router_.fill_status(status);
     settings_.add_process_usage(status);
     return status;
@@ -104,6 +106,8 @@ class Server::Components {
       handle_server_message(sender, type, decoder);
     } else if (type == MessageType::kControl) {
       handle_controller_message(decode<ControllerMessage>(decoder.get_remainder()));
+    } else if (type == MessageType::kReportRequest) {
+      if (controller_link_.is_registered()) witness_.handle_request(decoder.read<ReportRequest>());
     } else {
       handle_unexpected_type(type, "a controller");
     }
@@ -113,6 +117,7 @@ class Server::Components {
     publisher_.remove_subscriber(node);
     if (node.kind != NodeKind::kServer) return;
     process_.links.handle_disconnect(node.index);
+    witness_.handle_disconnect(node.index);
     for (const auto& [shard, host] : hosts_) host->handle_disconnect(node.index);
     process_.is_report_stale = true;
   }
@@ -142,7 +147,7 @@ class Server::Components {
       if (host->get_replica().run_background_work()) deadline_ns = kImmediateDeadline;
     }
     deadline_ns = std::min({deadline_ns, log_store_.finish_turn(), router_.check_links(),
-                            process_.links.finish_turn()});
+                            witness_.finish_turn(), process_.links.finish_turn()});
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
@@ -174,6 +179,8 @@ class Server::Components {
         throw DecodeError("a server is not its own relay");
       router_.relay_message({sender.node, relayed.destination, TrafficClass::kForward,
                              relayed.message, sender.role, sender.root, sender.key_id});
+    } else if (type == MessageType::kNoticeRoute) {
+      router_.set_notice_route({sender.node, decoder.read<ServerId>()});
     } else if (type == MessageType::kLinkPing) {
       network_.send(sender.node, TrafficClass::kClient,
                     encode(MessageType::kLinkPing, LinkPing{.is_answer = true}));
@@ -185,12 +192,18 @@ class Server::Components {
 
   void handle_relayed_message(ServerId relay, const RelayedMessage& relayed) {
     if (relayed.destination != settings_.server) return router_.relay_message(relayed);
+    if (relayed.origin.kind != NodeKind::kServer) return handle_relayed_request(relay, relayed);
     Decoder decoder(relayed.message);
-    if (relayed.origin.kind == NodeKind::kServer) {
-      return handle_routed_message(relayed.origin.index, relay, decoder.read<MessageType>(),
-                                   decoder);
-    }
+    const auto type = decoder.read<MessageType>();
+    if (type == MessageType::kRelayed)
+      return handle_relayed_request(relayed.origin.index, decoder.read<RelayedMessage>());
+    handle_routed_message(relayed.origin.index, relay, type, decoder);
+  }
+
+  // `relay` is connected to the client.
+  void handle_relayed_request(ServerId relay, const RelayedMessage& relayed) {
     mark_trace_point("server.handle_relayed_request");
+    Decoder decoder(relayed.message);
     router_.get_client_links().set_relay(relayed.origin, relay);
     const Peer client{.node = relayed.origin,
                       .role = relayed.role,
@@ -291,6 +304,10 @@ class Server::Components {
       controller_link_.send_map_update(sender.node, decoder.read<uint64_t>());
     } else if (type == MessageType::kClusterMapUpdate) {
       handle_controller_message(decoder.read<MapUpdate>());
+    } else if (type == MessageType::kReportRequest) {
+      controller_link_.handle_report_request(sender.node.index, decoder.read<ReportRequest>());
+    } else if (type == MessageType::kRelayedReport) {
+      witness_.relay_report(decoder.read<RelayedReport>());
     } else {
       handle_routed_message(sender.node.index, std::nullopt, type, decoder);
     }
@@ -433,6 +450,8 @@ class Server::Components {
     reports.reserve(hosts_.size());
     std::vector<CommitReport> commits;
     ServerLoad load = load_meter_.get_load();
+    load.memory = process_.capacity.memory;
+    load.disk = process_.capacity.disk;
     for (const auto& [shard, host] : hosts_) {
       reports.push_back(host->get_replica().make_report());
       reports.back().needs_freeze = host->needs_freeze();
@@ -440,7 +459,7 @@ class Server::Components {
       reports.back().sessions = host->find_unrecorded_sessions();
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {
-        commits.push_back({shard, primary->get_committed_position()});
+        commits.push_back({shard, primary->get_committed_position(), host->get_replica().estimate_namespace_bytes()});
         primary->append_replica_latencies(load.replica_latencies);
       }
     }
@@ -467,6 +486,7 @@ class Server::Components {
   ControllerLink controller_link_;
   MapPublisher publisher_;
   MessageRouter router_;
+  ReportWitness witness_{get_map(), process_};
   std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;

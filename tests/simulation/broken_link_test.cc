@@ -1,7 +1,6 @@
 // One link drops all packets, while both of its ends reach everything else.
 #include "simulation/link_checks.h"
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -112,7 +111,7 @@ TEST_P(BrokenLinkTest, BackupAnswersRelayedReadThroughTheRelay) {
 }
 
 // The client's first choice is the server that follows the destination.
-TEST_P(BrokenLinkTest, ClientReplacesARelayThatDoesNotReachTheDestination) {
+TEST_P(BrokenLinkTest, RelayOfAClientUsesItsOwnRelay) {
   expect_fast_operations("before");
   break_link(get_subject_client().get_node(), make_server_node(kShardB));
   break_link(make_server_node(kShardB + 1), make_server_node(kShardB));
@@ -120,7 +119,7 @@ TEST_P(BrokenLinkTest, ClientReplacesARelayThatDoesNotReachTheDestination) {
   run_for(2 * kSecond);
   const Future<Response> second = start_request(make_create("/b/g"));
   run_for(kMaxCallNs);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(second->has_value()));
+  EXPECT_TRUE(second->has_value());
   get_network().heal_partitions();
   EXPECT_EQ(wait_for_error(first), 0);
   EXPECT_EQ(wait_for_error(second), 0);

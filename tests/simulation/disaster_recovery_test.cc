@@ -107,7 +107,7 @@ class DisasterRecoveryTest : public OperatorFixture {
     cluster->move_subtree("/d", 4);
     cluster->run_for(3 * kSecond);
     const DiskCopies old_disks = copy_disks();
-    cluster->get_network().block_link(make_server_node(4), make_controller_node(0));
+    block_reports(4);
     create_files(1);
     cluster->require_success(make_create("/d/unrecorded"));
     cluster->run_for(kSecond);

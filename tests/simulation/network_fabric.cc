@@ -98,6 +98,10 @@ bool NetworkFabric::admit_first_packet(const SocketPointer& sender) {
     if (!filter.predicate(message)) continue;
     if (filter.action == FilterAction::kHold) {
       stall_socket(sender, false);
+    } else if (filter.action == FilterAction::kDiscard) {
+      sender->unread_size -= packet.bytes.size();
+      sender->in_flight.pop_front();
+      if (!sender->in_flight.empty()) schedule_delivery(sender, 0);
     } else {
       sender->in_flight.clear();
       sender->owner->reset_connection(sender, "Connection reset by peer");

@@ -44,6 +44,7 @@ using MessagePredicate = std::function<bool(const MessageView&)>;
 enum class FilterAction : uint8_t {
   kHold,  // Delays the message, and those behind it in its connection, until the filter is removed.
   kDrop,  // Loses the message by resetting its connection, the only way that TCP can.
+  kDiscard,  // Loses only the message, as if its sender had not sent it.
 };
 using FilterId = uint64_t;
 

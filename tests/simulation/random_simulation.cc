@@ -23,23 +23,47 @@ void wait_for_workload(SimulatedCluster& cluster, const RandomWorkload& workload
       fmt::format("requests did not finish {}: {}{}", phase, describe_activity(cluster), details));
 }
 
-// Breaks the link between two servers, or those between one server and all clients.
-void break_random_link(SimulatedCluster& cluster, Random& random,
+void block_directions(SimulatedCluster& cluster, NodeId first, NodeId second, int directions) {
+  cluster.log_event(fmt::format("break the link of {} and {}, directions={}", format_node(first),
+                                format_node(second), directions));
+  if ((directions & 1) != 0) cluster.get_network().block_link(first, second);
+  if ((directions & 2) != 0) cluster.get_network().block_link(second, first);
+}
+
+// Breaks the link between two servers, or those between one server and all clients. Returns
+// whether each of the two servers also shares its machine with a controller.
+bool break_random_link(SimulatedCluster& cluster, Random& random,
                        const std::vector<ServerId>& servers) {
   const size_t index = random.draw_index(servers.size());
   const NodeId server = make_server_node(servers[index]);
   std::vector<NodeId> peers = cluster.list_nodes();
   std::erase_if(peers, [](NodeId node) { return node.kind != NodeKind::kClient; });
-  if (random.draw_percent(65)) {
+  const bool is_between_servers = random.draw_percent(65);
+  if (is_between_servers) {
     const size_t offset = 1 + random.draw_index(servers.size() - 1);
     peers = {make_server_node(servers[(index + offset) % servers.size()])};
   }
   const int directions = random.draw_element({1, 2, 3, 3});
-  for (const NodeId peer : peers) {
-    cluster.log_event(fmt::format("break the link of {} and {}, directions={}", format_node(server),
-                                  format_node(peer), directions));
-    if ((directions & 1) != 0) cluster.get_network().block_link(server, peer);
-    if ((directions & 2) != 0) cluster.get_network().block_link(peer, server);
+  for (const NodeId peer : peers) block_directions(cluster, server, peer, directions);
+  // Draws no random number, so that the other seeds keep their runs.
+  if (!is_between_servers || cluster.get_options().seed % 5 >= 2) return false;
+  const uint32_t active = cluster.get_cluster_map().active_controller;
+  const uint32_t standby = (active + 1) % cluster.get_options().controller_count;
+  block_directions(cluster, make_controller_node(active), peers.front(), directions);
+  if (standby != active) block_directions(cluster, server, make_controller_node(standby), directions);
+  return true;
+}
+
+// Outlasts the controllers' timeouts, and then runs another round.
+void check_servers_stay_up(SimulatedCluster& cluster, RandomWorkload& workload,
+                           const std::vector<ServerId>& servers) {
+  cluster.run_for(2 * cluster.get_options().controller.report_timeout_ns);
+  workload.start_round(200 * kMillisecond);
+  wait_for_workload(cluster, workload, "while a link beside the active controller was broken");
+  const ClusterMap map = cluster.get_cluster_map();
+  for (const ServerId server : servers) {
+    if (!map.servers.at(server).is_up)
+      throw SimulationFailure(fmt::format("one broken link has marked server {} as down", server));
   }
 }
 
@@ -64,8 +88,9 @@ void run_round_with_lasting_fault(SimulatedCluster& cluster, Random& random,
     wait_for_workload(cluster, workload, "while one server was slow");
     repair_fault();
   } else {
-    break_random_link(cluster, random, servers);
+    const bool affects_controllers = break_random_link(cluster, random, servers);
     wait_for_workload(cluster, workload, "while one link was broken");
+    if (affects_controllers) check_servers_stay_up(cluster, workload, servers);
     cluster.get_network().heal_partitions();
   }
   wait_until_quiescent(cluster);

@@ -107,7 +107,7 @@ TEST_F(ReplicaPlacementTest, AddedServerGetsOnlyTheReplicasThatFit) {
 TEST_F(ReplicaPlacementTest, ReplacesJoiningServerWithoutControllers) {
   start_with_client(6);
   start_replacing_server_2();
-  cluster->get_network().block_link(make_server_node(3), make_controller_node(0));
+  block_reports(3);
   cluster->get_network().block_link(make_controller_node(0), make_server_node(3));
   cluster->run_for(60 * kSecond);
   EXPECT_FALSE(contains_server(get_entry().members, 2));

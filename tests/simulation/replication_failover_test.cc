@@ -208,9 +208,7 @@ class LaggingCandidateTest : public FailoverTest {
   // Calls `on_restart` before the restarted server runs.
   void restart_with_lagging_candidate(const std::function<void()>& on_restart = [] {}) {
     start_cluster();
-    for (const ServerId backup : {1, 2}) {
-      cluster->get_network().block_link(make_server_node(backup), make_controller_node(0));
-    }
+    for (const ServerId backup : {1, 2}) block_reports(backup);
     cluster->run_for(3 * kSecond);
     cluster->set_disk_stalled(0, true);
     create_files(30);

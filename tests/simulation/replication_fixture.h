@@ -81,7 +81,20 @@ class ReplicationFixture : public testing::Test {
   void block_link(ServerId sender, ServerId destination) {
     cluster->get_network().block_link(make_server_node(sender), make_server_node(destination));
   }
-  void heal_partitions() { cluster->get_network().heal_partitions(); }
+  // Until heal_partitions, no controller gets a report of `server`, not even through a witness.
+  void block_reports(ServerId server) {
+    report_filters_.push_back(
+        cluster->get_network().add_filter(FilterAction::kDiscard, [=](const MessageView& message) {
+          const MessageType report_type = message.destination.kind == NodeKind::kController
+                                              ? MessageType::kControl
+                                              : MessageType::kRelayedReport;
+          return message.sender == make_server_node(server) && get_message_type(message) == report_type;
+        }));
+  }
+  void heal_partitions() {
+    for (const FilterId filter : std::exchange(report_filters_, {})) release_messages(filter);
+    cluster->get_network().heal_partitions();
+  }
   // Keeps `server` from receiving entries of shard 0, and nothing else.
   FilterId drop_entries_to(ServerId server) {
     return cluster->get_network().add_filter(FilterAction::kDrop, [=](const MessageView& message) {
@@ -137,6 +150,7 @@ class ReplicationFixture : public testing::Test {
     cluster->get_client().submit_request(make_next_create(), on_response);
   }
 
+  std::vector<FilterId> report_filters_;
   uint32_t file_count_ = 0;
   bool is_writing_ = false;
   uint32_t writer_count_ = 0;

@@ -328,7 +328,7 @@ TEST_F(PathMtuTest, ColdClientAvoidsPathThatLosesLargeReplies) {
   EXPECT_LT(measure_latency_ns("/a/f"), kMaxWriteLatencyNs);
 }
 
-// The server reports the loss through four others, and the client has few connections.
+// The client has few connections, so the server cannot guess through which one to report the loss.
 TEST(LargeClusterPathMtuTest, ColdClientAvoidsPathThatLosesLargeReplies) {
   SimulatedCluster cluster({.server_count = 16, .records_history = false});
   cluster.require_success(make_mkdir("/a"));
@@ -343,7 +343,7 @@ TEST(LargeClusterPathMtuTest, ColdClientAvoidsPathThatLosesLargeReplies) {
     ASSERT_EQ(client.execute_request(make_request(Operation::kReaddir, "/a")).error, 0);
     max_latency_ns = std::max(max_latency_ns, cluster.get_now_ns() - start_ns);
   }
-  EXPECT_KNOWN_BUG(EXPECT_LT(max_latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(max_latency_ns, kMaxWriteLatencyNs);
 }
 
 class FalseFailoverTest : public ReplicationFixture {

@@ -146,6 +146,11 @@ void assess_links(ServerId server, const Statuses& statuses, std::vector<HealthF
                      std::min(server, peer), std::max(server, peer), link.relay),
          "check the network between the two, and stop no server until it is repaired"});
   }
+  for (const uint32_t controller : status.relayed_controllers) {
+    findings.push_back({Health::kDegraded,
+                        fmt::format("controller {} hears server {} only through other servers", controller, server),
+                        "check the network between the two"});
+  }
   if (status.request_relay) {
     findings.push_back({Health::kDegraded,
                         fmt::format("this host reaches server {} only through server {}", server,

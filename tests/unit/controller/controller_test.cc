@@ -33,6 +33,10 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
       client_message = bytes;
       return;
     }
+    if (Decoder(bytes).read<MessageType>() == MessageType::kReportRequest) {
+      report_requests.emplace_back(destination.index, decode<ReportRequest>(bytes.substr(1)));
+      return;
+    }
     const auto message = decode<ControllerMessage>(bytes.substr(1));
     if (const auto* refusal = std::get_if<ChangeRefusal>(&message)) {
       refusal_cause = refusal->cause;
@@ -60,6 +64,7 @@ class FakeEnvironment : public Clock, public Network, public ConsensusStore {
 
   Nanoseconds now_ns = kSecond;
   std::string client_message;
+  std::vector<std::pair<ServerId, ReportRequest>> report_requests;  // With their witnesses.
   std::string refusal_cause;
   std::optional<uint64_t> refused_incarnation;
   VersionedValue stored;
@@ -107,9 +112,21 @@ class ControllerTest : public testing::Test {
                               encode(MessageType::kControl, report));
   }
 
+  // The witnesses answer only for `down_servers`. Returns whether any has.
+  bool answer_report_requests() {
+    bool has_answered = false;
+    for (const auto& [witness, request] : std::exchange(environment.report_requests, {})) {
+      if (!down_servers.contains(request.server) || down_servers.contains(witness)) continue;
+      controller.handle_message({make_server_node(witness), Role::kServer},
+                                encode(MessageType::kRelayedReport, RelayedReport{.server = request.server}));
+      has_answered = true;
+    }
+    return has_answered;
+  }
+
   void run_turns() {
-    for (controller.finish_turn(); environment.completion; controller.finish_turn()) {
-      std::exchange(environment.completion, nullptr)();
+    for (controller.finish_turn(); answer_report_requests() || environment.completion; controller.finish_turn()) {
+      if (environment.completion) std::exchange(environment.completion, nullptr)();
     }
   }
 
@@ -148,6 +165,7 @@ TEST_F(ControllerTest, PacesMapVersionsOnlyAfterThreeInARow) {
   run_for(10 * kSecond);
   const uint64_t initial_version = get_map().version;
   for (ServerId server = 0; server < 5; ++server) {
+    down_servers.insert(server);
     controller.handle_disconnect(make_server_node(server), "connection reset");
     run_turns();
   }

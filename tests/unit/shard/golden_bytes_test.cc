@@ -356,6 +356,9 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("0101", LinkPing{.is_answer = true});
   expect_bytes("020002", LinkPing{.map_version = 2});
   expect_bytes("4c", MessageType::kRelayedSeal);
+  expect_bytes("1b", MessageType::kReportRequest);
+  expect_bytes("1c", MessageType::kRelayedReport);
+  expect_bytes("47", MessageType::kNoticeRoute);
   expect_bytes("080000000300000007", RelayedMessage{.key_id = 7});
   expect_bytes("09000002010164010166", RelayedMessage{.origin = {},
                                                       .destination = 2,
@@ -529,6 +532,11 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                                                                    .ready_backups = {11},
                                                                    .silent_backups = {12}});
   expect_bytes("03010000", CommitReport{.shard = 1, .committed = {}});
+  expect_bytes("0400000004", CommitReport{.namespace_bytes = 4});
+  expect_bytes("0700000001020304", ServerLoad{.memory = {1, 2}, .disk = {3, 4}});
+  expect_bytes("0e0000000000000000000000000005", ServerReport{.sequence = 5});
+  expect_bytes("0401020304", ReportRequest{.controller = 1, .server = 2, .timeout_ns = 3, .map_version = 4});
+  expect_bytes("0401020100", RelayedReport{.controller = 1, .server = 2, .report = ServerReport{}});
   expect_bytes("1f01020163016405010d0000000000000000000000000001010103000000010a",
                ServerReport{.cluster_id = 1,
                             .incarnation = 2,

@@ -17,4 +17,5 @@ A model that tested this fix found that `canopy status` took that answer for a b
 It requires that the third read succeeds. The second one, whose late answer raises the timeout, is expected to fail.
 
 **Second fix (0.4).** The adaptive timeout is deleted: every request may take 5 s. The repetitions at other endpoints already end the wait after an election, and a single endpoint now gets one per second.
-All three reads of the test succeed. In exchange, an etcd that is silent is called slow for 5 s before it is called down.
+All three reads of the test succeed.
+At first `canopy status` then called a stopped etcd slow for 5 s, which `ControlPlaneTest` caught. It counts as down after a second of silence, unless its last answer took that long too.

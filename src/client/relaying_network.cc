@@ -87,7 +87,8 @@ void RelayingNetwork::send_notice_route(ServerId server) {
   if (!network_.is_connected(make_server_node(*relay), TrafficClass::kClient)) {
     network_.open_connection(make_server_node(*relay), TrafficClass::kClient);
   }
-  network_.send(make_server_node(server), TrafficClass::kClient, encode(MessageType::kNoticeRoute, *relay));
+  network_.send(make_server_node(server), TrafficClass::kClient,
+                encode(MessageType::kNoticeRoute, *relay));
 }
 
 void RelayingNetwork::record_input(ServerId server) { get_link(server) = {}; }

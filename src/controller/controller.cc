@@ -27,7 +27,7 @@ constexpr Nanoseconds kResendIntervalPerServerNs = 2 * kMillisecond;
 constexpr int kUnpacedVersionCount = 3;
 
 constexpr size_t kPrimaryChangeCount = 32;
-// Above the timeout of a request to an etcd that is down, and below that of `canopy status`.
+// Above the time after which ConsensusStore::is_silent, and below the timeout of `canopy status`.
 constexpr Nanoseconds kMaxStatusDelayNs = 1500 * kMillisecond;
 
 // Whether the server has seen a later map than `map`, in this incarnation or an earlier one.
@@ -165,6 +165,9 @@ class Controller::Components {
   // Why this controller cannot change the map, or empty.
   std::string get_problem() const {
     if (!failure_cause_.empty()) return failure_cause_;
+    if (store_.is_silent())
+      return "cannot read from etcd (no answer for over 1 s); check that etcd runs and has a "
+             "quorum";
     // An etcd that has exceeded its quota still answers reads.
     if (clock_.get_monotonic_ns() < write_failure_expiry_ns_) return logged_failure_cause_;
     return map_.version == 0 ? missing_server_cause_ : "";
@@ -317,8 +320,9 @@ class Controller::Components {
     if (const std::optional<Nanoseconds> delay_ns = monitor_.record_load(server, report))
       count_false_failover(server, *delay_ns);
     schedule_overdue_check(server);
-    needs_plan_ |= report.map_version > map_.version ||
-                   (server < map_.servers.size() && refutes_down_mark(report, map_.servers[server]));
+    needs_plan_ |=
+        report.map_version > map_.version ||
+        (server < map_.servers.size() && refutes_down_mark(report, map_.servers[server]));
     needs_plan_ |= monitor_.record_report(server, std::move(report));
   }
 

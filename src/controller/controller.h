@@ -54,7 +54,7 @@ struct PrimaryChange {
 
 // The changes and counts are those that this process has seen.
 struct ControllerStatus {
-  std::string problem;  // Why this controller could not perform a failover, or empty.
+  std::string problem;           // Why this controller could not perform a failover, or empty.
   bool hears_no_server = false;  // No witness remains, so the map may call dead servers up.
   uint64_t failover_count = 0;
   uint64_t false_failover_count = 0;  // Servers that answered just after a failover from them.

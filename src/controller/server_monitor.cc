@@ -63,12 +63,14 @@ IdClaim ServerMonitor::check_claim(ServerId server, const ServerReport& report,
 
 void ServerMonitor::record_map(const ClusterMap& previous, const ClusterMap& next) {
   primary_policy_.record_map(previous, next, detector_clock_.read_ns());
-  for (ServerId server = 0; server < std::min(previous.servers.size(), next.servers.size()); ++server) {
+  for (ServerId server = 0; server < std::min(previous.servers.size(), next.servers.size());
+       ++server) {
     if (previous.servers[server].incarnation != next.servers[server].incarnation) {
       prober_.clear_failures(server);
     } else if (!previous.servers[server].is_up && next.servers[server].is_up && !is_up(server)) {
       dispute_expiry_ns_[server] =
-          detector_clock_.read_ns() + std::max(settings_.replacement_delay_ns, settings_.report_timeout_ns);
+          detector_clock_.read_ns() +
+          std::max(settings_.replacement_delay_ns, settings_.report_timeout_ns);
     }
   }
   for (ShardId shard = 0; shard < std::min(previous.shards.size(), next.shards.size()); ++shard) {

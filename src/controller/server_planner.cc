@@ -1,5 +1,6 @@
 #include "controller/server_planner.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 #include "runtime/trace_point.h"

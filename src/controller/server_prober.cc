@@ -9,7 +9,8 @@
 namespace canopy {
 namespace {
 
-// A broken link between two machines, or two racks, also affects the witnesses beside the controller.
+// A broken link between two machines, or two racks, also affects the witnesses beside the
+// controller.
 constexpr size_t kWitnessCount = 3;
 
 using Domains = std::vector<std::vector<ServerId>>;
@@ -27,7 +28,8 @@ Domains group_by_domain(const ClusterMap& map, const std::vector<ServerId>& serv
 // Takes one server from each domain in turn.
 std::vector<ServerId> choose_witnesses(const Domains& domains, size_t offset) {
   std::vector<ServerId> witnesses;
-  for (size_t step = 0; step < kWitnessCount * domains.size() && witnesses.size() < kWitnessCount; ++step) {
+  for (size_t step = 0; step < kWitnessCount * domains.size() && witnesses.size() < kWitnessCount;
+       ++step) {
     const std::vector<ServerId>& domain = domains[(offset + step) % domains.size()];
     const ServerId witness = domain[(offset + step) / domains.size() % domain.size()];
     if (!contains_server(witnesses, witness)) witnesses.push_back(witness);
@@ -64,8 +66,8 @@ bool ServerProber::record_failure(ServerId server, ServerId witness) {
 }
 
 // A probe keeps its witnesses while they may still answer, so that a slow answer counts.
-std::vector<ServerProber::Request> ServerProber::start_rounds(const ClusterMap& map,
-                                                              const std::vector<ServerId>& witnesses) {
+std::vector<ServerProber::Request> ServerProber::start_rounds(
+    const ClusterMap& map, const std::vector<ServerId>& witnesses) {
   const Domains domains = group_by_domain(map, witnesses);
   const auto is_witness = [&](ServerId server) { return absl::c_binary_search(witnesses, server); };
   std::vector<Request> requests;

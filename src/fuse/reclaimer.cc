@@ -126,7 +126,8 @@ Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& 
     if (can_other_delete == can_delete ? partition < own_partition : can_other_delete) {
       // A partition's sessions expire only while it is inspected. Unless one of them is known to
       // renew, continue, so that the crashed sessions of all partitions expire concurrently.
-      const uint64_t previous_sequence = std::exchange(inspected_sequences_[partition], status.sequence);
+      const uint64_t previous_sequence =
+          std::exchange(inspected_sequences_[partition], status.sequence);
       if (previous_sequence != 0 && previous_sequence != status.sequence) return false;
       is_acknowledged = false;
     }

@@ -34,7 +34,8 @@ constexpr std::chrono::milliseconds kFirstRepeatDelay(100);
 constexpr std::chrono::seconds kElectionDuration(1);
 constexpr std::chrono::milliseconds kFastRepeatDelay(50);
 constexpr std::chrono::milliseconds kSlowRepeatDelay(250);
-constexpr size_t kMaxAttemptCount = kElectionDuration / kFastRepeatDelay + kTimeout / kSlowRepeatDelay;
+constexpr size_t kMaxAttemptCount =
+    kElectionDuration / kFastRepeatDelay + kTimeout / kSlowRepeatDelay;
 constexpr size_t kMaxIdleClientCount = 8;  // Per endpoint.
 
 struct EtcdClient : httplib::SSLClient {
@@ -155,6 +156,7 @@ class EtcdStore::Worker {
   template <typename Result, typename Parse>
   void submit_request(const char* path, Json request, Parse parse_response,
                       std::function<void(std::optional<Result>)> callback) {
+    request_time_ = std::chrono::steady_clock::now();
     asio::post(
         request_thread_,
         [this, call = std::make_shared<Call>(Call{path, std::move(request)}),
@@ -168,14 +170,21 @@ class EtcdStore::Worker {
           }
           loop_.post([this, callback = std::move(callback), result = std::move(result), cause] {
             if (!result) failure_cause_ = cause;
+            is_slow_ = result && is_request_overdue();
+            request_time_.reset();
             callback(result);
           });
         });
   }
 
   const std::string& get_failure_cause() const { return failure_cause_; }
+  bool is_silent() const { return !is_slow_ && is_request_overdue(); }
 
  private:
+  bool is_request_overdue() const {
+    return request_time_ && std::chrono::steady_clock::now() - *request_time_ >= kElectionDuration;
+  }
+
   struct Endpoint {
     std::string address;
     std::vector<std::shared_ptr<EtcdClient>> idle_clients;  // Connected.
@@ -203,7 +212,8 @@ class EtcdStore::Worker {
       const auto now = std::chrono::steady_clock::now();
       if (now + kSlowRepeatDelay >= call->deadline) break;
       const bool has_started = start_attempt(call, (first_index + attempt) % endpoints_.size());
-      const Duration delay = now - start_time < kElectionDuration ? kFastRepeatDelay : kSlowRepeatDelay;
+      const Duration delay =
+          now - start_time < kElectionDuration ? kFastRepeatDelay : kSlowRepeatDelay;
       attempt_ended_.wait_for(lock, attempt == 0 ? kFirstRepeatDelay : delay, [&] {
         return call->response || (has_started && call->running_count == 0);
       });
@@ -241,7 +251,8 @@ class EtcdStore::Worker {
     }
     ++call->running_count;
     call->last_attempt_time = now;
-    asio::post(attempt_threads_, [=, this] { run_attempt(*call, index, client, call->deadline - now); });
+    asio::post(attempt_threads_,
+               [=, this] { run_attempt(*call, index, client, call->deadline - now); });
     return true;
   }
 
@@ -290,7 +301,9 @@ class EtcdStore::Worker {
 
   EventLoop& loop_;
   const TlsFiles tls_;
-  std::string failure_cause_;  // Used by the event loop only.
+  std::string failure_cause_;  // Used by the event loop only, as are the next two fields.
+  std::optional<TimePoint> request_time_;  // Of the running request.
+  bool is_slow_ = false;                   // The last request was overdue, and succeeded.
 
   std::mutex mutex_;  // Guards the next two fields, and what attempts write to a Call.
   std::vector<Endpoint> endpoints_;
@@ -332,6 +345,8 @@ void EtcdStore::compare_and_swap(const std::string& key, int64_t expected_revisi
 }
 
 std::string EtcdStore::get_failure_cause() const { return worker_->get_failure_cause(); }
+
+bool EtcdStore::is_silent() const { return worker_->is_silent(); }
 
 bool is_supported_etcd_version(std::string_view version) {
   const std::vector<std::string> parts =

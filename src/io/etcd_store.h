@@ -24,6 +24,7 @@ class EtcdStore final : public ConsensusStore {
   void compare_and_swap(const std::string& key, int64_t expected_revision, std::string value,
                         std::function<void(std::optional<SwapResult>)> callback) override;
   std::string get_failure_cause() const override;
+  bool is_silent() const override;
 
  private:
   class Worker;

@@ -96,7 +96,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
         timer_(state.io),
         peer_address_(std::move(peer_address)),
         callback_(std::move(callback)),
- wait_(std::move(wait)) {
+        wait_(std::move(wait)) {
     ++state_.handshake_count;
   }
   ~Handshake() { --state_.handshake_count; }
@@ -370,10 +370,12 @@ uint16_t HandshakeWorker::listen_on(const std::string& address, size_t max_hands
   return bound_port;
 }
 
-std::shared_ptr<PeerWait> HandshakeWorker::connect_to(const std::string& address, Callback callback) {
+std::shared_ptr<PeerWait> HandshakeWorker::connect_to(const std::string& address,
+                                                      Callback callback) {
   auto wait = std::make_shared<PeerWait>();
   asio::post(state_->io, [&state = *state_, address, callback = std::move(callback), wait] {
-    std::make_shared<Handshake>(state, tcp::socket(state.io), address, callback, wait)->start_initiator();
+    std::make_shared<Handshake>(state, tcp::socket(state.io), address, callback, wait)
+        ->start_initiator();
   });
   return wait;
 }

@@ -72,9 +72,9 @@ struct ServerStatus {
   uint64_t max_entry_bytes = 0;   // Of the log entries that the present replicas have executed.
   std::string dashboard_address;  // Of a controller that serves the dashboard.
   std::vector<BrokenLink> broken_links;
-  uint64_t relayed_client_count = 0;      // Clients that reach it only through another server.
-  std::optional<ServerId> request_relay;  // Through which the request for this status came.
-  bool is_sync_requested = false;         // `sync_count` will rise unless the disk hangs.
+  uint64_t relayed_client_count = 0;          // Clients that reach it only through another server.
+  std::optional<ServerId> request_relay;      // Through which the request for this status came.
+  bool is_sync_requested = false;             // `sync_count` will rise unless the disk hangs.
   std::vector<uint32_t> relayed_controllers;  // Those that hear it only through other servers.
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerStatus, replicas, busy_ns, cpu_ns, resident_bytes, log_bytes,

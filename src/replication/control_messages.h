@@ -116,8 +116,9 @@ CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure
 struct ReportRequest {
   uint32_t controller = 0;
   ServerId server = 0;
-  Nanoseconds timeout_ns = 0;  // Of the witness. The controller repeats the request after twice this.
-  uint64_t map_version = 0;    // Of the witness.
+  Nanoseconds timeout_ns =
+      0;                     // Of the witness. The controller repeats the request after twice this.
+  uint64_t map_version = 0;  // Of the witness.
 
   // Keeps a malformed value from overflowing a deadline.
   Nanoseconds get_bounded_timeout_ns() const {

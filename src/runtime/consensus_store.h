@@ -37,6 +37,8 @@ class ConsensusStore {
                                 std::function<void(std::optional<SwapResult>)> callback) = 0;
   // The cause of the last std::nullopt.
   virtual std::string get_failure_cause() const { return "a request failed or timed out"; }
+  // Whether the running request is overdue although the last answer was fast, as in an outage.
+  virtual bool is_silent() const { return false; }
 };
 
 }  // namespace canopy

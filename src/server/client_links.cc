@@ -57,7 +57,8 @@ void ClientLinks::record_entry_reply(const ClientRoute& route, size_t byte_count
 
 void ClientLinks::redirect_checks(const ClientRoute& route, ServerId own_server) {
   for (Check& check : checks_) {
-    if (check.route.client == route.client && check.route.entry_server == own_server) check.route = route;
+    if (check.route.client == route.client && check.route.entry_server == own_server)
+      check.route = route;
   }
 }
 

@@ -132,32 +132,35 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
     return;
   }
   report_deadline_ns_ = now_ns + settings_.report_interval_ns;
-  report_ = {.cluster_id = settings_.cluster_id,
-                          .incarnation = settings_.random_seed,
-                          .address = settings_.address,
-                          .failure_domain = settings_.failure_domain,
-                          .map_version = map_.version,
-                          .replicas = std::move(replicas),
-                          .is_registered = is_registered_,
-                          .capacity_level = capacity_level,
-                          .commits = std::move(commits),
-                          .revoked_key_ids = map_.version == 0 ? revocations_.get_key_ids()
-                                                               : std::vector<uint64_t>(),
-                          .load = std::move(load),
-                          .has_used_directory = log_store_.is_directory_used(),
-                          .has_damaged_directory = log_store_.is_directory_damaged(),
- .sequence = report_.sequence + 1};
+  report_ = {
+      .cluster_id = settings_.cluster_id,
+      .incarnation = settings_.random_seed,
+      .address = settings_.address,
+      .failure_domain = settings_.failure_domain,
+      .map_version = map_.version,
+      .replicas = std::move(replicas),
+      .is_registered = is_registered_,
+      .capacity_level = capacity_level,
+      .commits = std::move(commits),
+      .revoked_key_ids = map_.version == 0 ? revocations_.get_key_ids() : std::vector<uint64_t>(),
+      .load = std::move(load),
+      .has_used_directory = log_store_.is_directory_used(),
+      .has_damaged_directory = log_store_.is_directory_damaged(),
+      .sequence = report_.sequence + 1};
   const std::string message = encode(MessageType::kControl, report_);
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);
   }
-  std::erase_if(report_routes_, [&](const auto& route) { return now_ns >= route.second.expiry_ns; });
-  for (const auto& [controller, route] : report_routes_) send_through_witness(controller, route.witness);
+  std::erase_if(report_routes_,
+                [&](const auto& route) { return now_ns >= route.second.expiry_ns; });
+  for (const auto& [controller, route] : report_routes_)
+    send_through_witness(controller, route.witness);
 }
 
 void ControllerLink::send_through_witness(uint32_t controller, ServerId witness) {
-  network_.send(make_server_node(witness), TrafficClass::kShard,
-                encode(MessageType::kRelayedReport, RelayedReport{controller, settings_.server, report_}));
+  network_.send(
+      make_server_node(witness), TrafficClass::kShard,
+      encode(MessageType::kRelayedReport, RelayedReport{controller, settings_.server, report_}));
 }
 
 void ControllerLink::handle_report_request(ServerId witness, const ReportRequest& request) {

@@ -76,7 +76,7 @@ class ControllerLink {
   bool is_id_refused_ = false;
   std::string refusal_cause_;
   Nanoseconds refusal_expiry_ns_ = 0;  // A controller repeats a refusal that still applies.
-  ServerReport report_;                            // The last one.
+  ServerReport report_;                // The last one.
   std::map<uint32_t, ReportRoute> report_routes_;  // By controller.
   Nanoseconds report_deadline_ns_ = 0;
   std::map<NodeId, Nanoseconds> map_request_deadlines_ns_;

@@ -459,7 +459,8 @@ class Server::Components {
       reports.back().sessions = host->find_unrecorded_sessions();
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {
-        commits.push_back({shard, primary->get_committed_position(), host->get_replica().estimate_namespace_bytes()});
+        commits.push_back({shard, primary->get_committed_position(),
+                           host->get_replica().estimate_namespace_bytes()});
         primary->append_replica_latencies(load.replica_latencies);
       }
     }

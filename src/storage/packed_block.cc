@@ -151,7 +151,8 @@ void PackedBlock::erase_records(size_t begin, size_t end) {
   header_->count -= end - begin;
   const size_t unused_size = header_->capacity - get_slots_offset() - get_size();
   if (unused_size > kMaxUnusedSize ||
-      (unused_size >= kAllocationStep && get_count() + kShrinkMarginCount <= header_->initial_count)) {
+      (unused_size >= kAllocationStep &&
+       get_count() + kShrinkMarginCount <= header_->initial_count)) {
     *this = copy_records(0, get_count());
   }
 }
@@ -232,7 +233,8 @@ void PackedBlock::reserve_record(std::string_view key, std::string_view value) {
     if (garbage_size < kAllocationStep / 2) return grow_block(garbage_size + record_size);
     spare_size = kAllocationStep;  // Alternating erases and insertions then compact less often.
   }
-  PackedBlock rebuilt = allocate_block(prefix, predict_size(key, value) + spare_size, get_count() + 1);
+  PackedBlock rebuilt =
+      allocate_block(prefix, predict_size(key, value) + spare_size, get_count() + 1);
   rebuilt.append_records(*this, 0, get_count());
   *this = std::move(rebuilt);
 }
@@ -260,8 +262,8 @@ PackedBlock PackedBlock::copy_records(size_t begin, size_t end) const {
     size += get_record_size(record.suffix.size() - shared_size, record.value.size());
   }
   KeyBuffer buffer;
-  PackedBlock copy =
-      allocate_block(get_key(begin, buffer).substr(0, header_->prefix_size + shared_size), size, end - begin);
+  PackedBlock copy = allocate_block(
+      get_key(begin, buffer).substr(0, header_->prefix_size + shared_size), size, end - begin);
   copy.append_records(*this, begin, end);
   return copy;
 }

@@ -13,7 +13,8 @@ namespace canopy {
 // A record is two varint sizes, its key after the prefix, and its value. A slot holds the first six
 // bytes after the prefix and the record's 16-bit offset, so a search rarely reads a record.
 // The allocation follows the contents in steps of 512 bytes. A block with several records must stay
-// below 64 KiB and 256 records; a single record may have any size. Every mutation invalidates all views.
+// below 64 KiB and 256 records; a single record may have any size. Every mutation invalidates all
+// views.
 class PackedBlock {
  public:
   struct Position {

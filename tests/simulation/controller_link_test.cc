@@ -60,7 +60,8 @@ TEST_F(ControllerLinkTest, BrokenLinkBesideTheActiveControllerChangesNothing) {
   for (ShardId shard = 0; shard < map.shards.size(); ++shard)
     EXPECT_EQ(map.shards[shard].changed_version, initial_map.shards[shard].changed_version);
   EXPECT_THAT(list_findings(*this, get_client()),
-              Contains(fmt::format("controller {} hears server {} only through other servers", active, peer)));
+              Contains(fmt::format("controller {} hears server {} only through other servers",
+                                   active, peer)));
   get_network().heal_partitions();
   run_for(5 * kSecond);
   EXPECT_THAT(list_findings(*this, get_client()), IsEmpty());
@@ -75,8 +76,9 @@ TEST_F(ControllerLinkTest, IsolatedControllerMarksNoServerAsDown) {
 
 TEST_F(ControllerLinkTest, ConnectionResetMarksNoServerAsDown) {
   const ClusterMap initial_map = get_cluster_map();
-  get_host(make_server_node(kShardA)).get_network().reset_connections(
-      [](NodeId node) { return node.kind == NodeKind::kController; });
+  get_host(make_server_node(kShardA)).get_network().reset_connections([](NodeId node) {
+    return node.kind == NodeKind::kController;
+  });
   run_for(5 * kSecond);
   EXPECT_EQ(get_cluster_map().servers, initial_map.servers);
 }

@@ -50,7 +50,8 @@ bool break_random_link(SimulatedCluster& cluster, Random& random,
   const uint32_t active = cluster.get_cluster_map().active_controller;
   const uint32_t standby = (active + 1) % cluster.get_options().controller_count;
   block_directions(cluster, make_controller_node(active), peers.front(), directions);
-  if (standby != active) block_directions(cluster, server, make_controller_node(standby), directions);
+  if (standby != active)
+    block_directions(cluster, server, make_controller_node(standby), directions);
   return true;
 }
 

@@ -88,7 +88,8 @@ class ReplicationFixture : public testing::Test {
           const MessageType report_type = message.destination.kind == NodeKind::kController
                                               ? MessageType::kControl
                                               : MessageType::kRelayedReport;
-          return message.sender == make_server_node(server) && get_message_type(message) == report_type;
+          return message.sender == make_server_node(server) &&
+                 get_message_type(message) == report_type;
         }));
   }
   void heal_partitions() {

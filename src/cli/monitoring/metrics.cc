@@ -174,7 +174,8 @@ void add_process_metrics(MetricSet& metrics, const ControllerReading& controller
     metrics.set_labels({{"shard", std::to_string(server)}});
     metrics.add_gauge("canopy_shard_info", 1, "1 for each shard of the cluster map.");
     metrics.set_labels({{"server", std::to_string(server)}});
-    metrics.add_gauge("canopy_server_up", controller.servers[server].is_up && !controller.status.hears_no_server,
+    metrics.add_gauge("canopy_server_up",
+                      controller.servers[server].is_up && !controller.status.hears_no_server,
                       "1 unless the server is marked as down, or this controller hears no server.");
     metrics.add_gauge("canopy_server_slow", controller.servers[server].is_slow,
                       "1 while the server is too slow to be a primary.");

@@ -148,7 +148,8 @@ void assess_links(ServerId server, const Statuses& statuses, std::vector<HealthF
   }
   for (const uint32_t controller : status.relayed_controllers) {
     findings.push_back({Health::kDegraded,
-                        fmt::format("controller {} hears server {} only through other servers", controller, server),
+                        fmt::format("controller {} hears server {} only through other servers",
+                                    controller, server),
                         "check the network between the two"});
   }
   if (status.request_relay) {

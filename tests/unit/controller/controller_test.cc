@@ -117,15 +117,17 @@ class ControllerTest : public testing::Test {
     bool has_answered = false;
     for (const auto& [witness, request] : std::exchange(environment.report_requests, {})) {
       if (!down_servers.contains(request.server) || down_servers.contains(witness)) continue;
-      controller.handle_message({make_server_node(witness), Role::kServer},
-                                encode(MessageType::kRelayedReport, RelayedReport{.server = request.server}));
+      controller.handle_message(
+          {make_server_node(witness), Role::kServer},
+          encode(MessageType::kRelayedReport, RelayedReport{.server = request.server}));
       has_answered = true;
     }
     return has_answered;
   }
 
   void run_turns() {
-    for (controller.finish_turn(); answer_report_requests() || environment.completion; controller.finish_turn()) {
+    for (controller.finish_turn(); answer_report_requests() || environment.completion;
+         controller.finish_turn()) {
       if (environment.completion) std::exchange(environment.completion, nullptr)();
     }
   }

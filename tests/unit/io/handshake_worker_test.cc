@@ -45,10 +45,10 @@ class HandshakeWorkerTest : public NetworkTest {
   }
   void start_attempt(const std::string& host) {
     wait_ = worker_->connect_to(fmt::format("{}:{}", host, get_server_port()),
-                        [this](HandshakeResult result) {
-                          const auto* error = std::get_if<ConnectionError>(&result);
-                          outcome_ = error == nullptr ? "connected" : error->what();
-                        });
+                                [this](HandshakeResult result) {
+                                  const auto* error = std::get_if<ConnectionError>(&result);
+                                  outcome_ = error == nullptr ? "connected" : error->what();
+                                });
   }
   std::string wait_for_outcome() {
     outcome_.clear();
@@ -86,7 +86,8 @@ TEST_F(HandshakeWorkerTest, WaitIsOverdueIfPeerDoesNotAnswer) {
   discard_packets(listener);
   start_worker(nullptr);
   start_attempt("127.0.0.2");
-  EXPECT_TRUE(run_nodes_until({server_.get()}, [&] { return wait_->is_overdue(10 * kMillisecond); }));
+  EXPECT_TRUE(
+      run_nodes_until({server_.get()}, [&] { return wait_->is_overdue(10 * kMillisecond); }));
 }
 
 // The loop does not run, so the result of the handshake stays in its queue.

@@ -535,7 +535,8 @@ TEST(GoldenBytesTest, ReplicationLayer) {
   expect_bytes("0400000004", CommitReport{.namespace_bytes = 4});
   expect_bytes("0700000001020304", ServerLoad{.memory = {1, 2}, .disk = {3, 4}});
   expect_bytes("0e0000000000000000000000000005", ServerReport{.sequence = 5});
-  expect_bytes("0401020304", ReportRequest{.controller = 1, .server = 2, .timeout_ns = 3, .map_version = 4});
+  expect_bytes("0401020304",
+               ReportRequest{.controller = 1, .server = 2, .timeout_ns = 3, .map_version = 4});
   expect_bytes("0401020100", RelayedReport{.controller = 1, .server = 2, .report = ServerReport{}});
   expect_bytes("1f01020163016405010d0000000000000000000000000001010103000000010a",
                ServerReport{.cluster_id = 1,

@@ -61,7 +61,7 @@ the echo had 91 and 276. Half of the machines had their first reply after 35 to 
 
 1. **The tail is the slower machines',** and the echo has it too. Canopy can only give such a machine less to do: its own process takes 15% of a client machine, and the kernel and tunnels, which follow
    the 4.6 packets per operation, take more than twice that.
-2. **The largest gap that is Canopy's own is the first reply of a burst.** No machine gets any reply for 35 to 290 ms, and then half to 90% of them get one within 30 ms. So the first writes wait together, for
+2. **The largest gap that is Canopy's own is the first reply of a burst.** No machine gets any reply for 35 to 290 ms, and then half to 90% of them get one within about 40 ms. So the first writes wait together, probably for
    the split, although the network delivers in 5 ms. That is a matter of coordination, and it holds at a quarter of the load too.
 3. **No server is saturated.** The busiest event loop ran for 55% of an onset. But a loop waits for a CPU for a quarter of the time, beside the tunnels and its own threads, so fewer packets and wake-ups shorten every hop.
 4. The disk is busy for 44% of the time at any load, since each turn syncs. Slow log writes are an eighth of a typical write.

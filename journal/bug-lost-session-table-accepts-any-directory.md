@@ -18,3 +18,5 @@ in a second call. A mount that kept running stores the id with its next renewal.
 `LostSessionTableRefusesAnotherDataDirectory`, `BackupWithoutSessionTableRefusesAnotherDataDirectory`, `LostSessionTableRequiresTheObjectsOfTheTrash`,
 `LostSessionTableRequiresTheObjectsOfUnsettledFiles`, `RunningMountStoresLostDataDirectoryId` and
 `LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileHasAnObject`.
+
+The limit for mounts of 0.2 ended with 0.4, which [refuses them](no-mixed-versions.md).

@@ -11,3 +11,5 @@ With 0.2 alone it worked. No call hung: 0.2 reads a prefix of the records that t
 If it is the handle, `ConfinedHandleTest.HandleOfLinkNamesTheNewEntry` describes the failure, which outlasts the upgrade. A handle with both names does not decode on 0.2.
 
 **Test.** None, because it needs that release.
+
+**Fixed in 0.4,** which [refuses servers of 0.2](no-mixed-versions.md): `NetworkRejectionTest.NamesBothReleasesToAnEarlierClientOrPeer`.

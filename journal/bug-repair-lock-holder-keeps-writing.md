@@ -21,3 +21,5 @@ while etcd is down, or to stop each such salvage for 30 minutes. `SalvageWaitsFo
 An attempt counted every unknown id as open for 30 s instead. That revived ended sessions, and did not cover a lost lock record.
 
 **Test.** `RecoverySessionTest`: `RepairRefusesRenewalButKeepsLockUntilTheTimeout`, `LockThatSalvageLosesIsNotGrantedDuringItsLease` and `SalvageWaitsForALongLeaseOfALostSession`.
+
+The limit for mounts of 0.2 ended with 0.4, which [refuses them](no-mixed-versions.md).

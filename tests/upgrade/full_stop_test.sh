@@ -28,15 +28,17 @@ describe_tree() {
   getfattr -d mount/files/large
 }
 
-# Arguments: a page of the old manual, a language, and the number of a code block in that language.
+# Prints the first matching code block. Arguments: a page of the old manual, a language, a pattern.
 extract_example() {
-  awk -v fence='```'"$2" -v number="$3" \
-    '/^```/ { is_selected = $0 == fence && ++count == number; next } is_selected' "$old_docs/$1"
+  awk -v fence='```'"$2" -v pattern="${3:-.}" '
+    /^```/ && block ~ pattern { printf "%s", block; exit }
+    /^```/ { is_selected = $0 == fence; block = ""; next }
+    is_selected { block = block $0 "\n" }' "$old_docs/$1"
 }
 
-# Arguments: a page, and the number of a shell block. The example runs in the work directory.
+# Arguments: a page, and an optional pattern. The example runs in the work directory.
 run_example() {
-  extract_example "$1" sh "$2" | sed -E "/cluster up|^export/d; s|/mnt/canopy|mount|; s|DIR|old-cluster|g
+  extract_example "$1" sh "${2:-}" | sed -E "/cluster up|^export/d; s|/mnt/canopy|mount|; s|DIR|old-cluster|g
     s#/(tmp|backups|shared)/##g; s|generate task-directories|& --root /example ${workload_options[*]}|" | bash -ex >/dev/null
 }
 
@@ -88,21 +90,21 @@ export {LD_,}LIBRARY_PATH="$new_build/packaging"
 printf '#include <%s>\n' canopy/client.h system_error >example.cpp
 printf '#include <%s>\n' canopy/canopy.h err.h stdio.h >example.c
 for language in cpp c; do
-  printf 'int main() {\n%s\n}\n' "$(extract_example client-api.md "$language" 1)" >>"example.$language"
+  printf 'int main() {\n%s\n}\n' "$(extract_example client-api.md "$language")" >>"example.$language"
   gcc -w -std=c++20 "example.$language" -o example -lcanopy -lstdc++
   env -C old-cluster ../example
 done
-extract_example client-api.md python 1 | python3 -B
-run_example security.md 1
-run_example monitoring.md 1
+extract_example client-api.md python | python3 -B
+run_example security.md
+run_example monitoring.md
 for page in benchmarks.md checking-histories.md; do
   rm -rf workload history.tsv
-  run_example "$page" 1
+  run_example "$page"
 done
 fusermount3 -u mount
-run_example mount.md 1
+run_example mount.md
 canopy cluster up new-cluster --servers 3
-run_example backup.md 1
-run_example backup.md 2
+run_example backup.md
+run_example backup.md get_cluster_id
 describe_tree | diff expected-tree -
 echo "the upgraded cluster has all data and runs the examples of the old manual"

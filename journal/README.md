@@ -40,6 +40,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Pacing the Appends to a backup](append-pacing.md)
 - [Reads that wait for no commit](read-confirmation.md)
 - [Formats that can change](extensible-formats.md)
+- [One full stop instead of code for old programs](no-mixed-versions.md)
 - [The codec against Protocol Buffers and FlatBuffers](codec.md)
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
 - [Failover: registration, the seal and failure detection](failover.md)

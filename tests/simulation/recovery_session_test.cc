@@ -2,7 +2,6 @@
 #include "client/trash.h"
 #include "client/tree_sealer.h"
 #include "simulation/recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -145,14 +144,6 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSessionOfRelease02) 
   EXPECT_FALSE(is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs));
 }
 
-TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfRelease02ThatBeganWithoutEtcd) {
-  set_etcd_down(true);
-  // The servers lose their disks 4 s from now.
-  cluster->get_scheduler().schedule_after(5 * kSecond, [this] { set_etcd_down(false); });
-  const bool is_granted = is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
-}
-
 TEST_F(RecoverySessionTest, SalvageDoesNotWaitForALongSessionThatWasClosed) {
   const SessionId session = renew_session(0, 10 * kTimeoutNs);
   cluster->run_for(kSecond);
@@ -162,7 +153,6 @@ TEST_F(RecoverySessionTest, SalvageDoesNotWaitForALongSessionThatWasClosed) {
   EXPECT_LT(cluster->get_now_ns() - start_ns, 2 * kTimeoutNs);
 }
 
-// A mount of release 0.2 never sets `has_objects`.
 TEST_F(RecoverySessionTest, LostSessionTableKeepsDataDirectoryIdWithoutObjects) {
   ASSERT_NE(open_session(kRecordedDirectoryId).session, 0);
   salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});

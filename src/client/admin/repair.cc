@@ -52,7 +52,7 @@ class ClusterRepair {
       if (entry.salvaged_epoch != 0)
         remaining_session_ms = std::max(remaining_session_ms, entry.max_session_timeout_ms);
     }
-    // A lease of release 0.2 lasts for half of its session's timeout; later ones are no longer.
+    // A lease lasts for at most half of its session's timeout.
     const Nanoseconds lease_end_ns =
         client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kLeaseMarginNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;

@@ -49,6 +49,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Salvage: serving after two disks of a shard are lost](salvage.md)
 - [Broken links: relay, do not fail over](broken-links.md)
 - [Indirect probes: no controller calls a server down alone](indirect-probes.md)
+- [Placing replicas by predicted usage](replica-placement.md)
 
 ## Network and security
 
@@ -421,7 +422,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Repeated snapshots hid the hung disk of a joining server](bug-repeated-snapshots-hide-hung-disk.md)
 - [A repeated `trash enable` missed renamed directories](bug-repeated-trash-enable-misses-directories.md)
 - [A replaced process registered again](bug-replaced-process-registers-again.md)
-- [Two replicas stayed in one failure domain after a third was added (open)](bug-replicas-stay-in-one-domain.md)
+- [Two replicas stayed in one failure domain after a third was added](bug-replicas-stay-in-one-domain.md)
 - [A restart after a failed sync acknowledged an entry that was not on the disk](bug-restart-after-failed-sync.md)
 - [`server restart` did not notice an idle hung disk](bug-restart-ignores-idle-hung-disk.md)
 - [A rolling restart undid a drain](bug-restart-undoes-drain.md)

@@ -1,4 +1,4 @@
-# Two replicas stayed in one failure domain after a third was added (open)
+# Two replicas stayed in one failure domain after a third was added
 
 Found by a model that tested storage and replication.
 
@@ -11,4 +11,6 @@ Found by a model that tested storage and replication.
 **Limits.** A domain with under a third of the servers [gets about three replicas per server](bug-added-domain-server-fills-up.md), so some shards keep
 two replicas in one domain until it has grown. No placement avoids both: a domain with a replica of every shard needs the capacity of a third of the cluster.
 
-**Tests.** `ReplicaRecoveryTest.SpreadsReplicasOverAddedFailureDomain`. `ReplicaPlacementTest.SmallThirdDomainSeparatesAllReplicas` is expected to fail.
+**Tests.** `ReplicaRecoveryTest.SpreadsReplicasOverAddedFailureDomain`.
+
+**Second fix (0.4).** [Placement by predicted usage](replica-placement.md) lets a server carry six replicas. `ReplicaPlacementTest.SmallThirdDomainSeparatesAllReplicas` passes.

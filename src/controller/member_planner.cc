@@ -1,4 +1,4 @@
-// The part of ShardPlanner that places replicas: member changes and planned handovers.
+// The part of ShardPlanner that makes the required member changes and the planned handovers.
 #include <fmt/format.h>
 
 #include <tuple>
@@ -11,25 +11,12 @@
 namespace canopy {
 namespace {
 
-std::vector<ServerId> list_ready_members(const ShardEntry& entry, const ReplicaReport& primary) {
-  return filter_servers(primary.ready_backups,
-                        [&](ServerId backup) { return contains_server(entry.members, backup); });
-}
-
 // Whether `server` missed the creation of the shard. It joins at any capacity level, like the
 // other initial voters. Its vote raises the epoch to 2.
 bool is_late_initial_voter(const ShardEntry& entry, ServerId server) {
   const Epoch expected_epoch = entry.change && entry.change->is_voting ? 2 : 1;
   return entry.epoch == expected_epoch && entry.members.size() < kMaxMemberCount &&
          contains_server(entry.preferred_members, server);
-}
-
-// Whether those of `servers` in the failure domain of `server` can hold a replica of every shard
-// with at most kMaxMemberCount replicas each.
-bool can_domain_host_all_shards(const ClusterMap& map, ServerId server,
-                                const std::vector<ServerId>& servers) {
-  return count_domain_conflicts(map.servers, server, servers) * kMaxMemberCount >=
-         map.shards.size();
 }
 
 }  // namespace
@@ -41,14 +28,8 @@ ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
       replica_counts_(map.servers.size()),
       is_excluded_from_rebalancing_(map.servers.size()) {
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_replicas(shard);
-  if (map.shards.size() < map.servers.size()) return;  // add_shard will change the counts.
-  const uint32_t max_replica_count = *absl::c_max_element(replica_counts_);
-  for (ServerId server = 0; server < map.servers.size(); ++server) {
-    if (!is_active(server) || !accepts_replicas(server)) continue;
-    accepting_servers_.push_back(server);
-    if (replica_counts_[server] + 2 <= max_replica_count) underloaded_servers_.push_back(server);
-  }
-  accepting_domain_count_ = count_domains(map.servers, accepting_servers_);
+  if (map.shards.size() == map.servers.size())
+    group_destinations();  // Else add_shard changes the counts.
 }
 
 void ShardPlanner::count_replicas(ShardId shard) {
@@ -68,6 +49,7 @@ void ShardPlanner::set_change(ShardEntry& entry, std::optional<ServerId> leaving
                               ServerId joining) {
   entry.change = MemberChange{.leaving = leaving, .joining = joining};
   ++replica_counts_[joining];
+  capacity_.add_replica(joining, get_shard_id(entry));
   exclude_from_rebalancing(entry);
 }
 
@@ -80,7 +62,7 @@ std::vector<ServerId> ShardPlanner::list_avoided_servers(const ReplicaReport& pr
 std::vector<ServerId> ShardPlanner::list_returned_servers(ShardId shard) const {
   const ShardEntry& entry = map_.shards[shard];
   return filter_servers(entry.preferred_members, [&](ServerId server) {
-    return !contains_server(entry.members, server) && accepts_replicas(server) &&
+    return !contains_server(entry.members, server) && accepts_replica(server, shard) &&
            !contains_server(monitor_.list_overflowed_servers(shard), server);
   });
 }
@@ -101,6 +83,11 @@ bool ShardPlanner::accepts_replicas(ServerId server) const {
   return monitor_.has_capacity(server) && !is_drained(server);
 }
 
+bool ShardPlanner::accepts_replica(ServerId server, ShardId shard) const {
+  return accepts_replicas(server) &&
+         capacity_.predict_level(server, shard) < CapacityLevel::kShedding;
+}
+
 std::optional<ServerId> ShardPlanner::choose_new_member(
     const ShardEntry& entry, std::optional<ServerId> leaving,
     const std::vector<ServerId>& avoided_servers) const {
@@ -110,7 +97,7 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
     // A new shard is empty, and needs members even if all other servers are full.
     const bool is_suitable = entry.members.empty() || is_late_initial_voter(entry, server)
                                  ? monitor_.is_up(server) && !is_drained(server)
-                                 : accepts_replicas(server);
+                                 : accepts_replica(server, get_shard_id(entry));
     if (is_suitable && !contains_server(hosts, server)) candidates.push_back(server);
   }
   if (candidates.empty()) return std::nullopt;
@@ -168,52 +155,6 @@ ShardPlanner::Decision ShardPlanner::start_change(ShardId shard, const ReplicaRe
   if (!joining || monitor_.is_join_paused(shard, *joining)) return std::nullopt;
   set_change(entry, leaving, *joining);
   return fmt::format("server {} catches up to become a member", *joining);
-}
-
-ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
-                                                       const ReplicaReport& primary) {
-  ShardEntry& entry = map_.shards[shard];
-  const bool lacks_domain = count_domains(map_.servers, entry.members) <
-                            std::min(entry.members.size(), accepting_domain_count_);
-  const std::vector<ServerId>& destinations =
-      lacks_domain ? accepting_servers_ : underloaded_servers_;
-  if (destinations.empty() || is_excluded_from_rebalancing_[entry.primary]) return std::nullopt;
-  const std::vector<ServerId> backups = list_ready_members(entry, primary);
-  if (backups.size() + 1 < entry.members.size()) return std::nullopt;
-
-  const std::vector<ServerId> avoided_servers = list_avoided_servers(primary);
-  // Domain conflicts removed, difference of the replica counts, leaving server, joining server.
-  std::vector<std::tuple<int, int, ServerId, ServerId>> candidates;
-  for (const ServerId leaving : backups) {
-    if (leaving == entry.preferred_members.front() || is_excluded_from_rebalancing_[leaving])
-      continue;
-    std::vector<ServerId> remaining = entry.members;
-    std::erase(remaining, leaving);
-    const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
-    for (const ServerId joining : destinations) {
-      const int difference = static_cast<int>(replica_counts_[leaving] - replica_counts_[joining]);
-      if (is_excluded_from_rebalancing_[joining] || contains_server(avoided_servers, joining) ||
-          contains_server(entry.members, joining)) {
-        continue;
-      }
-      const int conflict_count = count_domain_conflicts(map_.servers, joining, remaining);
-      if (conflict_count > old_conflict_count ||
-          (conflict_count == old_conflict_count && difference < 2))
-        continue;
-      // An overloaded server of a small domain would limit the capacity of all its shards.
-      if (difference < 2 && replica_counts_[joining] >= kMaxMemberCount &&
-          !can_domain_host_all_shards(map_, joining, accepting_servers_))
-        continue;
-      candidates.emplace_back(old_conflict_count - conflict_count, difference, leaving, joining);
-    }
-  }
-  if (candidates.empty()) return std::nullopt;
-  const auto [removed_conflict_count, difference, leaving, joining] =
-      *absl::c_max_element(candidates);
-  absl::c_replace(entry.preferred_members, leaving, joining);
-  set_change(entry, leaving, joining);
-  return fmt::format("server {} catches up to take over the replica of server {}", joining,
-                     leaving);
 }
 
 bool ShardPlanner::can_cancel_stalled_change(const ShardEntry& entry,

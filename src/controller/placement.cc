@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <string_view>
 
 #include "replication/membership.h"
@@ -45,23 +44,6 @@ std::vector<ServerId> choose_members(const std::vector<ServerEntry>& servers,
 }
 
 }  // namespace
-
-size_t count_domain_conflicts(const std::vector<ServerEntry>& servers, ServerId server,
-                              const std::vector<ServerId>& others) {
-  const std::string& domain = servers[server].failure_domain;
-  if (domain.empty()) return 0;
-  return absl::c_count_if(others,
-                          [&](ServerId other) { return servers[other].failure_domain == domain; });
-}
-
-size_t count_domains(const std::vector<ServerEntry>& servers,
-                     const std::vector<ServerId>& members) {
-  std::set<std::string_view> domains;
-  return absl::c_count_if(members, [&](ServerId member) {
-    const std::string& domain = servers[member].failure_domain;
-    return domain.empty() || domains.insert(domain).second;
-  });
-}
 
 std::vector<std::vector<ServerId>> place_initial_shards(const std::vector<ServerEntry>& servers) {
   const std::vector<ServerId> ring = make_ring(servers);

@@ -4,16 +4,9 @@
 
 #include <vector>
 
-#include "model/cluster_map.h"
+#include "model/failure_domains.h"
 
 namespace canopy {
-
-// How many of `others` are in the failure domain of `server`.
-size_t count_domain_conflicts(const std::vector<ServerEntry>& servers, ServerId server,
-                              const std::vector<ServerId>& others);
-
-// How many different failure domains `members` are in.
-size_t count_domains(const std::vector<ServerEntry>& servers, const std::vector<ServerId>& members);
 
 // The preferred members of one shard per server; those of shard N begin with server N. With domains
 // of equal size, every server gets the same number of replicas. Without domains, shard N is on

@@ -39,6 +39,8 @@ class PrimaryPolicy {
   }
   // Whether a server that is marked as slow has no fault, and its backoff has ended.
   bool has_recovered(ServerId server) const;
+  // Of the last report of `server`.
+  const ServerLoad& get_load(ServerId server) const { return get_record(server).load; }
   // Rises with the load and the latency of `server`.
   double estimate_cost(ServerId server) const;
 

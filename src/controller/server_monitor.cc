@@ -150,6 +150,7 @@ bool ServerMonitor::record_report(ServerId server, ServerReport report) {
     LogPosition& position = committed_positions_[commit.shard];
     has_new_epoch |= commit.committed.epoch > position.epoch;
     position = std::max(position, commit.committed);
+    namespace_bytes_[commit.shard] = commit.namespace_bytes;
   }
   report.load.reset();
   ServerReport& stored = reports_[server];
@@ -226,6 +227,11 @@ const ReplicaReport* ServerMonitor::find_replica(ServerId server, ShardId shard)
 LogPosition ServerMonitor::get_committed_position(ShardId shard) const {
   const auto position = committed_positions_.find(shard);
   return position == committed_positions_.end() ? LogPosition{} : position->second;
+}
+
+uint64_t ServerMonitor::get_namespace_bytes(ShardId shard) const {
+  const auto entry = namespace_bytes_.find(shard);
+  return entry == namespace_bytes_.end() ? 0 : entry->second;
 }
 
 void ServerMonitor::track_commit_records(const ClusterMap& map) {

@@ -79,6 +79,8 @@ class ServerMonitor {
   bool is_lost(ServerId server) const;
   // The latest one that any primary has reported, even if it is down now.
   LogPosition get_committed_position(ShardId shard) const;
+  // CommitReport::namespace_bytes of the last report about `shard`, or 0.
+  uint64_t get_namespace_bytes(ShardId shard) const;
   void forget_committed_positions() { committed_positions_.clear(); }
   // Call it after expire_reports.
   void track_commit_records(const ClusterMap& map);
@@ -126,6 +128,7 @@ class ServerMonitor {
   std::map<ServerId, Nanoseconds> full_report_ns_;     // Of the last one with CapacityLevel::kFull.
   std::map<std::pair<ShardId, ServerId>, Overflow> overflows_;
   std::map<ShardId, LogPosition> committed_positions_;
+  std::map<ShardId, uint64_t> namespace_bytes_;
   std::map<ShardId, OutdatedRecord> outdated_records_;
   std::map<ShardId, Nanoseconds> suspension_start_ns_;  // Of each shard's last suspension.
 };

@@ -2,8 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include <string_view>
-
+#include "model/failure_domains.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -14,16 +13,6 @@ namespace {
 constexpr size_t kWitnessCount = 3;
 
 using Domains = std::vector<std::vector<ServerId>>;
-
-Domains group_by_domain(const ClusterMap& map, const std::vector<ServerId>& servers) {
-  std::map<std::string_view, std::vector<ServerId>> servers_by_name;
-  for (const ServerId server : servers)
-    servers_by_name[map.servers[server].failure_domain].push_back(server);
-  Domains domains;
-  domains.reserve(servers_by_name.size());
-  for (auto& [name, members] : servers_by_name) domains.push_back(std::move(members));
-  return domains;
-}
 
 // Takes one server from each domain in turn.
 std::vector<ServerId> choose_witnesses(const Domains& domains, size_t offset) {
@@ -68,7 +57,7 @@ bool ServerProber::record_failure(ServerId server, ServerId witness) {
 // A probe keeps its witnesses while they may still answer, so that a slow answer counts.
 std::vector<ServerProber::Request> ServerProber::start_rounds(
     const ClusterMap& map, const std::vector<ServerId>& witnesses) {
-  const Domains domains = group_by_domain(map, witnesses);
+  const Domains domains = group_by_domain(map.servers, witnesses);
   const auto is_witness = [&](ServerId server) { return absl::c_binary_search(witnesses, server); };
   std::vector<Request> requests;
   for (const ServerId server : std::exchange(due_servers_, {})) {

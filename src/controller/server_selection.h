@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "replication/control_messages.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -26,6 +27,12 @@ ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_
   CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");
   return *absl::c_min_element(
       servers, [&](ServerId left, ServerId right) { return get_cost(left) < get_cost(right); });
+}
+
+inline std::vector<ServerId> list_ready_members(const ShardEntry& entry,
+                                                const ReplicaReport& primary) {
+  return filter_servers(primary.ready_backups,
+                        [&](ServerId backup) { return contains_server(entry.members, backup); });
 }
 
 }  // namespace canopy

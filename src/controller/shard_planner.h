@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/replica_capacity.h"
 #include "controller/server_monitor.h"
 
 namespace canopy {
@@ -55,6 +56,14 @@ class ShardPlanner {
   // Moves a backup out of a failure domain that it shares with another member, or to a server with
   // at least two replicas fewer, such as an added one.
   Decision start_rebalancing(ShardId shard, const ReplicaReport& primary);
+  void group_destinations();
+  // The best server of one element of `destinations_` to replace `leaving`, if any is an
+  // improvement.
+  std::optional<ServerId> choose_destination(const std::vector<ServerId>& domain, ShardId shard,
+                                             ServerId leaving, int removed_conflict_count,
+                                             const std::vector<ServerId>& avoided_servers) const;
+  // Whether `server` is near a limit, and `shard` is one of the larger of its too many replicas.
+  bool should_shed_replica(ServerId server, ShardId shard) const;
 
   bool is_drained(ServerId server) const { return map_.servers[server].is_drained(); }
   bool is_active(ServerId server) const { return map_.servers[server].mode == ServerMode::kActive; }
@@ -63,6 +72,9 @@ class ShardPlanner {
   }
   // Whether `server` is up, is not drained and has capacity.
   bool accepts_replicas(ServerId server) const;
+  // Whether it also stays below CapacityLevel::kShedding with a replica of `shard`.
+  bool accepts_replica(ServerId server, ShardId shard) const;
+  ShardId get_shard_id(const ShardEntry& entry) const { return &entry - map_.shards.data(); }
   // Null unless the replica has seen the shard's latest entry.
   const ReplicaReport* find_current_replica(ServerId server, ShardId shard) const;
   // `candidates` is not empty.
@@ -95,10 +107,11 @@ class ShardPlanner {
   std::vector<uint32_t> replica_counts_;
   // The server belongs to an unstable shard, so its replica count may be about to change.
   std::vector<bool> is_excluded_from_rebalancing_;
-  std::vector<ServerId> accepting_servers_;  // Active servers that accept replicas.
-  size_t accepting_domain_count_ = 0;        // Of `accepting_servers_`.
-  // Those of `accepting_servers_` that have at least two replicas fewer than some other server.
-  std::vector<ServerId> underloaded_servers_;
+  ReplicaCapacity capacity_{map_, monitor_};
+  // The active servers that accept replicas, by failure domain, in ascending replica count.
+  std::vector<std::vector<ServerId>> destinations_;
+  size_t destination_domain_count_ = 0;
+  uint32_t min_destination_replica_count_ = 0;
   std::optional<ServerId> failed_server_;  // Of the last failover in this plan.
 };
 

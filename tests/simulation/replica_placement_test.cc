@@ -2,7 +2,6 @@
 #include "controller/placement.h"
 #include "replication/membership.h"
 #include "simulation/operator_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -83,7 +82,7 @@ TEST_F(ReplicaPlacementTest, SmallThirdDomainSeparatesAllReplicas) {
   const auto exposed_shard_count = std::ranges::count_if(map.shards, [&](const ShardEntry& entry) {
     return count_domains(map.servers, entry.members) < 3;
   });
-  EXPECT_KNOWN_BUG(EXPECT_EQ(exposed_shard_count, 0));
+  EXPECT_EQ(exposed_shard_count, 0);
 }
 
 TEST_F(ReplicaPlacementTest, AddedServerGetsOnlyTheReplicasThatFit) {

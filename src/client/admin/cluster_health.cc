@@ -10,6 +10,7 @@
 #include "client/admin/replica_checker.h"
 #include "client/admin/shard_outage.h"
 #include "model/controller_problem.h"
+#include "model/failure_domains.h"
 #include "model/snapshot_messages.h"
 #include "replication/membership.h"
 
@@ -46,6 +47,36 @@ void assess_shard(const ClusterMap& map, ShardId shard, const Statuses& statuses
   if (primary != nullptr && primary->state == ReplicaState::kServing)
     return assess_enforced_capacity(*primary, entry, statuses, findings);
   findings.push_back(describe_shard_outage(map, shard, statuses));
+}
+
+// With fewer than three failure domains, sharing one is no fault.
+void assess_placement(const ClusterMap& map, std::vector<HealthFinding>& findings) {
+  std::vector<ServerId> servers;
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (!map.servers[server].is_drained()) servers.push_back(server);
+  }
+  const size_t domain_count = count_domains(map.servers, servers);
+  std::vector<ShardId> exposed_shards;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardEntry& entry = map.shards[shard];
+    if (count_domains(map.servers, entry.members) < std::min(entry.members.size(), domain_count))
+      exposed_shards.push_back(shard);
+    // A shard that lacks a member has its own finding.
+    if (!entry.change || !entry.change->leaving) continue;
+    findings.push_back({Health::kDegraded,
+                        fmt::format("shard {} is moving a replica from server {} to server {}",
+                                    shard, *entry.change->leaving, entry.change->joining),
+                        "wait; if it does not end, see the active controller's log"});
+  }
+  if (exposed_shards.empty()) return;
+  findings.push_back(
+      {Health::kDegraded,
+       fmt::format(
+           "shard {} has several replicas in one failure domain, whose outage would stop it",
+           fmt::join(exposed_shards, ", ")),
+       "wait for the replicas to move; if they do not, start or add servers in the smallest "
+       "failure "
+       "domain, or free their memory"});
 }
 
 void assess_capacity(ServerId server, const Capacity& capacity,
@@ -264,6 +295,7 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
                             ? "wait, and stop no other member of that shard meanwhile"
                             : "start, undrain or add a server, and stop no other one meanwhile"});
   }
+  assess_placement(map, findings);
   assess_controllers(controllers, findings);
   for (ServerId server = 0; server < std::min(statuses.size(), map.servers.size()); ++server) {
     const auto is_member = [&](const ShardEntry& entry) {

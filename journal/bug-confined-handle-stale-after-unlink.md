@@ -1,4 +1,4 @@
-# A confined key's handle failed although its file had a link inside (open)
+# A confined key's handle failed although its file had a link inside
 
 Found by a model that tested the core.
 
@@ -12,7 +12,6 @@ A model that tested this found that a restore from the trash did not bring back 
 
 **Cost.** Larger inodes for files that a confined key has linked, or that were restored. The format is unchanged; 0.2 reads only the first hint.
 
-**Still open.** A name that neither the handle nor a hint contains cannot be found: one that only an unconfined key has used, or one beyond the eight. An inode has no index of its names,
-and the position of its record proves nothing, because it stays there when the file is moved outside. A complete fix needs such an index in every create, link and rename, and a scan of existing data.
+**Fixed** for every name by [link records](link-records.md), which replaced the hints.
 
-**Tests.** `ConfinedHandleTest`. `FindsLinkOfUnconfinedKey` and `AcceptsHandleOfUnconfinedKey` show the open cases.
+**Tests.** `ConfinedHandleTest`, `RandomConfinedHandleTest`.

@@ -59,6 +59,10 @@ void add_shard_fields(ReportJson& object, const ShardStatus& status) {
   object.update({{"is_balancer_paused", status.is_balancer_paused},
                  {"move_count", status.exports.size()},
                  {"waiting_count", status.waiting_count}});
+  if (const auto& migration = status.link_migration) {
+    object["link_migration"] = {{"scanned_count", migration->scanned_count},
+                                {"recorded_count", migration->recorded_count}};
+  }
   for (size_t table = 0; table < kTableCount; ++table) {
     object["record_counts"][kTableNames[table]] = status.record_counts.at(table);
   }
@@ -90,6 +94,11 @@ void print_activity(ClientSession& session, const std::vector<ShardSample>& shar
   size_t move_count = 0;
   size_t waiting_count = 0;
   for (const ShardSample& shard : shards) {
+    if (const auto& migration = shard.status.link_migration) {
+      session.print_line(
+          fmt::format("link migration: running, {} records scanned and {} links recorded so far",
+                      migration->scanned_count, migration->recorded_count));
+    }
     paused_count += shard.status.is_balancer_paused;
     move_count += shard.status.exports.size();
     waiting_count += shard.status.waiting_count;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "model/link_migration.h"
 #include "model/range_map.h"
 #include "model/repair_messages.h"
 #include "model/shard_activity.h"
@@ -183,10 +184,12 @@ struct ShardStatus {
   ShardCounters counters;
   bool is_balancer_paused = false;
   uint64_t highest_move_id = 0;  // Only GetShardStatus returns it.
+  std::optional<LinkMigrationProgress>
+      link_migration;  // From the owner of the root, until the end.
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardStatus, epoch, owned_rows, exports, pins, record_counts,
                          waiting_count, cached_grant_count, counters, is_balancer_paused,
-                         highest_move_id)
+                         highest_move_id, link_migration)
 
 struct KeyValue {
   std::string key;

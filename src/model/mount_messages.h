@@ -10,6 +10,7 @@
 #include "model/capability_messages.h"
 #include "model/client_messages.h"
 #include "model/import_messages.h"
+#include "model/link_migration.h"
 #include "model/quota_messages.h"
 #include "model/record.h"
 #include "model/trash_messages.h"
@@ -263,8 +264,9 @@ using MountCall = NumberedVariant<
     Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
-    Alternative<35, ImportEntries>, Alternative<40, SetQuota>, Alternative<41, RemoveQuota>,
-    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
+    Alternative<35, ImportEntries>, Alternative<36, ListUnrecordedNames>,
+    Alternative<37, RecordLink>, Alternative<38, AdvanceLinkMigration>, Alternative<40, SetQuota>,
+    Alternative<41, RemoveQuota>, Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
     Alternative<50, SetTrashPolicy>, Alternative<51, InheritTrashPolicy>,
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>>;

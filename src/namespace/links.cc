@@ -23,8 +23,10 @@ Status store_link(Execution& execution, Node& node, LinkId id, Link link) {
   return {};
 }
 
-uint32_t& get_link_count(Inode& inode, const Name& name) {
-  return name.is_in_trash() ? inode.links.trash_count : inode.attributes.link_count;
+bool is_trash_key(std::string_view key) { return split_record_key(key).kind == KeyKind::kInode; }
+
+uint32_t& get_link_count(Inode& inode, std::string_view key) {
+  return is_trash_key(key) ? inode.links.trash_count : inode.attributes.link_count;
 }
 
 }  // namespace
@@ -41,21 +43,21 @@ Status prefetch_link(Execution& execution, const Node& node, LinkId id) {
   return execution.read_record(make_link_key(node.key, id)).get_status();
 }
 
-Result<LinkId> change_link(Execution& execution, Node& node, LinkId id, const Name* from,
-                           const Name* to) {
+Result<LinkId> move_link(Execution& execution, Node& node, LinkId id, std::string_view from,
+                         std::string_view to) {
   Inode& inode = node.inode;
   // InodeLinks::trash_count omits the unrecorded links.
-  if (from != nullptr && (id != kUnrecordedLinkId || !from->is_in_trash()))
-    --get_link_count(inode, *from);
-  if (to == nullptr) {
+  if (!from.empty() && (id != kUnrecordedLinkId || !is_trash_key(from)))
+    --get_link_count(inode, from);
+  if (to.empty()) {
     if (id != kUnrecordedLinkId) RETURN_IF_ERROR(store_link(execution, node, id, {}));
     return kUnrecordedLinkId;
   }
-  uint32_t& link_count = get_link_count(inode, *to);
+  uint32_t& link_count = get_link_count(inode, to);
   if (link_count == UINT32_MAX) return Status{EMLINK};
   ++link_count;
   if (id == kUnrecordedLinkId) id = inode.links.get_next_id();
-  RETURN_IF_ERROR(store_link(execution, node, id, {std::string(to->key)}));
+  RETURN_IF_ERROR(store_link(execution, node, id, {std::string(to)}));
   return id;
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "model/record.h"
+#include "namespace/link_migrator.h"
 
 namespace canopy {
 namespace {
@@ -229,7 +230,8 @@ ShardStatus AdminService::describe_counters() const {
                                       transport_.router.get_held_count(),
                      .cached_grant_count = grant_cache_.get_grant_count(),
                      .counters = context_.counters,
-                     .is_balancer_paused = controls_.is_balancer_paused()};
+                     .is_balancer_paused = controls_.is_balancer_paused(),
+                     .link_migration = find_link_migration(context_.get_state())};
   for (size_t table = 0; table < kTableCount; ++table) {
     status.record_counts.push_back(
         context_.get_state().get_record_count(static_cast<Table>(table)));

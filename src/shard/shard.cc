@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "migration/importer.h"
+#include "namespace/link_migrator.h"
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
 #include "shard/admin_call_history.h"
@@ -228,7 +229,8 @@ class Shard::Components : public BalancerHost {
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
     return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
-                     snapshots_.finish_turn(now_ns)});
+                     snapshots_.finish_turn(now_ns),
+                     link_migrator_.finish_turn(now_ns, restore_.is_fenced())});
   }
 
   // Emits new messages and retransmissions. Urgent hints feed the publisher. The channels follow
@@ -420,6 +422,7 @@ class Shard::Components : public BalancerHost {
                       settings_.transaction.retry_retention_ns};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_};
   ShardClient shard_client_{transport_};
+  LinkMigrator link_migrator_{transport_, shard_client_};
   Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_};
   TransactionDriver driver_{
       transport_,

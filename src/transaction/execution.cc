@@ -177,6 +177,20 @@ Result<std::string> Execution::scan_directory_inodes(
   return end;
 }
 
+std::vector<std::string> Execution::list_locked_keys(KeyRange& range, size_t limit) const {
+  std::vector<std::string> keys;
+  transport_.context.get_state().scan_range(Table::kLock, range.begin, range.end,
+                                            [&](std::string_view key, std::string_view) {
+                                              keys.emplace_back(key);
+                                              return keys.size() <= limit;
+                                            });
+  if (keys.size() > limit) {
+    range.end = std::move(keys.back());
+    keys.pop_back();
+  }
+  return keys;
+}
+
 // Each step is a probe, also on this shard, so that a long search is divided among turns.
 Result<InodeAddress> Execution::locate_directory(std::string_view placement) {
   DirectoryAddressCache& cache = sources_.directory_addresses;

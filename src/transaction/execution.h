@@ -97,6 +97,8 @@ class Execution {
   Result<std::string> scan_directory_inodes(
       const KeyRange& range, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+  // The first `limit` locked keys in the local `range`. Lowers its end if there are more.
+  std::vector<std::string> list_locked_keys(KeyRange& range, size_t limit) const;
   // Where the inode of the directory `placement`, which is not the root's, was last seen. This is a
   // hint, which the caller must read. Fails with ESTALE.
   Result<InodeAddress> locate_directory(std::string_view placement);

@@ -190,9 +190,10 @@ void RequestGate::send_reply(const Transaction& transaction, ReplyStatus status,
   if (!is_shard_route(transaction.route)) {
     transport_.context.output.send_to_client(
         transaction.route, encode_reply(transaction, status, response, placement_hint));
-  } else if (status == ReplyStatus::kExecuted) {  // Otherwise the shard repeats its request.
+  } else {
     transport_.messenger.send_message(transaction.route.client.index,
-                                      ShardReply{transaction.client_request.id.request, response});
+                                      ShardReply{transaction.client_request.id.request, response,
+                                                 status != ReplyStatus::kExecuted});
   }
 }
 

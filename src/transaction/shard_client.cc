@@ -7,6 +7,7 @@ namespace {
 
 // A reply follows a few commits, and a repetition of a slow request would only add load.
 constexpr Nanoseconds kFirstReplyTimeoutNs = 250 * kMillisecond;
+constexpr Nanoseconds kFirstRefusalDelayNs = 8 * kMillisecond;
 constexpr uint32_t kMaxDoublingCount = 4;
 
 struct RoutedRequest {
@@ -29,8 +30,15 @@ void ShardClient::submit_request(std::string_view key, Request request, Callback
 
 void ShardClient::handle_reply(const ShardReply& reply) {
   if (reply.id.client != transport_.context.epoch) return;
-  if (const auto node = pending_requests_.extract(reply.id.sequence))
-    node.mapped().callback(reply.response);
+  const auto found = pending_requests_.find(reply.id.sequence);
+  if (found == pending_requests_.end()) return;
+  if (!reply.is_refused) return pending_requests_.extract(found).mapped().callback(reply.response);
+  PendingRequest& pending = found->second;
+  pending.message.id.attempt = 0;
+  pending.deadline_ns =
+      transport_.context.clock.get_monotonic_ns() +
+      (kFirstRefusalDelayNs << std::min(pending.refusal_count++, kMaxDoublingCount));
+  next_deadline_ns_ = std::min(next_deadline_ns_, pending.deadline_ns);
 }
 
 void ShardClient::handle_epoch_change() {

@@ -18,8 +18,9 @@ struct ShardReply {
   static constexpr PeerMessageType kType = PeerMessageType::kShardReply;
   RequestId id;
   Response response;
+  bool is_refused = false;  // Without effect, because the shard is over a limit for clients.
 };
-CANOPY_EXTENSIBLE_FIELDS(ShardReply, id, response)
+CANOPY_EXTENSIBLE_FIELDS(ShardReply, id, response, is_refused)
 
 // A request leaves no retry record, so it must be idempotent: it can execute several times, also
 // after its callback. Volatile: a failover forgets the requests.
@@ -43,6 +44,7 @@ class ShardClient {
     ClientRequest message;
     Callback callback;
     Nanoseconds deadline_ns = 0;
+    uint32_t refusal_count = 0;
   };
 
   ShardTransport& transport_;

@@ -89,6 +89,9 @@ class ReleaseDataTest : public MountTest {
   }
 
   void verify_finished_work() const {
+    // Every later fsck then requires a link for each name.
+    EXPECT_TRUE(wait_until(
+        [&] { return check_canopy({"status"}).find("link migration") == std::string::npos; }));
     EXPECT_THAT(check_canopy({"subtree", "owner", "/moving"}), HasSubstr("(shards 1)"));
     // The stored session holds this lock until it expires.
     const FileDescriptor locked = open_file(first / "remote/locked", O_RDWR);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include "namespace/link_migrator.h"
 #include "support/snapshot_check.h"
 
 namespace canopy::simulation {
@@ -204,7 +205,8 @@ std::string describe_activity(SimulatedCluster& cluster) {
   std::string problem;
   for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
     const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
-    problem = describe_transient_records(state, shard);
+    problem = find_link_migration(state) ? "the link migration is unfinished"
+                                         : describe_transient_records(state, shard);
   }
   for (ShardId shard = 0; shard < map.shards.size() && problem.empty(); ++shard) {
     problem = describe_replica_difference(cluster, shard, map.shards[shard]);

@@ -113,6 +113,8 @@ class TreeRepairPlanner {
     } else if (std::holds_alternative<SessionRecord>(record)) {
       if (is_holder_key(key)) holder_keys_.emplace_back(key);
       if (key == session_header_key_) session_header_ = value;
+      // An older shard can have names without links behind the cursor.
+      if (key == make_link_migration_key()) repair_.writes[std::string(key)].clear();
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       has_objects_ |= may_need_object(removed->inode);
       add_removed_inode(std::string(key), removed->inode);

@@ -41,14 +41,14 @@ Status execute_link(OperationContext& context) {
   RETURN_IF_ERROR(check_quotas(context.execution, *name.get_value().directory));
 
   RETURN_IF_ERROR(separate_node(context.execution, node));
-  const Name new_name{*name.get_value().directory, name.get_value().key};
-  ASSIGN_OR_RETURN(link_id, add_link(context.execution, node, new_name));
+  const NewName& new_name = name.get_value();
+  ASSIGN_OR_RETURN(link_id, add_link(context.execution, node, new_name.key));
   if (Confinement* confinement = context.resolver.find_confinement()) {
     confinement->set_target_entry(
-        {new_name.directory.get_address(), std::string(split_record_key(new_name.key).suffix)});
+        {new_name.directory->get_address(), std::string(split_record_key(new_name.key).suffix)});
   }
   update_node(context.execution, node);
-  write_entry(context.execution, new_name.directory, new_name.key, make_reference(node, link_id));
+  write_entry(context.execution, *new_name.directory, new_name.key, make_reference(node, link_id));
   describe_node(node, context.response);
   return {};
 }

@@ -26,6 +26,9 @@ Status execute_call(OperationContext& context, const SeparateWrittenFiles& call)
 Status execute_call(OperationContext& context, const EraseOrphan& call);
 Status execute_call(OperationContext& context, const ListOrphans& call);
 Status execute_call(OperationContext& context, const ImportEntries& call);
+Status execute_call(OperationContext& context, const ListUnrecordedNames& call);
+Status execute_call(OperationContext& context, const RecordLink& call);
+Status execute_call(OperationContext& context, const AdvanceLinkMigration& call);
 Status execute_call(OperationContext& context, const GetTreeSeal& call);
 Status execute_call(OperationContext& context, const SetTreeSealState& call);
 Status execute_call(OperationContext& context, const UpdateSealMark& call);

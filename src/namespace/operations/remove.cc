@@ -40,7 +40,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
 Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
                    Node& node) {
   Execution& execution = context.execution;
-  RETURN_IF_ERROR(remove_link(execution, node, get_link_id(entry), {directory, entry.key}));
+  RETURN_IF_ERROR(remove_link(execution, node, get_link_id(entry), entry.key));
   RETURN_IF_ERROR(apply_trash_policy(context, directory, entry, node));
   if (node.inode.is_directory()) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
   return write_unlinked_node(execution, node);

@@ -14,7 +14,6 @@ struct Side {
   std::optional<Node> node;
 
   const Node& get_directory() const { return *parent.directory; }
-  Name get_name() const { return {get_directory(), entry.key}; }
   bool is_directory() const { return node && node->inode.is_directory(); }
   bool contains_sealed_tree() const { return node && node->inode.seal.contains_tree(); }
 };
@@ -68,7 +67,7 @@ Status check_permissions(const OperationContext& context, const Side& source,
 
 // Returns the id of the link.
 Result<LinkId> move_side_link(Execution& execution, Side& from, const Side& to) {
-  return move_link(execution, *from.node, get_link_id(from.entry), from.get_name(), to.get_name());
+  return move_link(execution, *from.node, get_link_id(from.entry), from.entry.key, to.entry.key);
 }
 
 // Whether a rename to `entry_key` moves the inline inode of `node`. Otherwise it becomes separate,

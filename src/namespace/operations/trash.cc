@@ -257,7 +257,7 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   mark_trace_point("trash.restored_entry");
   release_retention(inode, entry);
   if (inode.is_directory()) extend_retention(inode, entry.removal);
-  ASSIGN_OR_RETURN(link_id, add_link(execution, node, {*name.directory, name.key}));
+  ASSIGN_OR_RETURN(link_id, add_link(execution, node, name.key));
   update_node(execution, node);
   execution.write_record(call.key, {});
   write_entry(execution, *name.directory, name.key, make_reference(node, link_id));

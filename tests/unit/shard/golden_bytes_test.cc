@@ -855,6 +855,16 @@ TEST(GoldenBytesTest, Records) {
   expect_record_bytes("420161", SessionRecord{"a"});
 }
 
+TEST(GoldenBytesTest, LinkMigration) {
+  expect_bytes("0401610203", LinkMigrationProgress{"a", 2, 3});
+  expect_bytes("020161", ListUnrecordedNames{"a"});
+  expect_bytes("06010161016203", UnrecordedNames{{"a"}, "b", 3});
+  expect_bytes("020161", RecordLink{"a"});
+  expect_bytes("050401610203", AdvanceLinkMigration{{"a", 2, 3}});
+  expect_bytes("03242526",
+               list_numbers<MountCall, ListUnrecordedNames, RecordLink, AdvanceLinkMigration>());
+}
+
 TEST(GoldenBytesTest, Import) {
   const auto entry = ImportedEntry{"n", 1, 2, 3, 4, 5, 6, 7, 8, "t"};
   expect_bytes("0c016e01020304050607080174", entry);

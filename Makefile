@@ -25,13 +25,13 @@ endif
 # For the tests of the C API and the Python package.
 PACKAGES += python3-pytest
 # For metrics and the dashboard.
-PACKAGES += libcivetweb-dev prometheus-cpp-dev python3-selenium
+PACKAGES += libmicrohttpd-dev prometheus-cpp-dev python3-selenium
 TEST_PACKAGES := chromium chromium-driver chromium-sandbox prometheus tcpdump
 LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find python scripts tests -name '*.py')
-SHELL_FILES = .ci/run packaging/postinst packaging/completion.bash \
+SHELL_FILES = .ci/run packaging/postinst packaging/prerm packaging/completion.bash \
 	$(wildcard tests/*/*.sh scripts/*.sh spec/*.sh)
 
 .PHONY: build build-all test test-upgrade check-promises demo bench package lint format configure install-packages clean

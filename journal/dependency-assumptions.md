@@ -50,7 +50,6 @@ These came after the check above (3b09e54). The experiments ran on a kernel late
 | TCP | An accepted socket inherits `TCP_RTO_MIN_US`; a kernel without an option returns `ENOPROTOOPT` | Tried: it had 52 ms, because the kernel rounds up to its timer tick, against the default of 200. An unassigned option number gave that error. No older kernel was tried. |
 | TCP | `tcpi_min_rtt` is valid once a link is established | Tried: it is 2^32 - 1 only before the first sample, which the connect provides. A client reads it once, after the handshake, so pacing does not follow later changes of the route. |
 | TCP | Raising `SO_RCVLOWAT` enlarges the buffer permanently, and lowering it again loses no readiness event | `tcp_set_rcvlowat` only grows the buffer, sets no user lock, and signals readiness on each call. It caps the mark at half of the maximum in `tcp_rmem`, without an error. |
-| CivetWeb | Returning 0 from `http_error` suppresses its own page | `civetweb.h` |
 | libfuse | 3.14 cannot negotiate parallel lookups or `FUSE_HANDLE_KILLPRIV` | `do_init` sets both capabilities by default, but never copies them into its reply. 3.17.1 does. |
 | Linux | With `FUSE_HANDLE_KILLPRIV`, the file system clears set-ID bits on write, chown and truncate | `linux/fuse.h`. The servers do, and a write to a file that the mount knows to have them is published before it returns. |
 

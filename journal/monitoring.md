@@ -52,3 +52,8 @@ full color for the 15 s of the timeout, and a table without rows said "None" alt
 | A selection is lost each second | The table freezes, and says so. | Patching cells in place: rows are sorted by rate, so the selected text would change under the cursor. |
 | A renamed directory has no name | A rename stores the name in the directory's inode, which it rewrites anyway. | Listing the parent, as `getcwd` does: a million entries per poll. |
 | A blocked request is several rows, none older than 6 s | Rows are grouped by request id, and an expiring attempt passes its start on. | A map of transactions in flight: it would cost every cross-shard operation. |
+
+## From CivetWeb to libmicrohttpd
+
+Debian's CivetWeb has no IPv6, and parses a host name that starts with a digit as a port; either stopped the server with a wrong cause. A review proposed cpp-httplib, which would have brought back
+the unbounded queue and headers above. libmicrohttpd bounds the connections (32) and the memory of each (16 KiB), and accepts a socket that Asio has bound, so the error is the kernel's own.

@@ -33,7 +33,7 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME canopy)
 # In the layout of the source tree, so that relative links hold.
 install(DIRECTORY ../docs examples ../deploy DESTINATION share/doc/canopy)
-install(FILES ../CHANGELOG.md DESTINATION share/doc/canopy)
+install(FILES ../CHANGELOG.md copyright DESTINATION share/doc/canopy)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME canopy)
@@ -44,5 +44,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, fuse3")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+set(CPACK_STRIP_FILES ON)
 include(CPack)

@@ -8,7 +8,7 @@ list(REMOVE_ITEM sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
 add_library(canopy_cli OBJECT ${sources})
 target_link_libraries(canopy_cli PUBLIC canopy_allocator canopy_bench canopy_client
                       canopy_controller canopy_server canopy_fuse canopy_import CLI11::CLI11)
-target_link_libraries(canopy_cli PUBLIC PkgConfig::prometheus civetweb)
+target_link_libraries(canopy_cli PUBLIC PkgConfig::prometheus microhttpd)
 # Each translation unit compiles the header-only CLI11 and nlohmann-json again (journal/ci-time.md).
 # The release build keeps one unit per file, because clang-tidy reads its compilation database.
 if(CANOPY_SANITIZERS)

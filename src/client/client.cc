@@ -95,9 +95,7 @@ ClusterConnection::~ClusterConnection() {
     std::ignore = thread_.release();
   } else if (thread_->is_current_thread()) {
     // A callback has called `exit`, or was the last owner. No request completes until it returns.
-    std::thread([thread = std::move(thread_)]() mutable {
-      ClientThread::close_and_release(thread);
-    }).detach();
+    ClientThread::close_in_background(std::move(thread_));
   } else {
     ClientThread::close_and_release(thread_);
   }

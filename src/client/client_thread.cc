@@ -1,5 +1,8 @@
 #include "client/client_thread.h"
 
+#include "io/blocked_signals.h"
+#include "io/openssl_guard.h"
+
 namespace canopy {
 namespace {
 
@@ -21,17 +24,38 @@ ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds
     : runtime_(std::make_unique<ClientRuntime>(configuration, TlsContext(configuration.tls),
                                                request_timeout_ns)) {
   runtime_->wait_for_cluster_map(connect_timeout_ns);
+  const BlockedSignals blocked_signals;
   thread_ = std::thread([this] { run_until_closed(); });
+}
+
+void ClientThread::finish_requests() {
+  std::call_once(finish_flag_, [this] {
+    has_other_callers_ = blocking_calls_.close();
+    runtime_->get_loop().post([this] { is_closing_ = true; });
+    requests_finished_.get_future().wait();
+  });
 }
 
 bool ClientThread::close() {
   if (runtime_ == nullptr) return false;
-  bool has_other_callers = blocking_calls_.close();
-  runtime_->get_loop().post([this] { is_closing_ = true; });
+  finish_requests();
+  end_permitted_.set_value();
   thread_.join();
-  has_other_callers |= submissions_.close();
+  has_other_callers_ |= submissions_.close();
   runtime_.reset();
-  return has_other_callers;
+  return has_other_callers_;
+}
+
+// The program may exit meanwhile. A thread that ends during OPENSSL_cleanup frees its OpenSSL state
+// a second time, so all threads end under one guard, or never.
+void ClientThread::close_in_background(std::unique_ptr<ClientThread> thread) {
+  std::thread([thread = std::move(thread)]() mutable {
+    thread->finish_requests();
+    const OpenSslGuard guard;
+    if (!guard.is_usable()) return retain_until_exit(std::move(thread));
+    close_and_release(thread);
+    guard.free_thread_state();
+  }).detach();
 }
 
 void ClientThread::close_and_release(std::unique_ptr<ClientThread>& thread) {
@@ -59,6 +83,8 @@ void ClientThread::run_until_closed() {
     }
   }
   thread_id_ = std::thread::id();  // A later thread may get the same id.
+  requests_finished_.set_value();
+  end_permitted_.get_future().wait();
 }
 
 void ClientThread::submit_request(std::shared_ptr<LocationCache> cache, Request request,

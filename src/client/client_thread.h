@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -29,6 +30,8 @@ class ClientThread {
   // Calls `close`, and deletes `thread` once no result of `get_shared_owner` remains.
   // `thread` becomes null only after the wait, in which callbacks may still read it.
   static void close_and_release(std::unique_ptr<ClientThread>& thread);
+  // The same on another thread, for a callback.
+  static void close_in_background(std::unique_ptr<ClientThread> thread);
   SharedOwner get_shared_owner() const { return shared_owner_; }
   // `close` waits for the result's release. Calls may be nested.
   std::optional<CallGate::Call> begin_blocking_call();
@@ -47,6 +50,8 @@ class ClientThread {
 
  private:
   void run_until_closed();
+  // Waits for blocking calls and outstanding requests. `thread_` is idle afterwards.
+  void finish_requests();
 
   const pid_t pid_ = getpid();
   // Points to null until `close_and_release`.
@@ -56,6 +61,10 @@ class ClientThread {
   CallGate submissions_;  // Stays open for callbacks until `thread_` has ended.
   std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
   bool is_closing_ = false;                    // Accessed only by `thread_`.
+  bool has_other_callers_ = false;
+  std::once_flag finish_flag_;
+  std::promise<void> requests_finished_;
+  std::promise<void> end_permitted_;
   std::thread thread_;
   std::atomic<std::thread::id> thread_id_;  // Unlike `thread_`, readable during its join.
 };

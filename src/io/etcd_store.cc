@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <httplib.h>
+#include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
@@ -41,13 +42,33 @@ constexpr size_t kMaxIdleClientCount = 8;  // Per endpoint.
 struct EtcdClient : httplib::SSLClient {
   using SSLClient::SSLClient;
 
-  CertificateExpiry expiry;  // Of the last connection.
+  // Of the last connection.
+  CertificateExpiry expiry;
+  long verification_result = X509_V_OK;
+  bool permits_client_authentication = true;  // The certificate of etcd.
 };
 
-void record_expiry(const SSL* ssl, int event, int /*result*/) {
+void record_handshake(const SSL* ssl, int event, int /*result*/) {
+  EtcdClient& client = *static_cast<EtcdClient*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  client.verification_result = SSL_get_verify_result(ssl);
   if (event != SSL_CB_HANDSHAKE_DONE) return;
-  static_cast<EtcdClient*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->expiry =
-      find_first_expiry(*ssl);
+  client.expiry = find_first_expiry(*ssl);
+  client.permits_client_authentication =
+      (X509_get_extended_key_usage(SSL_get0_peer_certificate(ssl)) & XKU_SSL_CLIENT) != 0;
+}
+
+// As etcdctl does: the CA may be an intermediate one, and a host name has no letter case. httplib's
+// own verification accepts neither.
+void require_certificate_of(EtcdClient& client, const std::string& host) {
+  client.enable_server_certificate_verification(false);
+  SSL_CTX_set_verify(client.ssl_context(), SSL_VERIFY_PEER, nullptr);
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(client.ssl_context());
+  X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_PARTIAL_CHAIN);
+  const int result = is_ip_address(host)
+                         ? X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str())
+                         : X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size());
+  if (result != 1 || host.empty())
+    throw std::invalid_argument(fmt::format("{:?} is no valid host of etcd", host));
 }
 
 void set_timeouts(EtcdClient& client, Duration timeout) {
@@ -61,8 +82,8 @@ std::unique_ptr<EtcdClient> make_client(const std::string& endpoint, const TlsFi
   auto client = std::make_unique<EtcdClient>(host, port);
   load_tls_files(client->ssl_context(), tls);
   SSL_CTX_set_app_data(client->ssl_context(), client.get());
-  SSL_CTX_set_info_callback(client->ssl_context(), record_expiry);
-  client->set_ca_cert_path(tls.ca_file);  // Otherwise the system's CAs would be trusted too.
+  SSL_CTX_set_info_callback(client->ssl_context(), record_handshake);
+  require_certificate_of(*client, host);
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
   set_timeouts(*client, kTimeout);
@@ -77,8 +98,6 @@ std::string describe_error(httplib::Error error) {
     case httplib::Error::SSLConnection:
       return "the TLS handshake failed or timed out; a new etcd member completes none without a "
              "quorum, so read its log";
-    case httplib::Error::SSLServerVerification:
-      return "its certificate is not from the configured CA, or does not name this host";
     case httplib::Error::Read:
       return "no response; etcd may have no quorum, or may have refused the controller's key";
     default:
@@ -98,7 +117,17 @@ Json send_request(
   };
   const auto result = client.Post(path, body.size(), send_body, "application/json");
   if (!result && client.expiry.has_passed()) throw std::runtime_error(format_expiry(client.expiry));
+  if (!result && client.verification_result != X509_V_OK) {
+    throw std::runtime_error(fmt::format(
+        "its certificate is not from the configured CA, or does not name this host ({})",
+        X509_verify_cert_error_string(client.verification_result)));
+  }
   if (!result) throw std::runtime_error(describe_error(result.error()));
+  if (result->status == 503 && !client.permits_client_authentication) {
+    throw std::runtime_error(
+        "HTTP status 503; its certificate lacks the extended key usage clientAuth, which its "
+        "gateway needs under --client-cert-auth");
+  }
   Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
   if (result->status != 200 || !response.contains("header")) {
     throw std::runtime_error(

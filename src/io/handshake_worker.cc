@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "io/address.h"
+#include "io/blocked_signals.h"
 #include "io/cpu_affinity.h"
 #include "io/name_resolver.h"
 #include "io/tcp_options.h"
@@ -346,6 +347,7 @@ void HandshakeWorker::State::retry_accept() {
 HandshakeWorker::HandshakeWorker(EventLoop& loop, const TlsContext& context,
                                  Nanoseconds handshake_timeout_ns, AddressLookup lookup)
     : state_(new State{loop, context, handshake_timeout_ns, std::move(lookup)}) {
+  const BlockedSignals blocked_signals;
   state_->thread = std::jthread(&State::run_handlers, state_.get());
 }
 

@@ -1,7 +1,11 @@
 #include "io/name_resolver.h"
 
+#include <algorithm>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
+#include <thread>
+
+#include "io/blocked_signals.h"
 
 namespace canopy {
 namespace {
@@ -22,6 +26,18 @@ std::vector<std::string> look_up_system_addresses(const std::string& host) {
 NameResolver::NameResolver(asio::io_context& io, AddressLookup lookup)
     : io_(io), lookup_(lookup ? std::move(lookup) : look_up_system_addresses) {}
 
+// getaddrinfo cannot be cancelled, and takes 10 s or more if DNS does not answer.
+NameResolver::~NameResolver() {
+  {
+    const std::scoped_lock lock(lifetime_->mutex);
+    lifetime_->has_ended = true;
+  }
+  if (std::ranges::none_of(names_, [](const auto& row) { return row.second.is_lookup_running; }))
+    return;
+  const BlockedSignals blocked_signals;
+  std::thread([pool = std::move(pool_)] {}).detach();  // The pool's destructor joins its threads.
+}
+
 void NameResolver::resolve_name(const std::string& host, Callback callback) {
   Name& name = names_[host];
   const auto request =
@@ -38,16 +54,18 @@ void NameResolver::resolve_name(const std::string& host, Callback callback) {
 }
 
 void NameResolver::start_lookup(const std::string& host) {
-  if (!pool_) pool_.emplace(kThreadCount);
-  asio::post(*pool_, [this, host] {
+  if (!pool_) pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
+  asio::post(*pool_, [this, host, lookup = lookup_, lifetime = lifetime_] {
     std::error_code error = asio::error::host_not_found;  // Applies if `addresses` is empty.
     Addresses addresses;
     try {
-      for (const std::string& text : lookup_(host))
+      for (const std::string& text : lookup(host))
         addresses.push_back(asio::ip::make_address(text));
     } catch (const std::system_error& failure) {
       error = failure.code();
     }
+    const std::scoped_lock lock(lifetime->mutex);
+    if (lifetime->has_ended) return;
     asio::post(
         io_, [this, host, error, addresses] { finish_lookup(names_.at(host), error, addresses); });
   });

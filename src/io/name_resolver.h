@@ -7,7 +7,8 @@
 #include <asio/thread_pool.hpp>
 #include <list>
 #include <map>
-#include <optional>
+#include <memory>
+#include <mutex>
 
 #include "io/handshake_worker.h"
 
@@ -21,8 +22,9 @@ class NameResolver {
   // The addresses are not empty unless there is an error.
   using Callback = std::function<void(const std::error_code&, const Addresses&)>;
 
-  // A null `lookup` selects the system's resolver. The destructor waits for running lookups.
+  // A null `lookup` selects the system's resolver. A call of it can outlast this object.
   NameResolver(asio::io_context& io, AddressLookup lookup);
+  ~NameResolver();
 
   // Calls `callback` once, in a later handler.
   void resolve_name(const std::string& host, Callback callback);
@@ -37,6 +39,10 @@ class NameResolver {
     bool is_lookup_running = false;
     std::list<std::shared_ptr<Request>> requests;
   };
+  struct Lifetime {
+    std::mutex mutex;
+    bool has_ended = false;
+  };
 
   void start_lookup(const std::string& host);
   static void finish_lookup(Name& name, const std::error_code& error, const Addresses& addresses);
@@ -44,8 +50,9 @@ class NameResolver {
 
   asio::io_context& io_;
   const AddressLookup lookup_;
+  const std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
   std::map<std::string, Name> names_;
-  std::optional<asio::thread_pool> pool_;  // Started by the first request.
+  std::unique_ptr<asio::thread_pool> pool_;  // Started by the first request.
 };
 
 }  // namespace canopy

@@ -75,6 +75,11 @@ OpenSslGuard::~OpenSslGuard() {
 
 bool OpenSslGuard::is_usable() const { return !is_cleaned_up; }
 
+void OpenSslGuard::free_thread_state() const {
+  require_usable();
+  OPENSSL_thread_stop();
+}
+
 void OpenSslGuard::require_usable() const {
   if (!is_usable()) throw ConnectionError("the process has called OPENSSL_cleanup");
 }

@@ -17,6 +17,8 @@ class OpenSslGuard {
   bool is_usable() const;
   // Throws ConnectionError unless is_usable.
   void require_usable() const;
+  // Frees what the end of this thread would free outside of any guard. Requires is_usable.
+  void free_thread_state() const;
 };
 
 }  // namespace canopy

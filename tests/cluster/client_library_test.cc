@@ -1,4 +1,5 @@
 // libcanopy against real servers.
+#include <openssl/crypto.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -6,6 +7,7 @@
 #include <fstream>
 #include <future>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "canopy/client.h"
@@ -281,6 +283,54 @@ TEST_F(ClientLibraryTest, CallbackDestroysItsConnection) {
   ASSERT_TRUE(wait_until([&] { return error != -1; }));
   EXPECT_EQ(error, 0);
   EXPECT_TRUE(wait_until([&] { return count_descriptors() < open_count; }));
+}
+
+std::set<std::filesystem::path> list_threads() {
+  return {std::filesystem::directory_iterator("/proc/self/task"), {}};
+}
+
+// As when `main` returns just after a callback has destroyed its connection.
+TEST_F(ClientLibraryTest, NoThreadOfAConnectionEndsAfterOpenSslCleanupHasBegun) {
+  if (kHasSanitizers) GTEST_SKIP() << "ThreadSanitizer permits no thread after a fork";
+  const auto close_during_cleanup = [&] {
+    alarm(60);
+    std::optional<ClusterConnection> own_connection(get_client_configuration());
+    const auto threads = list_threads();
+    std::latch destruction(1);
+    std::latch cleanup(1);
+    const auto destroy_connection = [&](const Response&) {
+      own_connection.reset();
+      destruction.count_down();
+      cleanup.wait();
+    };
+    own_connection->make_client().bind_callback(destroy_connection).get_attributes("/left");
+    destruction.wait();
+    OPENSSL_cleanup();
+    cleanup.count_down();
+    const bool has_close_ended =
+        wait_until([&] { return std::ranges::includes(threads, list_threads()); });
+    _exit(has_close_ended && list_threads() == threads ? 0 : 1);
+  };
+  EXPECT_EXIT(close_during_cleanup(), testing::ExitedWithCode(0), "");
+}
+
+// A program that blocks SIGTERM after connecting expects it in `sigwait`.
+TEST_F(ClientLibraryTest, ThreadsOfAConnectionBlockSignals) {
+  const auto earlier_threads = list_threads();
+  ClusterConnection other_connection(get_client_configuration());
+  ASSERT_EQ(other_connection.make_client().get_attributes("/left").error, 0);
+  size_t checked_count = 0;
+  for (const std::filesystem::path& thread : list_threads()) {
+    if (earlier_threads.contains(thread)) continue;
+    std::ifstream status(thread / "status");
+    std::string word;
+    while (status >> word && word != "SigBlk:") continue;
+    uint64_t mask = 0;
+    status >> std::hex >> mask;
+    EXPECT_NE(mask & (uint64_t{1} << (SIGTERM - 1)), 0) << thread;
+    ++checked_count;
+  }
+  EXPECT_GE(checked_count, 2);
 }
 
 TEST_F(ClientLibraryTest, ListsADirectoryThatIsBeingReplaced) {

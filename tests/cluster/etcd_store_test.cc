@@ -71,6 +71,26 @@ class EtcdStoreTest : public testing::Test {
     return static_cast<bool>(client.Get("/version"));
   }
 
+  // Restarts etcd with keys from an intermediate CA, which is the only one that it and the store
+  // trust. Its own key names the host "localhost", and has the extended key `usages`.
+  void restart_etcd_with_intermediate_ca(const std::string& usages) {
+    stop_etcd();
+    const std::string script = R"(set -e; cd "$0"
+      issue() {
+        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj "/CN=$1" \
+          -keyout "$1.key" -out "$1.crt" "${@:2}"
+      }
+      issue root
+      issue ca -CA root.crt -CAkey root.key
+      issue controller -CA ca.crt -CAkey ca.key
+      issue etcd -CA ca.crt -CAkey ca.key -addext "extendedKeyUsage=$1" \
+        -addext subjectAltName=DNS:localhost,IP:127.0.0.1)";
+    const CommandResult result =
+        Subprocess({"bash", "-c", script, get_path() / "etcd/keys", usages}).wait_for_exit();
+    ASSERT_EQ(result.exit_code, 0) << result;
+    etcd_.start();
+  }
+
   const TemporaryDirectory directory_;
   const PortReservation ports_ = reserve_ports(3, get_path());
   const std::string address_ = format_loopback_address(ports_.first_port);
@@ -195,6 +215,26 @@ TEST_F(EtcdStoreTest, VerifiesCertificateOfEtcd) {
   keys.ca_file = get_path() / "keys/ca.crt";
   open_store({address_}, keys);
   EXPECT_FALSE(try_read());
+}
+
+TEST_F(EtcdStoreTest, RefusesCertificateOfAnotherHost) {
+  open_store({fmt::format("2130706433:{}", ports_.first_port)}, controller_keys_);  // 127.0.0.1.
+  EXPECT_FALSE(try_read());
+  EXPECT_THAT(store_->get_failure_cause(), testing::HasSubstr("hostname mismatch"));
+}
+
+TEST_F(EtcdStoreTest, AcceptsIntermediateCaAndHostNameInUpperCase) {
+  restart_etcd_with_intermediate_ca("serverAuth,clientAuth");
+  open_store({fmt::format("LOCALHOST:{}", ports_.first_port)}, controller_keys_);
+  EXPECT_TRUE(wait_until([&] { return try_read().has_value(); })) << store_->get_failure_cause();
+}
+
+TEST_F(EtcdStoreTest, NamesCertificateThatTheGatewayCannotUse) {
+  restart_etcd_with_intermediate_ca("serverAuth");
+  open_store({address_}, controller_keys_);
+  EXPECT_TRUE(wait_until([&] {
+    return !try_read() && store_->get_failure_cause().find("clientAuth") != std::string::npos;
+  })) << store_->get_failure_cause();
 }
 
 TEST_F(EtcdStoreTest, PrivateEtcdAdmitsOnlyControllerKeyOnBothPorts) {

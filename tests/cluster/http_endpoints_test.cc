@@ -3,6 +3,7 @@
 
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/ports.h"
+#include "cli/monitoring/http_server.h"
 #include "cluster/monitoring_fixture.h"
 #include "cluster/stall_monitor.h"
 #include "io/configuration.h"
@@ -99,7 +100,7 @@ TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   const std::string_view partial_request = "GET /metrics HTTP/1.1\r\n";
   const StallMonitor monitor(get_client_configuration(), get_pid("server-0"));
-  std::vector<FileDescriptor> connections(8);  // Twice the number of HTTP threads.
+  std::vector<FileDescriptor> connections(64);  // Twice the number of HTTP threads.
   for (FileDescriptor& connection : connections) {
     connection = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     ASSERT_EQ(
@@ -109,6 +110,30 @@ TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
   }
   check_canopy({"fs", "mkdir", "/during-scrapes"});
   ASSERT_TRUE(wait_until([&] { return fetch_from_server(0, "/metrics").status == 200; }));
+}
+
+TEST(HttpServerTest, ListensOnIpv6AndOnHostNames) {
+  const TemporaryDirectory directory;
+  const PortReservation ports = reserve_ports(1, directory.get_path());
+  // The resolver reads "2130706433" as 127.0.0.1; to Canopy it is a name that starts with a digit.
+  for (const std::string host : {"localhost", "2130706433", "::1"}) {
+    if (host == "::1" && !std::filesystem::exists("/proc/net/if_inet6")) continue;
+    const HttpServer server(
+        fmt::format("{}:{}", host == "::1" ? "[::1]" : host, ports.first_port),
+        {{"/path", [](const std::string&) { return HttpResponse{.body = "body"}; }}});
+    const httplib::Result result = httplib::Client(host, ports.first_port).Get("/path");
+    ASSERT_TRUE(result) << host;
+    EXPECT_EQ(result->body, "body");
+  }
+}
+
+TEST(HttpServerTest, NamesTheCauseOfAFailedBind) {
+  const TemporaryDirectory directory;
+  const PortReservation ports = reserve_ports(1, directory.get_path());
+  const std::string address = format_loopback_address(ports.first_port);
+  const HttpServer server(address, {});
+  EXPECT_THAT([&] { const HttpServer other_server(address, {}); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("Address already in use")));
 }
 
 TEST_F(HttpEndpointsTest, DashboardNeedsItsToken) {

@@ -20,6 +20,9 @@ prefix=$PWD/root/usr
 PATH=$prefix/bin:$PATH
 library_directory=$prefix/lib/$(c++ -print-multiarch)
 
+[[ -s $prefix/share/doc/canopy/copyright && $(file "$prefix/bin/canopy") != *'not stripped'* ]]
+dpkg-deb --info canopy_*.deb prerm | grep 'disable --now canopy-server'
+
 python3 "$test_directory/check_links.py" "$prefix/share/doc/canopy"
 sed -n 's|^Documentation=file:|root|p' "$prefix"/lib/systemd/system/* | xargs ls
 

@@ -48,6 +48,8 @@ std::string format_etcd_configuration(const EtcdMember& member,
       {"pre-vote", true},  // Otherwise a member that returns forces an election.
       {"auto-compaction-mode", "revision"},
       {"auto-compaction-retention", "1000"},
+      // etcd 3.4 and 3.5 otherwise keep 100,000 versions of the map in memory, despite compaction.
+      {"snapshot-count", 1000},
       {"enable-grpc-gateway", true},
       {"logger", "zap"}};
   return configuration.dump(2) + "\n";

@@ -1,8 +1,6 @@
 // An HTTP server on its own threads, so that no HTTP client can delay an event loop.
 #pragma once
 
-#include <civetweb.h>
-
 #include <functional>
 #include <future>
 #include <map>
@@ -10,6 +8,8 @@
 #include <string>
 
 #include "io/event_loop.h"
+
+struct MHD_Daemon;
 
 namespace canopy {
 
@@ -31,7 +31,7 @@ class HttpServer {
 
  private:
   HttpRoutes routes_;
-  std::unique_ptr<mg_context, void (*)(mg_context*)> context_;
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
 };
 
 // Returns the result of `read`, which runs between two turns of `loop`. Throws std::runtime_error

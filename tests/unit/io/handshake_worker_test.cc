@@ -60,7 +60,8 @@ class HandshakeWorkerTest : public NetworkTest {
     return wait_for_outcome();
   }
 
-  std::atomic<int> lookup_count_ = 0;
+  // A lookup can outlast the fixture.
+  const std::shared_ptr<std::atomic<int>> lookup_count_ = std::make_shared<std::atomic<int>>(0);
   std::string outcome_;
   std::shared_ptr<PeerWait> wait_;  // Of the last attempt.
   std::optional<HandshakeWorker> worker_;
@@ -79,6 +80,21 @@ TEST_F(HandshakeWorkerTest, DetectsSilentPeerBeforeHandshakeTimeout) {
   ASSERT_EQ(poll(&event, 1, 60'000), 1);  // The kernel acknowledges the ClientHello.
   discard_packets(connection);
   EXPECT_THAT(wait_for_outcome(), testing::HasSubstr("Connection timed out"));
+}
+
+TEST_F(HandshakeWorkerTest, DestructorDoesNotWaitForAnUnansweredLookup) {
+  const auto state = std::make_shared<std::atomic<int>>(0);
+  start_worker([state](const std::string&) {
+    *state = 1;
+    for (int index = 0; index < 60'000 && *state == 1; ++index)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    *state = 3;
+    return Addresses{};
+  });
+  start_attempt("unanswered.test");
+  ASSERT_TRUE(run_nodes_until({server_.get()}, [&] { return *state == 1; }));
+  worker_.reset();
+  EXPECT_EQ(state->exchange(2), 1);
 }
 
 TEST_F(HandshakeWorkerTest, WaitIsOverdueIfPeerDoesNotAnswer) {
@@ -132,19 +148,20 @@ TEST_F(HandshakeWorkerTest, ReturnsToFirstAddressAfterItsOutage) {
 
 TEST_F(HandshakeWorkerTest, UsesPreviousAddressWhileLookupBlocks) {
   std::promise<void> lookup_end;  // Its destructor ends the wait.
-  start_worker([this, future = lookup_end.get_future().share()](const std::string& host) {
-    if (host == "server" && ++lookup_count_ > 1) future.wait();
-    return Addresses{"127.0.0.1"};
-  });
+  start_worker(
+      [count = lookup_count_, future = lookup_end.get_future().share()](const std::string& host) {
+        if (host == "server" && ++*count > 1) future.wait();
+        return Addresses{"127.0.0.1"};
+      });
   for (const char* host : {"server", "server", "server", "other"})
     EXPECT_EQ(connect_to_host(host), "connected");
-  EXPECT_LE(lookup_count_, 2);
+  EXPECT_LE(*lookup_count_, 2);
 }
 
 TEST_F(HandshakeWorkerTest, UsesPreviousAddressUntilNameIsRemoved) {
   const auto is_removed = std::make_shared<std::atomic<bool>>(false);
-  start_worker([this, is_removed](const std::string&) {
-    if (++lookup_count_ == 1) return Addresses{"127.0.0.1"};
+  start_worker([count = lookup_count_, is_removed](const std::string&) {
+    if (++*count == 1) return Addresses{"127.0.0.1"};
     throw std::system_error(*is_removed ? asio::error::host_not_found
                                         : asio::error::host_not_found_try_again);
   });
